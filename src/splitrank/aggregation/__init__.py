@@ -1,0 +1,1 @@
+"""Shard aggregators, the publisher and the audit."""

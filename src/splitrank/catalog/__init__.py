@@ -1,0 +1,1 @@
+"""Catalog import, feature spaces and the candidate index."""

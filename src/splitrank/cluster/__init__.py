@@ -1,0 +1,1 @@
+"""Node supervisor, local launcher and operator interface."""

@@ -1,0 +1,97 @@
+"""One node's configuration, and the addresses and paths that follow from it."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import tomli_w
+
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.config.gateway import GatewayConfig
+from splitrank.config.section import PositiveFloat, Section
+from splitrank.config.store import StoreConfig
+from splitrank.errors import SplitRankError
+
+DEFAULT_BASE_PORT = 7400
+PORTS_PER_NODE = 20
+
+
+class ConfigError(SplitRankError):
+    """A configuration that cannot be used."""
+
+
+class NodeAddress(Section, frozen=True):
+    """A cluster member. It listens on ports from `base_port` up to `base_port + PORTS_PER_NODE`."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$")]
+    host: str = "127.0.0.1"  # How other nodes reach it.
+    base_port: Annotated[int, msgspec.Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
+    public_host: str = ""  # How devices reach it, if not by `host`.
+
+    @property
+    def gateway_port(self) -> int:
+        return self.base_port
+
+    @property
+    def first_slate_port(self) -> int:
+        return self.base_port + 1
+
+    @property
+    def admin_port(self) -> int:
+        return self.base_port + 2
+
+    @property
+    def aggregator_port(self) -> int:
+        return self.base_port + 3
+
+    def get_etcd_client_port(self, group_index: int) -> int:
+        return self.base_port + 4 + 2 * group_index
+
+    def get_etcd_peer_port(self, group_index: int) -> int:
+        return self.get_etcd_client_port(group_index) + 1
+
+
+class NodeConfig(Section, frozen=True):
+    """Every node of a cluster has the same file, except for `name` and local paths."""
+
+    name: str
+    nodes: tuple[NodeAddress, ...]
+    data_directory: Path
+    secrets_directory: Path
+    listen_host: str = "127.0.0.1"
+    admin_listen_host: str = "127.0.0.1"
+    time_scale: PositiveFloat = 1.0  # Accelerates retention and cadence policies, for simulations.
+    store: StoreConfig = StoreConfig()
+    gateway: GatewayConfig = GatewayConfig()
+    aggregation: AggregationConfig = AggregationConfig()
+
+    def __post_init__(self) -> None:
+        names = [node.name for node in self.nodes]
+        if self.name not in names or len(set(names)) != len(names):
+            raise ValueError(f"nodes must have distinct names that include {self.name!r}, got {names}")
+        if self.store.backend == "sqlite" and len(names) > 1:
+            raise ValueError(f'{len(names)} nodes cannot share SQLite; set store.backend = "etcd"')
+
+    @property
+    def address(self) -> NodeAddress:
+        return next(node for node in self.nodes if node.name == self.name)
+
+    def get_public_url(self, node: NodeAddress, port: int) -> str:
+        scheme = "https" if self.gateway.tls_enabled else "http"
+        return f"{scheme}://{node.public_host or node.host}:{port}"
+
+
+def load_node_config(path: Path) -> NodeConfig:
+    """Read `path`. Relative paths in it are resolved against its directory."""
+    try:
+        return msgspec.toml.decode(
+            path.read_bytes(), type=NodeConfig, dec_hook=lambda _, value: (path.parent / value).resolve()
+        )
+    except OSError as error:
+        raise ConfigError(f"cannot read the configuration {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigError(f"{path}: {error}; see docs/configuration.md") from error
+
+
+def format_node_config(config: NodeConfig) -> str:
+    return tomli_w.dumps(msgspec.to_builtins(config, enc_hook=str))

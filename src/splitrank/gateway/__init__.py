@@ -1,0 +1,1 @@
+"""The device-facing HTTP server."""

@@ -1,0 +1,1 @@
+"""Features, scoring, local training and the server update rule. No I/O."""

@@ -1,0 +1,1 @@
+"""Clipping, randomizers and the privacy budget. No I/O."""

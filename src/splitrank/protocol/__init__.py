@@ -1,0 +1,1 @@
+"""Wire messages, tags, tokens and receipts. No I/O."""

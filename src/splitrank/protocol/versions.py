@@ -1,0 +1,81 @@
+"""Model versions: the model that devices receive and the manifest that publishes it."""
+
+from enum import IntEnum, StrEnum
+
+from splitrank.protocol.framing import Message, UInt32
+
+
+class Mechanism(IntEnum):
+    """The local randomizer applied to a clipped delta."""
+
+    CODEBOOK = 0
+    GAUSSIAN = 1
+
+
+class PrivacyParameters(Message, frozen=True):
+    """How uploads on one base version are randomized. A device with a lower epsilon limit sends none."""
+
+    mechanism: Mechanism
+    epsilon: float
+    clip_norm: float
+
+
+class Model(Message, frozen=True):
+    """Everything that a device needs from one version."""
+
+    version: UInt32
+    feature_space: bytes  # The compatibility tag: a model ranks only items that carry an equal tag.
+    feature_schema: UInt32  # Identifies the feature code. A device falls back on a schema that it lacks.
+    weights: bytes  # Little-endian float32.
+    weights_digest: bytes
+    privacy: PrivacyParameters
+    reference_version: UInt32  # The known-good version for comparison reports; 0 if there is none.
+    reference_weights: bytes
+    comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
+
+
+class VersionKind(StrEnum):
+    INITIAL = "initial"
+    FOLD = "fold"
+    ROLLBACK = "rollback"
+    FEATURE_SPACE = "feature_space"
+    OVERRIDE = "override"  # Weights supplied by the operator.
+    RESTORE = "restore"  # The first version of a new epoch.
+
+
+class UpdateRule(Message, frozen=True):
+    """Parameters of the fold that produced a version."""
+
+    learning_rate: float
+    weight_decay: float
+    buffer_size: int
+    averaging_rate: float  # Step of the published weights toward the optimizer's iterate; 1 disables it.
+
+
+class BaseTally(Message, frozen=True):
+    """The acknowledged uploads on one base version within a manifest's log range."""
+
+    base_version: UInt32
+    delta_count: int
+    comparison_count: int
+    comparison_win_count: int
+
+
+class Manifest(Message, frozen=True):
+    """The immutable record of one version; the body of `GET /v1/models/N`.
+
+    It covers, for each shard, the batches after the parent's `log_ends` up to and including its own. An
+    upload in that range is stale if its base version is below `min_base_version`, and counted otherwise.
+    """
+
+    model: Model
+    kind: VersionKind
+    parent_version: UInt32  # 0 for the initial version.
+    source_version: UInt32  # The version whose weights a rollback restores; otherwise 0.
+    epoch: UInt32
+    min_base_version: UInt32
+    log_ends: tuple[int, ...]
+    tallies: tuple[BaseTally, ...]
+    update_rule: UpdateRule
+    optimizer_state: bytes
+    published_at: float  # Unix time of the publisher's clock.

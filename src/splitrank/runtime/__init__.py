@@ -1,0 +1,1 @@
+"""Facilities shared by server processes: TLS, logging, files and the clock."""

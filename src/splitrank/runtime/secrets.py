@@ -1,0 +1,66 @@
+"""The files of a secrets directory."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from splitrank.errors import SplitRankError
+from splitrank.protocol.tokens import TokenKeys
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise SplitRankError(
+            f"cannot read {path}: {error.strerror}; copy it from the output of `splitrank cluster init`"
+        ) from error
+
+
+def load_token_keys(path: Path | str) -> TokenKeys:
+    try:
+        return msgspec.json.decode(read_secret(Path(path)), type=TokenKeys)
+    except msgspec.DecodeError as error:
+        raise SplitRankError(f"{path} is not a token key file: {error}") from error
+
+
+@dataclass(frozen=True, slots=True)
+class SecretFiles:
+    directory: Path
+
+    @property
+    def token_keys(self) -> Path:
+        """Shared with the shop's backend. Gateways reload it when it changes."""
+        return self.directory / "token-keys.json"
+
+    @property
+    def receipt_key(self) -> Path:
+        """Never rotated: a receipt must be verifiable at any later time."""
+        return self.directory / "receipt.key"
+
+    @property
+    def admin_credential(self) -> Path:
+        return self.directory / "admin-credential"
+
+    @property
+    def ca_certificate(self) -> Path:
+        return self.directory / "ca.crt"
+
+    @property
+    def node_certificate(self) -> Path:
+        """For mutual TLS between machines, as server and as client."""
+        return self.directory / "node.crt"
+
+    @property
+    def node_key(self) -> Path:
+        return self.directory / "node.key"
+
+    @property
+    def gateway_certificate(self) -> Path:
+        """Presented to devices. Replace it and its key with a publicly trusted pair in production."""
+        return self.directory / "gateway.crt"
+
+    @property
+    def gateway_key(self) -> Path:
+        return self.directory / "gateway.key"

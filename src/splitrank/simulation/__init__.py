@@ -1,0 +1,1 @@
+"""Simulated fleets, fault injection, the history checker and log replay."""

@@ -1,0 +1,1 @@
+"""The transactional key-value store, on etcd or SQLite."""

@@ -1,0 +1,61 @@
+"""The contract that every store implementation meets."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+
+from splitrank.errors import SplitRankError
+
+MAX_COMMIT_BYTES = 1 << 20
+MAX_COMMIT_OPERATIONS = 100
+
+
+class StoreUnavailableError(SplitRankError):
+    """No answer from a quorum. A commit that raises this may or may not have been applied."""
+
+
+class CorruptRecordError(SplitRankError):
+    """No reachable replica holds the record with a valid checksum."""
+
+
+class Store(ABC):
+    """A linearizable, durable map from keys to values. Every value read has passed a checksum."""
+
+    @abstractmethod
+    async def get_value(self, key: str) -> bytes | None: ...
+
+    @abstractmethod
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        """Return the first `limit` entries in [start_key, end_key), in key order."""
+
+    @abstractmethod
+    async def commit(
+        self,
+        *,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        deleted_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        """Atomically apply the writes if each key in `expected` has that value (None: absent).
+
+        Return True once they are durable on a quorum, and False if a comparison failed.
+        """
+
+    @abstractmethod
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds."""
+
+    @abstractmethod
+    async def get_usage_fraction(self) -> float:
+        """Return the share of the storage quota in use."""
+
+    @abstractmethod
+    async def reclaim_space(self) -> None:
+        """Make the space of deleted and overwritten values reusable."""
+
+    @abstractmethod
+    async def close(self) -> None: ...
+
+
+def get_prefix_range(prefix: str) -> tuple[str, str]:
+    """Return the key range that holds exactly the keys starting with `prefix`."""
+    return prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1)
