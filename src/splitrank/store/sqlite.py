@@ -1,0 +1,139 @@
+"""The store of a single node: one SQLite file, shared by the node's processes."""
+
+import asyncio
+import fcntl
+import sqlite3
+import time
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from splitrank.runtime.files import sync_directory
+from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.store.records import STORE_FORMAT_VERSION, decode_record, encode_record, validate_commit
+
+DEFAULT_QUOTA_BYTES = 8 << 30
+_POLL_INTERVAL_SECONDS = 0.02
+_LOCK_TIMEOUT_SECONDS = 10.0
+
+_Result = TypeVar("_Result")
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    # The switch to WAL mode ignores the busy timeout, so processes take turns to open the file.
+    with path.with_name(f"{path.name}.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        connection = sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS, isolation_level=None)
+        connection.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+            "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, record BLOB NOT NULL);"
+            # This write synchronizes the WAL, which may hold a killed process's unsynchronized commit.
+            f"PRAGMA user_version = {STORE_FORMAT_VERSION};"
+        )
+    sync_directory(path.parent)
+    sync_directory(path.parent.parent)
+    return connection
+
+
+class _ConnectionThread:
+    """A connection that is opened on first use, and the thread that owns it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+
+    async def run_query(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
+        return await asyncio.wrap_future(self._executor.submit(self._run_in_thread, query))
+
+    def _run_in_thread(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
+        try:
+            if self._connection is None:
+                self._connection = _open_database(self._path)
+            return query(self._connection)
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise StoreUnavailableError(f"the store {self._path} is unavailable: {error}") from error
+
+    async def close(self) -> None:
+        await asyncio.wrap_future(self._executor.submit(self._close_in_thread))
+        self._executor.shutdown()
+
+    def _close_in_thread(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+
+def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
+    row = connection.execute("SELECT record FROM records WHERE key = ?", (key,)).fetchone()
+    return None if row is None else decode_record(key, row[0])
+
+
+class SqliteStore(Store):
+    def __init__(self, path: Path, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
+        self._quota_bytes = quota_bytes
+        # Reads have their own connection, so that they never wait behind an fsync.
+        self._reader = _ConnectionThread(path)
+        self._writer = _ConnectionThread(path)
+
+    async def get_value(self, key: str) -> bytes | None:
+        return await self._reader.run_query(lambda connection: _read_value(connection, key))
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        def read_range(connection: sqlite3.Connection) -> list[tuple[str, bytes]]:
+            rows = connection.execute(
+                "SELECT key, record FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
+                (start_key, end_key, limit),
+            ).fetchall()
+            return [(key, decode_record(key, record)) for key, record in rows]
+
+        return await self._reader.run_query(read_range)
+
+    async def commit(
+        self,
+        *,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        deleted_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        validate_commit(expected, puts, deleted_ranges)
+        comparisons = list(expected.items())
+        rows = [(key, encode_record(key, value)) for key, value in puts.items()]
+
+        def apply_commit(connection: sqlite3.Connection) -> bool:
+            with connection:
+                connection.execute("BEGIN IMMEDIATE")
+                if any(_read_value(connection, key) != value for key, value in comparisons):
+                    return False
+                connection.executemany("DELETE FROM records WHERE key >= ? AND key < ?", deleted_ranges)
+                connection.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", rows)
+            return True
+
+        return await self._writer.run_query(apply_commit)
+
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        deadline = time.monotonic() + timeout
+        while (value := await self.get_value(key)) == known_value and time.monotonic() < deadline:
+            await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, deadline - time.monotonic()))
+        return value
+
+    async def get_usage_fraction(self) -> float:
+        def read_used_bytes(connection: sqlite3.Connection) -> int:
+            query = (
+                "SELECT (page_count - freelist_count) * page_size "
+                "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+            )
+            return int(connection.execute(query).fetchone()[0])
+
+        return await self._reader.run_query(read_used_bytes) / self._quota_bytes
+
+    async def reclaim_space(self) -> None:
+        """Freed pages are reusable at once; only the write-ahead log needs to be emptied."""
+        await self._writer.run_query(
+            lambda connection: connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+        )
+
+    async def close(self) -> None:
+        await self._reader.close()
+        await self._writer.close()

@@ -1,0 +1,30 @@
+"""The store groups of a cluster, and which of them holds what."""
+
+from dataclasses import dataclass
+
+from splitrank.config.node import NodeConfig
+from splitrank.store.interface import Store
+from splitrank.store.sqlite import SqliteStore
+
+
+@dataclass(frozen=True, slots=True)
+class Stores:
+    groups: tuple[Store, ...]
+
+    @property
+    def control(self) -> Store:
+        """The group that holds versions, the catalog and membership."""
+        return self.groups[0]
+
+    def get_shard_store(self, shard: int) -> Store:
+        log_groups = self.groups[1:] or self.groups
+        return log_groups[shard % len(log_groups)]
+
+    async def close(self) -> None:
+        for store in self.groups:
+            await store.close()
+
+
+async def open_stores(config: NodeConfig) -> Stores:
+    """Connections are made on first use, so this succeeds while the store is down."""
+    return Stores((SqliteStore(config.data_directory / "store" / "store.sqlite3"),))
