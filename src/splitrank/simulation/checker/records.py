@@ -1,0 +1,155 @@
+"""The records of a history: what devices sent, received and did.
+
+Every time is the harness's Unix time in seconds, never a device's or a server's clock. `device` is the
+harness's index of one app installation. The records of one device are in causal order and in one part.
+Acknowledgments, refusals, outcomes and publications are not records: the checker reads them from the bytes
+of each `Exchange`.
+"""
+
+from enum import IntEnum
+
+import msgspec
+
+
+class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
+    """The base of all records. A history file stores each as a MessagePack array."""
+
+
+class RunSettings(Record):
+    """The first record of every part, equal in all parts of a run."""
+
+    start_time: float  # Start of the measured interval. Earlier records enter safety checks only.
+    end_time: float  # End of the measured interval and start of the drain.
+    time_scale: float = 1.0
+    window_seconds: float = 1.0
+    adoption_bound_seconds: float = 120.0  # Releases later than `end_time` minus this are excluded.
+
+
+class Registration(Record):
+    """Precedes every other record of `device`."""
+
+    device: int
+    has_consent: bool = True
+    is_late: bool = False  # In the late cohort.
+    is_defective: bool = False  # Floods, ignores backoff or poisons: excluded from service metrics.
+    privacy_pair_member: int | None = None  # Twice the pair's index, plus 0 or 1.
+
+
+class Transition(IntEnum):
+    SESSION_START = 0
+    SESSION_END = 1
+    OFFLINE = 2
+    ONLINE = 3
+    CONSENT_WITHDRAWN = 4
+    CONSENT_GIVEN = 5
+    RESTART = 6  # The app was killed and started again from its storage.
+    STORAGE_REPLACED = 7  # Restored from a backup, or emptied: a new version sequence begins.
+
+
+class StateChange(Record):
+    """A registered device is online and outside a session until a record says otherwise."""
+
+    device: int
+    time: float
+    transition: Transition
+
+
+class Origin(IntEnum):
+    DEVICE = 0  # The device's own request.
+    REPLAY = 1  # A well-formed request that the harness sent: a duplicate, a replay or an outcome query.
+    DEFECT = 2  # Deliberately malformed, conflicting or flooding.
+
+
+class Exchange(Record):
+    """One attempt, recorded when it ends: the `send` and its `receive`, if any.
+
+    `response` holds the bytes as the server sent them, before any injected corruption. If the access network
+    lost the response, `status` is 0 and `response` is empty, as they are after a timeout.
+    """
+
+    device: int
+    path: str
+    request: bytes
+    intended_time: float  # When the attempt was due; generator lag counts as latency.
+    end_time: float
+    status: int  # HTTP status, or 0 without a response.
+    response: bytes
+    network_seconds: float = 0.0  # Delay that the simulated access network added.
+    is_network_fault: bool = False  # The access network lost, stalled or corrupted this attempt.
+    origin: Origin = Origin.DEVICE
+    request_head: bytes = b""  # Request line and headers as sent. A sample is enough.
+    response_head_size: int = 0
+
+
+class Train(Record):
+    """One logical upload, recorded once it is in the device's durable queue."""
+
+    device: int
+    time: float
+    upload_id: bytes
+    kind: int  # An UploadKind.
+    base_version: int
+    payload: bytes
+    weights_digest: bytes = b""  # Of the weights that training started from; empty if it did not train.
+    example_feature_space: bytes = b""
+    clipped_delta: bytes = b""  # Little-endian float32, before noise.
+    is_queued: bool = True  # False if the harness sends it only once, so that no retry can conceal a loss.
+
+
+class Install(Record):
+    """The device's active pair changed, or was loaded from storage after a restart."""
+
+    device: int
+    time: float
+    version: int
+    weights_digest: bytes
+    model_feature_space: bytes
+    slate_feature_space: bytes
+
+
+class RankSample(Record):
+    """Everything needed to recompute one order."""
+
+    items: bytes  # ITEM_DTYPE records of the eligible candidates.
+    server_scores: bytes  # Little-endian int32, one for each item.
+    history: bytes  # The serialized history.
+    selected_indexes: tuple[int, ...]  # Indexes into `items` of the tiles returned, in order.
+
+
+class Rank(Record):
+    """One selection of tiles. `version` is 0 if the device has no model."""
+
+    device: int
+    time: float
+    version: int
+    weights_digest: bytes
+    model_feature_space: bytes
+    slate_feature_space: bytes
+    history_feature_space: bytes
+    is_reranked: bool  # False for server order.
+    sample: RankSample | None = None
+
+
+class ItemRemoval(Record):
+    """An acknowledged removal from the catalog. Recorded in every part."""
+
+    time: float
+    item_ids: tuple[str, ...]
+
+
+AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | ItemRemoval
+
+
+class Disturbance(Record):
+    """A fault or an overload. Only the global evaluation needs it."""
+
+    start_time: float
+    end_time: float | None  # None if permanent.
+    is_overload: bool = False
+
+
+class Release(Record):
+    """A version that the harness requested. Only the global evaluation needs it."""
+
+    request_time: float
+    version: int
