@@ -76,9 +76,12 @@ class NodeConfig(Section, frozen=True):
     def address(self) -> NodeAddress:
         return next(node for node in self.nodes if node.name == self.name)
 
+    @property
+    def gateway_scheme(self) -> str:
+        return "https" if self.gateway.tls_enabled else "http"
+
     def get_public_url(self, node: NodeAddress, port: int) -> str:
-        scheme = "https" if self.gateway.tls_enabled else "http"
-        return f"{scheme}://{node.public_host or node.host}:{port}"
+        return f"{self.gateway_scheme}://{node.public_host or node.host}:{port}"
 
 
 def load_node_config(path: Path) -> NodeConfig:

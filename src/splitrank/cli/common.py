@@ -1,0 +1,78 @@
+"""Options and output shared by the commands.
+
+Conventions: a command imports heavy modules inside its function, so that `--help` is quick; its docstring
+ends with an example; it raises SplitRankError for a one-line error; a command that reports takes `--json`.
+"""
+
+import asyncio
+import contextlib
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
+from rich.table import Table
+
+if TYPE_CHECKING:
+    from splitrank.cluster.operator import Operator
+
+DEFAULT_CLUSTER_DIRECTORY = Path("splitrank-data")
+DEFAULT_CONFIG_PATH = DEFAULT_CLUSTER_DIRECTORY / "node-1" / "node.toml"
+
+ConfigOption = Annotated[
+    Path, typer.Option("--config", envvar="SPLITRANK_CONFIG", help="Configuration file of any node.")
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+
+ResultT = TypeVar("ResultT")
+
+# Markup is off because catalog text is printed.
+console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
+error_console = Console(stderr=True, markup=False, highlight=False, emoji=False, soft_wrap=True)
+
+
+def print_json(result: object) -> None:
+    sys.stdout.write(msgspec.json.format(msgspec.json.encode(result)).decode() + "\n")
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    table = Table(*headers, box=None, pad_edge=False)
+    for row in rows:
+        table.add_row(*map(str, row))
+    console.print(table, soft_wrap=False)
+
+
+@contextlib.contextmanager
+def show_progress() -> Iterator[Callable[[str, float], None]]:
+    """Yield `report_progress(stage, fraction)`, which draws a bar on a terminal and logs stages elsewhere."""
+    columns = (
+        SpinnerColumn(),
+        TextColumn("{task.description}", markup=False),
+        BarColumn(),
+        TimeElapsedColumn(),
+    )
+    with Progress(*columns, console=error_console, transient=True, disable=not sys.stderr.isatty()) as bar:
+        task_id = bar.add_task("", total=1)
+
+        def report_progress(stage: str, fraction: float) -> None:
+            if bar.disable and stage != bar.tasks[0].description:
+                error_console.print(f"{stage} ...")
+            bar.update(task_id, description=stage, completed=min(fraction, 0.999))
+
+        yield report_progress
+
+
+def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
+    """Connect to the cluster of `config_path`, and return the result of `action`."""
+    from splitrank.cluster.operator import open_operator
+    from splitrank.config.node import load_node_config
+
+    async def run_action() -> ResultT:
+        async with open_operator(load_node_config(config_path)) as operator:
+            return await action(operator)
+
+    return asyncio.run(run_action())

@@ -1,0 +1,53 @@
+"""Starting and stopping the processes of a node."""
+
+import asyncio
+import contextlib
+import os
+import sys
+from collections.abc import Mapping, Sequence
+from enum import StrEnum
+from pathlib import Path
+from typing import IO
+
+_SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+class Role(StrEnum):
+    SUPERVISOR = "supervisor"
+    GATEWAY = "gateway"
+    AGGREGATOR = "aggregator"
+    CONTROL = "control"
+
+
+async def start_child(
+    role: Role,
+    config_path: Path,
+    *,
+    environment: Mapping[str, str],
+    command_prefix: Sequence[str] = (),
+    log_file: IO[bytes] | None = None,
+) -> asyncio.subprocess.Process:
+    """Start a process that exits when its standard input closes, so that it never outlives its parent.
+
+    A supervisor leads a new process group, which its own children join.
+    """
+    return await asyncio.create_subprocess_exec(
+        *command_prefix,
+        *(sys.executable, "-P", "-m", "splitrank.cluster.entry", role, config_path),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=log_file,
+        stderr=log_file,
+        env={**os.environ, **_SINGLE_THREADED_NUMPY, **environment},
+        start_new_session=role is Role.SUPERVISOR,
+    )
+
+
+async def stop_child(process: asyncio.subprocess.Process, timeout: float) -> None:
+    """Send SIGTERM, then SIGKILL after `timeout` seconds."""
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+    try:
+        await asyncio.wait_for(process.wait(), timeout)
+    except TimeoutError:
+        process.kill()
+        await process.wait()

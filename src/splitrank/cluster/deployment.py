@@ -1,0 +1,56 @@
+"""Creation of the configuration and secrets of every node of a cluster."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.runtime.files import write_atomically
+
+CONFIG_FILE_NAME = "node.toml"
+SECRETS_DIRECTORY_NAME = "secrets"
+
+
+def get_node_name(index: int) -> str:
+    return f"node-{index + 1}"
+
+
+def write_cluster_files(
+    directory: Path, addresses: Sequence[NodeAddress], settings: Mapping[str, Any]
+) -> list[Path]:
+    """Write `directory/NAME/` for each node, and return the paths of the configuration files.
+
+    `settings` holds keys and tables of the configuration file. The store is SQLite for one node and etcd
+    for more, unless `settings` selects one.
+    """
+    if len(addresses) in (0, 2):
+        raise ConfigError(
+            f"a cluster has 1 node or at least 3, so that a majority survives a failure; got {len(addresses)}"
+        )
+    common_settings = {
+        "nodes": msgspec.to_builtins(addresses),
+        "data_directory": "data",
+        "secrets_directory": SECRETS_DIRECTORY_NAME,
+        **settings,
+        "store": {"backend": "sqlite" if len(addresses) == 1 else "etcd", **settings.get("store", {})},
+    }
+    try:
+        configs = [
+            msgspec.convert(
+                {**common_settings, "name": address.name}, NodeConfig, dec_hook=lambda _, value: Path(value)
+            )
+            for address in addresses
+        ]
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
+    config_paths = [directory / config.name / CONFIG_FILE_NAME for config in configs]
+    if any(path.exists() for path in config_paths):
+        raise ConfigError(f"{directory} already holds a cluster and its keys; choose another directory")
+    cluster_secrets = generate_cluster_secrets()
+    for config, path in zip(configs, config_paths, strict=True):
+        write_node_secrets(cluster_secrets, config.address, path.parent / SECRETS_DIRECTORY_NAME)
+        write_atomically(path, format_node_config(config).encode())
+    return config_paths

@@ -1,0 +1,56 @@
+"""Entry point of a node's processes: `python -m splitrank.cluster.entry ROLE CONFIG_PATH`.
+
+Each role imports only its own modules, which keeps start-up time and memory low.
+"""
+
+import contextlib
+import logging
+import sys
+from pathlib import Path
+
+import uvloop
+
+from splitrank.cluster.children import Role
+from splitrank.config.node import NodeConfig, load_node_config
+from splitrank.errors import SplitRankError
+from splitrank.runtime.logs import configure_logging
+from splitrank.runtime.signals import run_until_terminated
+from splitrank.store.stores import open_stores
+
+logger = logging.getLogger(__name__)
+
+
+async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
+    if role is Role.SUPERVISOR:
+        from splitrank.cluster.supervisor import run_node
+
+        return await run_node(config, config_path)
+    async with contextlib.AsyncExitStack() as stack:
+        stores = await open_stores(config)
+        stack.push_async_callback(stores.close)
+        if role is Role.GATEWAY:
+            from splitrank.gateway.worker import run_gateway_worker
+
+            return await run_gateway_worker(config, stores)
+        if role is Role.AGGREGATOR:
+            from splitrank.aggregation.service import run_aggregator
+
+            return await run_aggregator(config, stores)
+        from splitrank.cluster.control import run_control
+
+        return await run_control(config, stores)
+
+
+def main() -> None:
+    role, config_path = Role(sys.argv[1]), Path(sys.argv[2])
+    config = load_node_config(config_path)
+    configure_logging(node_name=config.name, role=role)
+    try:
+        uvloop.run(run_until_terminated(_run_role(role, config, config_path), watch_parent=True))
+    except Exception as error:
+        logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

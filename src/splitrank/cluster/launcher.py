@@ -1,0 +1,189 @@
+"""A whole cluster on one machine: each node is a process group with its own directory."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import psutil
+
+from splitrank.cluster.children import Role, start_child, stop_child
+from splitrank.cluster.deployment import CONFIG_FILE_NAME, get_node_name, write_cluster_files
+from splitrank.cluster.ports import check_ports, reserve_port_block
+from splitrank.cluster.probes import is_gateway_ready
+from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
+from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import GatewayAddress
+from splitrank.runtime.secrets import SecretFiles
+
+_STOP_TIMEOUT_SECONDS = 30.0
+_POLL_INTERVAL_SECONDS = 0.1
+
+
+class LocalNode:
+    """`command_prefix`, `environment` and `cores` take effect at the next start."""
+
+    def __init__(self, config_path: Path) -> None:
+        self.config_path = config_path
+        self.config: NodeConfig = load_node_config(config_path)
+        self.log_path = config_path.with_name("node.log")
+        self.command_prefix: Sequence[str] = ()
+        self.environment: dict[str, str] = {}
+        self.cores: Sequence[int] = ()
+        self.process: asyncio.subprocess.Process | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.returncode is None
+
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the supervisor and all its descendants, etcd included."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if self.process is not None and self.is_running:
+                supervisor = psutil.Process(self.process.pid)
+                return [supervisor, *supervisor.children(recursive=True)]
+        return []
+
+    async def start(self) -> None:
+        pinning = ["taskset", "--cpu-list", ",".join(map(str, self.cores))] if self.cores else []
+        with self.log_path.open("ab") as log_file:
+            self.process = await start_child(
+                Role.SUPERVISOR,
+                self.config_path,
+                environment=self.environment,
+                command_prefix=[*self.command_prefix, *pinning],
+                log_file=log_file,
+            )
+
+    def send_signal(self, signal_number: int) -> None:
+        """Signal every process of the node."""
+        if self.process is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.process.pid, signal_number)
+
+    async def kill(self) -> None:
+        """Send SIGKILL to every process, and wait until they have released their ports and locks."""
+        processes = self.list_processes()
+        self.send_signal(signal.SIGKILL)
+        if self.process is not None:
+            await self.process.wait()
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    await asyncio.sleep(_POLL_INTERVAL_SECONDS / 10)
+        self.process = None
+
+    async def stop(self) -> None:
+        """Stop gracefully, also if paused."""
+        if self.process is not None:
+            self.send_signal(signal.SIGCONT)
+            await stop_child(self.process, _STOP_TIMEOUT_SECONDS)
+            await self.kill()
+
+    def check_running(self) -> None:
+        """Raise, with the last log line, if the supervisor has exited by itself."""
+        if self.process is not None and not self.is_running:
+            last_line = self.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+            raise SplitRankError(f"{self.config.name} exited; last line of {self.log_path}: {last_line}")
+
+
+class LocalCluster:
+    """As a context manager, starts every node on entry and leaves no process behind on exit."""
+
+    def __init__(self, directory: Path, reservations: Sequence[socket.socket] = ()) -> None:
+        """Open the cluster that `create` wrote to `directory`."""
+        directory = directory.resolve()
+        addresses = load_node_config(directory / get_node_name(0) / CONFIG_FILE_NAME).nodes
+        self.nodes = [LocalNode(directory / address.name / CONFIG_FILE_NAME) for address in addresses]
+        self._reservations = reservations
+
+    @classmethod
+    def create(
+        cls,
+        directory: Path,
+        *,
+        node_count: int = 1,
+        base_port: int | None = None,
+        hosts: Sequence[str] = (),
+        settings: Mapping[str, Any] | None = None,
+    ) -> Self:
+        """Write a new cluster, on free ports unless `base_port` is given.
+
+        `settings` holds keys and tables of the configuration file. Unless it says otherwise, each node has
+        one gateway worker, without TLS. `hosts` replaces the loopback address of each node.
+        """
+        blocks = [reserve_port_block() for _ in range(node_count if base_port is None else 0)]
+        addresses = [
+            NodeAddress(
+                name=get_node_name(index),
+                host=hosts[index] if hosts else "127.0.0.1",
+                base_port=blocks[index][0] if base_port is None else base_port + index * PORTS_PER_NODE,
+            )
+            for index in range(node_count)
+        ]
+        settings = settings or {}
+        gateway_settings = {"worker_count": 1, "tls_enabled": False, **settings.get("gateway", {})}
+        write_cluster_files(directory, addresses, {**settings, "gateway": gateway_settings})
+        return cls(directory, [reservation for _, reservation in blocks])
+
+    @property
+    def config(self) -> NodeConfig:
+        """The first node's configuration, which also serves an `Operator`."""
+        return self.nodes[0].config
+
+    @property
+    def gateways(self) -> list[GatewayAddress]:
+        return [
+            GatewayAddress(
+                self.config.get_public_url(node, node.gateway_port),
+                self.config.get_public_url(node, node.first_slate_port),
+            )
+            for node in self.config.nodes
+        ]
+
+    @property
+    def gateway_urls(self) -> list[str]:
+        return [gateway.url for gateway in self.gateways]
+
+    @property
+    def secret_files(self) -> SecretFiles:
+        return SecretFiles(self.config.secrets_directory)
+
+    async def start(self) -> None:
+        for node in self.nodes:
+            if not node.command_prefix:  # A prefix may move the node to another network namespace.
+                check_ports(node.config)
+        for node in self.nodes:
+            await node.start()
+
+    async def stop(self) -> None:
+        await asyncio.gather(*(node.stop() for node in self.nodes))
+
+    async def wait_until_ready(self, timeout: float = 120.0) -> None:
+        """Wait until every started node serves slates, which requires an imported catalog."""
+        deadline = asyncio.get_running_loop().time() + timeout
+        for node in self.nodes:
+            while node.process is not None and not await is_gateway_ready(node.config):
+                node.check_running()
+                if asyncio.get_running_loop().time() > deadline:
+                    raise SplitRankError(
+                        f"{node.config.name} not ready after {timeout} s; see {node.log_path}"
+                    )
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def __aenter__(self) -> Self:
+        try:
+            await self.start()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.stop()
+        for reservation in self._reservations:
+            reservation.close()

@@ -1,0 +1,20 @@
+"""Operating system resources of this process."""
+
+import os
+import resource
+import sys
+
+
+def get_available_cores() -> list[int]:
+    """Return the cores on which this process may run."""
+    if sys.platform == "linux":
+        return sorted(os.sched_getaffinity(0))
+    return list(range(os.cpu_count() or 1))
+
+
+def raise_open_file_limit() -> int:
+    """Raise the soft limit on file descriptors as far as allowed, and return it."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = 10240 if hard_limit == resource.RLIM_INFINITY else hard_limit  # macOS refuses infinity.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    return limit

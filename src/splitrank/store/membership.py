@@ -1,0 +1,95 @@
+"""Node liveness and the operator's switches, as every process sees them through the store."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
+
+HEARTBEAT_INTERVAL_SECONDS = 1.0
+MAX_MISSED_HEARTBEATS = 3
+
+# One range read returns the switches and all heartbeats.
+_PREFIX = "membership/"
+_CONTROLS_KEY = _PREFIX + "controls"
+_HEARTBEAT_PREFIX = _PREFIX + "heartbeats/"
+_MAX_ENTRY_COUNT = 4096
+
+
+class Controls(msgspec.Struct, frozen=True):
+    is_training_enabled: bool = True
+    is_reranking_enabled: bool = True
+
+
+class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
+    sent_at: float  # Unix time of the sender's clock.
+    is_ready: bool  # Whether the node's gateway serves slates.
+
+
+def _decode_controls(value: bytes | None) -> Controls:
+    return Controls() if value is None else msgspec.msgpack.decode(value, type=Controls)
+
+
+async def update_controls(store: Store, **changes: bool) -> Controls:
+    """Set the given fields of `Controls`, keeping concurrent changes to the others."""
+    while True:
+        value = await store.get_value(_CONTROLS_KEY)
+        controls = msgspec.structs.replace(_decode_controls(value), **changes)
+        puts = {_CONTROLS_KEY: msgspec.msgpack.encode(controls)}
+        if await store.commit(expected={_CONTROLS_KEY: value}, puts=puts):
+            return controls
+
+
+async def send_heartbeat(store: Store, node_name: str, *, is_ready: bool) -> None:
+    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready))
+    await store.commit(expected={}, puts={_HEARTBEAT_PREFIX + node_name: value})
+
+
+class MembershipFollower:
+    """Polls the store, and keeps its last view while the store is down.
+
+    A node is alive while its heartbeat changes between polls, so clocks need not agree. They are compared
+    only on the first poll, which has no earlier heartbeat.
+    """
+
+    def __init__(self, config: NodeConfig, store: Store) -> None:
+        self._nodes = config.nodes
+        self._store = store
+        self._heartbeats: dict[str, Heartbeat] = {}
+        self._missed_counts: dict[str, int] = {}
+        self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Alive and ready; never empty.
+        self.controls = Controls()
+        self.has_polled = False  # Until then, `controls` holds the defaults and not the operator's choice.
+
+    def is_alive(self, node_name: str) -> bool:
+        return self._missed_counts.get(node_name, MAX_MISSED_HEARTBEATS) < MAX_MISSED_HEARTBEATS
+
+    def is_ready(self, node_name: str) -> bool:
+        return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
+
+    async def poll_store(self) -> None:
+        entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
+        self.controls = _decode_controls(entries.pop(_CONTROLS_KEY, None))
+        for key, value in entries.items():
+            heartbeat = msgspec.msgpack.decode(value, type=Heartbeat)
+            self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), heartbeat)
+        self.live_nodes = tuple(node for node in self._nodes if self.is_ready(node.name)) or self.live_nodes
+        self.has_polled = True
+
+    async def run(self) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
+                await self.poll_store()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat) -> None:
+        previous = self._heartbeats.get(node_name)
+        if previous is None:
+            missed_count = int(abs(time.time() - heartbeat.sent_at) / HEARTBEAT_INTERVAL_SECONDS)
+        else:
+            missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
+        self._heartbeats[node_name] = heartbeat
+        self._missed_counts[node_name] = missed_count

@@ -1,0 +1,60 @@
+import ast
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import splitrank
+
+SOURCE_DIRECTORY = Path(splitrank.__file__).parent
+PURE = {"errors", "protocol", "model", "privacy"}
+SERVER_BASE = PURE | {"config", "runtime", "store"}
+SERVER = SERVER_BASE | {"catalog", "aggregation", "gateway", "cluster"}
+ALLOWED_IMPORTS = {
+    "protocol": {"errors"},
+    "model": {"errors", "protocol"},
+    "privacy": {"errors", "protocol"},
+    "device": PURE,
+    "config": PURE,
+    "runtime": PURE | {"config"},
+    "store": {"errors", "protocol", "config", "runtime"},
+    "catalog": SERVER_BASE,
+    "aggregation": SERVER_BASE,
+    "gateway": SERVER_BASE | {"catalog", "aggregation"},
+    "cluster": SERVER,
+    "simulation": SERVER | {"device"},
+    "cli": SERVER | {"device", "simulation"},
+}
+IO_MODULES = {"asyncio", "socket", "ssl", "sqlite3", "pathlib", "subprocess", "aiohttp"}
+
+
+def list_imports(package):
+    for path in (SOURCE_DIRECTORY / package).rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                yield from (alias.name.split(".") for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                assert node.level == 0, f"relative import in {path}"
+                yield from ([*node.module.split("."), alias.name] for alias in node.names)
+
+
+def test_every_package_has_a_rule():
+    assert {path.parent.name for path in SOURCE_DIRECTORY.glob("*/__init__.py")} == set(ALLOWED_IMPORTS)
+
+
+@pytest.mark.parametrize("package", ALLOWED_IMPORTS)
+def test_package_imports_only_lower_layers(package):
+    imported = {parts[1] for parts in list_imports(package) if parts[0] == "splitrank"}
+    assert imported - {package} <= ALLOWED_IMPORTS[package]
+
+
+@pytest.mark.parametrize("package", ["protocol", "model", "privacy"])
+def test_pure_package_imports_no_io_module(package):
+    assert not {parts[0] for parts in list_imports(package)} & IO_MODULES
+
+
+def test_device_loads_no_server_dependency():
+    program = "import sys, splitrank.device; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert not {"cryptography", "grpc", "aiohttp", "scipy", "prometheus_client"} & set(modules)
