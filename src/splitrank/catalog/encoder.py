@@ -1,0 +1,230 @@
+"""The item encoder: catalog items to feature records, with no download and no store.
+
+Category, brand and price have their own fields, so the vector describes only what distinguishes an item
+within its category. It comes from the shop's own vector if the item has one, and otherwise from its title.
+"""
+
+import hashlib
+import math
+import re
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import sparse
+
+from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogError, CatalogItem
+from splitrank.protocol.items import (
+    ITEM_DTYPE,
+    PRICE_BUCKETS_PER_DOUBLING,
+    VECTOR_DIMENSION,
+    ItemArray,
+    pack_vectors,
+)
+
+POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
+UNRANKED_POPULARITY = 128
+
+_PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
+_CATEGORY_BUCKET_COUNT = 1 << 16
+_SAMPLE_SIZE = 50_000
+_BATCH_SIZE = 20_000
+_MAX_VOCABULARY_SIZE = 20_000
+_POWER_ITERATION_COUNT = 6
+_MEAN_SHRINKAGE_COUNT = 8  # Pseudo-count that keeps a small category's mean from cancelling its items.
+_TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|[^\W_\u3040-\u30ff\u3400-\u9fff]+")
+
+Matrix = NDArray[np.float32]
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ItemEncoder:
+    """Fitted once per feature space; later items, brands and categories encode into the same space."""
+
+    seed: bytes
+    vocabulary: dict[str, int]
+    token_vectors: Matrix  # One row for each vocabulary entry.
+    shop_projection: Matrix  # One row for each coordinate of the shop's vectors; none if it has none.
+    category_means: Matrix  # Indexed by [has a shop vector, category bucket].
+
+    def encode_items(self, items: Sequence[CatalogItem]) -> ItemArray:
+        """Return the records of `items`, with `item_number` set to the index in `items`."""
+        records = np.zeros(len(items), ITEM_DTYPE)
+        records["item_number"] = np.arange(len(items))
+        for start in range(0, len(items), _BATCH_SIZE):
+            batch, batch_records = items[start : start + _BATCH_SIZE], records[start : start + _BATCH_SIZE]
+            batch_records["category"] = [compute_bucket(item.category) for item in batch]
+            batch_records["department"] = [_compute_department(item.category) for item in batch]
+            batch_records["brand"] = [compute_bucket(item.brand) for item in batch]
+            batch_records["price_bucket"] = [_compute_price_bucket(item.price) for item in batch]
+            batch_records["popularity"] = [_compute_popularity(item.sales_rank) for item in batch]
+            batch_records["vector"] = pack_vectors(self._compute_vectors(batch, batch_records["category"]))
+        return records
+
+    def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:
+        """Return the vectors before centring, and 1 for each that came from the shop's vector."""
+        vectors = _normalize_rows(_build_token_matrix(items, self.vocabulary) @ self.token_vectors)
+        sources = np.zeros(len(items), np.intp)
+        if len(self.shop_projection):
+            sources[:] = [bool(item.vector) for item in items]
+            shop_vectors = _read_shop_vectors(items, len(self.shop_projection))
+            vectors[sources == 1] = shop_vectors @ self.shop_projection
+        return vectors, sources
+
+    def _compute_vectors(self, items: Sequence[CatalogItem], categories: NDArray[np.uint16]) -> Matrix:
+        vectors, sources = self.project_items(items)
+        undescribed = np.flatnonzero(~vectors.any(axis=1))
+        vectors -= self.category_means[sources, categories]
+        # An item with nothing to describe it is similar only to items with the same title.
+        texts = [items[index].title or items[index].item_id for index in undescribed]
+        noise = b"".join(
+            hashlib.shake_128(self.seed + text.encode()).digest(VECTOR_DIMENSION) for text in texts
+        )
+        vectors[undescribed] = np.frombuffer(noise, np.int8).reshape(-1, VECTOR_DIMENSION) + 0.5
+        return _normalize_rows(vectors)
+
+
+def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray:
+    """Return the records of `items` in a feature space fitted to them. Each `seed` gives other vectors."""
+    return fit_encoder(items, seed).encode_items(items)
+
+
+def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
+    rng = np.random.default_rng([len(seed), *seed])
+    sample = [items[index] for index in rng.permutation(len(items))[:_SAMPLE_SIZE]]
+    categories = np.array([compute_bucket(item.category) for item in sample], np.intp)
+    vocabulary, token_vectors = _fit_token_vectors(sample, categories, rng)
+    encoder = ItemEncoder(
+        seed=seed,
+        vocabulary=vocabulary,
+        token_vectors=token_vectors,
+        shop_projection=_fit_shop_projection(sample, categories, rng),
+        category_means=np.zeros((2, _CATEGORY_BUCKET_COUNT, VECTOR_DIMENSION), np.float32),
+    )
+    vectors, sources = encoder.project_items(sample)
+    for source in (0, 1):
+        selected = sources == source
+        encoder.category_means[source] = _compute_category_means(vectors[selected], categories[selected])
+    return encoder
+
+
+@lru_cache(maxsize=1 << 16)
+def compute_bucket(name: str) -> int:
+    """Return the 16-bit bucket of a category or brand; 0 if `name` is empty."""
+    return 1 + zlib.crc32(name.casefold().encode()) % 0xFFFF if name else 0
+
+
+@lru_cache(maxsize=1 << 16)
+def _compute_department(category: str) -> int:
+    return 1 + compute_bucket(category.rsplit(CATEGORY_SEPARATOR, 1)[0]) % 0xFF if category else 0
+
+
+def _compute_price_bucket(price: str) -> int:
+    if not price:
+        return 0
+    doublings = math.log2(min(max(float(price), 1e-3), 1e9))
+    return min(max(_PRICE_BUCKET_OF_ONE + round(doublings * PRICE_BUCKETS_PER_DOUBLING), 1), 255)
+
+
+def _compute_popularity(sales_rank: int | None) -> int:
+    if sales_rank is None:
+        return UNRANKED_POPULARITY
+    return max(255 - round(math.log2(sales_rank) * POPULARITY_PER_DOUBLING), 0)
+
+
+def _tokenize_text(text: str) -> set[str]:
+    """Return the words of `text` without a plural "s". Each Chinese or Japanese character is a word."""
+    return {word.removesuffix("s") for word in _TOKEN_PATTERN.findall(text.casefold())}
+
+
+_tokenize_name = lru_cache(maxsize=1 << 16)(_tokenize_text)
+
+
+def _extract_style_tokens(item: CatalogItem) -> set[str]:
+    return _tokenize_text(item.title) - _tokenize_name(item.category) - _tokenize_name(item.brand)
+
+
+def _build_token_matrix(items: Sequence[CatalogItem], vocabulary: dict[str, int]) -> sparse.csr_array:
+    columns: list[int] = []
+    row_ends = [0]
+    for item in items:
+        columns += [vocabulary[token] for token in _extract_style_tokens(item) if token in vocabulary]
+        row_ends.append(len(columns))
+    matrix = sparse.csr_array(
+        (np.ones(len(columns), np.float32), columns, row_ends), shape=(len(items), len(vocabulary))
+    )
+    matrix.sort_indices()  # Set order varies between processes, and would change the rounding of sums.
+    return matrix
+
+
+def _fit_token_vectors(
+    sample: Sequence[CatalogItem], categories: NDArray[np.intp], rng: np.random.Generator
+) -> tuple[dict[str, int], Matrix]:
+    """Latent semantic analysis within categories, plus a random direction for what it leaves of a token.
+
+    The first makes words that occur together similar. The second keeps a shared rare word visible.
+    """
+    counts = Counter(token for item in sample for token in _extract_style_tokens(item))
+    repeated_tokens = [token for token, count in counts.items() if count > 1]
+    tokens = sorted(repeated_tokens, key=lambda token: (-counts[token], token))[:_MAX_VOCABULARY_SIZE]
+    vocabulary = {token: index for index, token in enumerate(tokens)}
+    weights = np.log((1 + len(sample)) / np.array([counts[token] for token in tokens], np.float32))
+    matrix = _build_token_matrix(sample, vocabulary) @ sparse.diags_array(weights)
+    components = _fit_components(matrix, categories, rng)
+    residual_norms = np.sqrt(np.maximum(1 - np.sum(components**2, axis=1, keepdims=True), 0))
+    residuals = _normalize_rows(rng.standard_normal(components.shape, np.float32)) * residual_norms
+    return vocabulary, np.asarray((components + 0.25 * residuals) * weights[:, None], np.float32)
+
+
+def _fit_shop_projection(
+    sample: Sequence[CatalogItem], categories: NDArray[np.intp], rng: np.random.Generator
+) -> Matrix:
+    has_vector = np.array([bool(item.vector) for item in sample], np.bool_)
+    if not has_vector.any():
+        return np.zeros((0, VECTOR_DIMENSION), np.float32)
+    dimension = len(sample[int(has_vector.argmax())].vector) // 4
+    return _fit_components(_read_shop_vectors(sample, dimension), categories[has_vector], rng)
+
+
+def _fit_components(
+    matrix: Matrix | sparse.csr_array, categories: NDArray[np.intp], rng: np.random.Generator
+) -> Matrix:
+    """Return a randomly rotated basis of the principal subspace of the variance within categories."""
+    basis = rng.standard_normal((matrix.shape[1], VECTOR_DIMENSION), np.float32)
+    for _ in range(_POWER_ITERATION_COUNT):
+        projected = matrix @ basis
+        basis = np.linalg.qr(
+            matrix.T @ (projected - _compute_category_means(projected, categories)[categories])
+        ).Q
+    rotation = np.linalg.qr(rng.standard_normal((VECTOR_DIMENSION, VECTOR_DIMENSION))).Q
+    return np.asarray(basis @ rotation[: basis.shape[1]], np.float32)
+
+
+def _compute_category_means(vectors: Matrix, categories: NDArray[np.intp]) -> Matrix:
+    """Return the mean of each category bucket, shrunk toward the overall mean."""
+    overall_mean = vectors.sum(axis=0) / (len(vectors) + 1)
+    sums = np.tile(overall_mean * _MEAN_SHRINKAGE_COUNT, (_CATEGORY_BUCKET_COUNT, 1))
+    np.add.at(sums, categories, vectors)
+    counts = np.bincount(categories, minlength=_CATEGORY_BUCKET_COUNT) + _MEAN_SHRINKAGE_COUNT
+    return np.asarray(sums / counts[:, None], np.float32)
+
+
+def _read_shop_vectors(items: Sequence[CatalogItem], dimension: int) -> Matrix:
+    """Return the unit vectors of the items that have one."""
+    for item in items:
+        if len(item.vector) not in (0, 4 * dimension):
+            raise CatalogError(
+                f"item {item.item_id!r}: vector must have {dimension} coordinates like the catalog's others, "
+                f"got {len(item.vector) // 4}"
+            )
+    vectors = np.frombuffer(b"".join(item.vector for item in items), "<f4").reshape(-1, dimension)
+    return _normalize_rows(vectors.astype(np.float64))
+
+
+def _normalize_rows(vectors: NDArray[np.floating]) -> Matrix:
+    norms = np.linalg.norm(vectors, axis=1, keepdims=True)
+    return np.asarray(vectors / np.maximum(norms, 1e-30), np.float32)
