@@ -1,0 +1,166 @@
+"""One HTTP/1.1 connection. TLS runs over memory buffers because asyncio's own cannot resume a session."""
+
+import asyncio
+import contextlib
+import ssl
+from typing import NamedTuple, cast
+
+import httptools
+
+from splitrank.device.gateways import Endpoint
+from splitrank.protocol.messages import CONTENT_TYPE, MAX_RESPONSE_BYTES
+
+_MAX_HEADER_BYTES = 16384
+_TLS_RECORD_BYTES = 16384
+
+
+class HttpResponse(NamedTuple):
+    status: int
+    body: bytes
+    wire: bytes  # Status line, headers and body, as received after decryption.
+
+
+def format_request(endpoint: Endpoint, path: str, body: bytes) -> bytes:
+    """Return every byte that the device sends for one request."""
+    head = (
+        f"POST {endpoint.path_prefix}{path} HTTP/1.1\r\nHost: {endpoint.authority}\r\n"
+        f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
+    )
+    return head.encode() + body
+
+
+class _ResponseParser:
+    """Collects one response from httptools' callbacks."""
+
+    def __init__(self) -> None:
+        self._parser = httptools.HttpResponseParser(self)
+        self._wire = bytearray()
+        self._body = bytearray()
+        self.response: HttpResponse | None = None
+        self.is_keep_alive = False
+
+    def feed(self, received: bytes) -> None:
+        self._wire += received
+        if len(self._wire) > MAX_RESPONSE_BYTES + _MAX_HEADER_BYTES:
+            raise ConnectionError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
+        try:
+            self._parser.feed_data(received)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            raise ConnectionError(f"invalid HTTP response: {error}") from error
+
+    def release(self) -> None:
+        del self._parser  # It refers to this object; without the cycle both are freed at once.
+
+    def on_body(self, chunk: bytes) -> None:
+        self._body += chunk
+
+    def on_message_complete(self) -> None:
+        if self.response is None:
+            self.response = HttpResponse(self._parser.get_status_code(), bytes(self._body), bytes(self._wire))
+            self.is_keep_alive = self._parser.should_keep_alive()
+
+
+class Connection(asyncio.Protocol):
+    """Each coroutine takes one round trip and raises OSError on failure.
+
+    A simulator subclasses it to record bytes and to inject delay or loss.
+    """
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self.is_open = False
+        self.has_response_started = False
+        self.tls: ssl.SSLObject | None = None
+        self._transport: asyncio.Transport | None = None
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._waiter: asyncio.Future[None] | None = None
+
+    async def connect(self) -> None:
+        await asyncio.get_running_loop().create_connection(lambda: self, self.endpoint.host, self.endpoint.port)
+
+    async def start_tls(self, context: ssl.SSLContext, session: ssl.SSLSession | None) -> None:
+        self.tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_hostname=self.endpoint.host, session=session
+        )
+        while True:
+            try:
+                self.tls.do_handshake()
+                return  # The Finished message leaves with the request, in one packet.
+            except ssl.SSLWantReadError:
+                self._write(self._outgoing.read())
+                await self._wait_for_bytes()
+
+    async def exchange(self, request: bytes) -> HttpResponse:
+        """Send `request`, the output of `format_request`, and return its response."""
+        self.has_response_started = False
+        if self.tls is not None:
+            self.tls.write(request)
+            request = self._outgoing.read()
+        self._write(request)
+        parser = _ResponseParser()
+        try:
+            while parser.response is None:
+                await self._wait_for_bytes()
+                if received := self._read():
+                    self.has_response_started = True
+                    parser.feed(received)
+        finally:
+            parser.release()
+        if not parser.is_keep_alive:
+            self.close()
+        return parser.response
+
+    def close(self) -> None:
+        if self.tls is not None:
+            # OpenSSL invalidates the session of a connection that is freed without a close_notify.
+            with contextlib.suppress(OSError):
+                self.tls.unwrap()
+        if self._transport is not None and self.is_open:
+            self._transport.write(self._outgoing.read())
+            self._transport.abort()
+        self.is_open = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.is_open = True
+
+    def data_received(self, data: bytes) -> None:
+        self._incoming.write(data)
+        if self._incoming.pending > MAX_RESPONSE_BYTES or (self._waiter is None and self.tls is None):
+            self.close()  # Bytes that no request asked for.
+        self._wake()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_open = False
+        self._transport = None
+        self._wake()
+
+    def _wake(self) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(None)
+
+    def _write(self, outgoing: bytes) -> None:
+        if self._transport is not None and self.is_open:
+            self._transport.write(outgoing)
+
+    def _read(self) -> bytes:
+        if self.tls is None:
+            return self._incoming.read()
+        chunks = []
+        with contextlib.suppress(ssl.SSLWantReadError):
+            while chunk := self.tls.read(_TLS_RECORD_BYTES):
+                chunks.append(chunk)
+            self.close()  # The peer sent close_notify.
+            self._incoming.read()
+        return b"".join(chunks)
+
+    async def _wait_for_bytes(self) -> None:
+        while not self._incoming.pending:
+            if not self.is_open:
+                raise ConnectionError(f"{self.endpoint.authority} closed the connection")
+            self._waiter = asyncio.get_running_loop().create_future()
+            try:
+                await self._waiter
+            finally:
+                self._waiter = None

@@ -1,0 +1,27 @@
+"""What the state machine hands to a transport, and what it gets back."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from splitrank.protocol.messages import GatewayAddress
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Request:
+    """One POST. Every request is idempotent, so a transport may send it to more than one gateway."""
+
+    path: str  # SYNC_PATH or UPLOADS_PATH.
+    body: bytes
+    gateways: tuple[GatewayAddress, ...]  # In order of preference.
+    is_first_slate: bool  # Send it to `first_slate_url`.
+    due_time: float  # When the attempt was due, on the device's monotonic clock.
+    failure_count: int  # Consecutive failures before this attempt; 0 starts a new logical request.
+
+    def get_url(self, gateway: GatewayAddress) -> str:
+        return gateway.first_slate_url if self.is_first_slate else gateway.url
+
+
+class Response(NamedTuple):
+    status: int
+    body: bytes
+    gateway: GatewayAddress  # The gateway that answered.

@@ -1,0 +1,56 @@
+"""When to send: the sync timer and retry backoff. Both depend on presence and responses only."""
+
+import math
+from random import Random
+
+from splitrank.device.clock import Clock
+
+SYNC_JITTER_FRACTION = 0.25
+DEFAULT_SYNC_INTERVAL_SECONDS = 60.0
+MIN_SYNC_INTERVAL_SECONDS = 1.0
+MAX_SYNC_INTERVAL_SECONDS = 3600.0
+
+_FIRST_BACKOFF_SECONDS = 1.0
+_MAX_RETRY_AFTER_SECONDS = 3600.0
+
+
+class Schedule:
+    """The earliest monotonic time of the next attempt of one kind of request."""
+
+    __slots__ = ("_clock", "_random", "due_time", "failure_count")
+
+    def __init__(self, clock: Clock, random_source: Random) -> None:
+        self._clock = clock
+        self._random = random_source
+        self.due_time = -math.inf
+        self.failure_count = 0
+
+    def record_success(self, interval_seconds: float) -> None:
+        """Schedule the next request a jittered `interval_seconds` of device time from now."""
+        jitter_factor = self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
+        self.due_time = self._clock.get_monotonic_time() + interval_seconds * jitter_factor
+        self.failure_count = 0
+
+    def record_failure(self, *, max_backoff_seconds: float, retry_after_seconds: float | None) -> None:
+        """Schedule a retry, with exponential backoff in wall seconds.
+
+        `retry_after_seconds` is None if another gateway may succeed; the first such failure is retried at once.
+        """
+        self.failure_count += 1
+        if retry_after_seconds is None and self.failure_count == 1:
+            delay_seconds = 0.0
+        else:
+            exponent = min(self.failure_count - (2 if retry_after_seconds is None else 1), 16)
+            backoff_seconds = min(_FIRST_BACKOFF_SECONDS * 2**exponent, max_backoff_seconds)
+            delay_seconds = max(
+                backoff_seconds * self._random.uniform(0.5, 1.0),
+                min(retry_after_seconds or 0.0, _MAX_RETRY_AFTER_SECONDS) * self._random.uniform(1.0, 1.5),
+            )
+        self.due_time = self._clock.get_monotonic_time() + delay_seconds * self._clock.time_scale
+
+    def shorten_backoff(self) -> None:
+        """Retry within a second. The jitter spreads out devices that leave a tunnel together."""
+        if self.failure_count:
+            delay_seconds = self._random.uniform(0.0, _FIRST_BACKOFF_SECONDS) * self._clock.time_scale
+            self.due_time = min(self.due_time, self._clock.get_monotonic_time() + delay_seconds)
+            self.failure_count = 0

@@ -1,0 +1,116 @@
+"""Device storage: a small key-value store with atomic, durable commits."""
+
+import logging
+import sqlite3
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Protocol
+
+from splitrank.errors import SplitRankError
+
+# The one record that backups must leave out. A device that has other records but not this one was restored,
+# and treats its privacy budget as spent.
+BUDGET_KEY = "budget"
+
+_CORRUPTION_MARKER_KEY = "discarded"
+_CORRUPTION_ERROR_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_CREATE_TABLE = "CREATE TABLE IF NOT EXISTS {}.records (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
+
+_logger = logging.getLogger(__name__)
+
+Changes = Mapping[str, bytes | None]  # None deletes the record.
+
+
+class StorageError(SplitRankError):
+    """Device storage cannot be read or written."""
+
+
+class Storage(Protocol):
+    def load(self) -> Mapping[str, bytes]:
+        """Return every record. Called once, before any commit."""
+
+    def commit(self, changes: Changes) -> None:
+        """Durably apply all of `changes`, or none of them and raise StorageError."""
+
+
+class MemoryStorage:
+    """Storage that outlives a `Device` object but not the process."""
+
+    def __init__(self, records: Mapping[str, bytes] | None = None) -> None:
+        self.records = dict(records or {})
+
+    def load(self) -> Mapping[str, bytes]:
+        return dict(self.records)
+
+    def commit(self, changes: Changes) -> None:
+        for key, value in changes.items():
+            if value is None:
+                self.records.pop(key, None)
+            else:
+                self.records[key] = value
+
+    def create_backup(self) -> dict[str, bytes]:
+        """Return the records that a phone backup would hold."""
+        return {key: value for key, value in self.records.items() if key != BUDGET_KEY}
+
+
+class SqliteStorage:
+    """Two SQLite files that commit together. Exclude `budget_path` from the phone's backups."""
+
+    def __init__(self, path: Path | str, budget_path: Path | str | None = None) -> None:
+        self._paths = {"main": Path(path), "budget": Path(budget_path or f"{path}.budget")}
+
+    def load(self) -> Mapping[str, bytes]:
+        with self._translate_errors():
+            return {key: value for path in self._paths.values() for key, value in _load_file(path)}
+
+    def commit(self, changes: Changes) -> None:
+        with self._translate_errors(), closing(sqlite3.connect(self._paths["main"])) as connection:
+            # A transaction over attached files is atomic with the default rollback journal, not with WAL.
+            connection.execute("ATTACH DATABASE ? AS budget", (str(self._paths["budget"]),))
+            connection.execute("PRAGMA secure_delete = ON")
+            for schema in self._paths:
+                connection.execute(f"PRAGMA {schema}.synchronous = EXTRA")
+                connection.execute(_CREATE_TABLE.format(schema))
+            with connection:
+                for key, value in changes.items():
+                    table = "budget.records" if key == BUDGET_KEY else "main.records"
+                    if value is None:
+                        connection.execute(f"DELETE FROM {table} WHERE key = ?", (key,))
+                    else:
+                        connection.execute(f"REPLACE INTO {table} VALUES (?, ?)", (key, value))
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, OSError) as error:
+            raise StorageError(
+                f"cannot use the device storage {self._paths['main']}: {error}; "
+                "check the directory's permissions and free space"
+            ) from error
+
+
+def _load_file(path: Path) -> list[tuple[str, bytes]]:
+    """Return the records of one file. A corrupt file is renamed and replaced by one with a marker record."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.touch(mode=0o600)
+    try:
+        with closing(sqlite3.connect(path)) as connection:
+            connection.text_factory = lambda encoded: encoded.decode(errors="replace")
+            connection.execute(_CREATE_TABLE.format("main"))
+            if connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]:
+                return connection.execute("SELECT key, value FROM records WHERE typeof(value) = 'blob'").fetchall()
+    except UnicodeDecodeError:
+        pass  # SQLite's error message quotes the corrupt schema.
+    except sqlite3.DatabaseError as error:
+        if error.sqlite_errorcode & 0xFF not in _CORRUPTION_ERROR_CODES:
+            raise
+    _logger.warning("device storage %s is corrupt; moved it to %s.corrupt", path, path)
+    path.replace(f"{path}.corrupt")
+    path.touch(mode=0o600)
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute(_CREATE_TABLE.format("main"))
+        connection.execute("INSERT INTO records VALUES (?, x'')", (_CORRUPTION_MARKER_KEY,))
+    return [(_CORRUPTION_MARKER_KEY, b"")]

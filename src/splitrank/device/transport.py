@@ -1,0 +1,224 @@
+"""The HTTP transport: keep-alive, TLS session resumption and hedging. One instance serves one device."""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import cache
+from http import HTTPStatus
+
+from splitrank.device.connection import Connection, format_request
+from splitrank.device.exchange import Request, Response
+from splitrank.device.gateways import Endpoint, parse_endpoint
+from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import UPLOADS_PATH, GatewayAddress
+
+_MAX_ATTEMPT_COUNT = 3
+_HEDGE_CREDIT_PER_RESPONSE = 0.1
+_MAX_HEDGE_CREDIT = 2.0
+
+
+class TransportError(SplitRankError):
+    """No gateway answered. The request may or may not have been processed."""
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class TransportConfig:
+    """All durations are wall seconds."""
+
+    timeout_seconds: float = 10.0
+    hedge_margin_seconds: float = 0.04  # How much later than the round trip a step may complete.
+    upload_hedge_margin_seconds: float = 2.0  # An acknowledgment waits for a replicated write.
+
+
+class _Stage(IntEnum):
+    CONNECTING = 0
+    HANDSHAKING = 1
+    SENT = 2
+
+
+@dataclass(slots=True, kw_only=True, eq=False)
+class _Attempt:
+    gateway: GatewayAddress
+    connection: Connection
+    stage: _Stage
+    stage_time: float
+
+
+@cache
+def _get_default_tls_context() -> ssl.SSLContext:
+    return ssl.create_default_context()
+
+
+class Transport:
+    """Sends a request to the first gateway, and to the next one too if a step of the first is late.
+
+    A late TCP connect is always hedged, because a second one costs a server almost nothing and only the first
+    to complete is used. A late handshake or response may mean overload, so hedging it costs one credit. A
+    hedge that is itself on time proves that the other gateway had capacity, and is refunded; otherwise ten
+    responses earn a credit back.
+    """
+
+    def __init__(
+        self,
+        tls_context: ssl.SSLContext | None = None,
+        *,
+        config: TransportConfig = TransportConfig(),  # noqa: B008
+        create_connection: Callable[[Endpoint], Connection] = Connection,
+    ) -> None:
+        self.config = config
+        self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
+        self.hedge_credit = 1.0
+        self._tls_context = tls_context
+        self._create_connection = create_connection
+        self._idle: tuple[str, Connection] | None = None
+        self._tls_sessions: dict[str, ssl.SSLSession] = {}
+
+    async def send(self, request: Request) -> Response:
+        race = _Race(self, request)
+        try:
+            async with asyncio.timeout(self.config.timeout_seconds):
+                return await race.result
+        except TimeoutError:
+            raise TransportError(f"no response within {self.config.timeout_seconds} s") from None
+        finally:
+            race.cancel()
+
+    def close_idle_connection(self) -> None:
+        if self._idle is not None:
+            self._idle[1].close()
+            self._idle = None
+
+    def acquire_connection(self, request: Request, gateway: GatewayAddress) -> Connection:
+        """Return the idle connection if it leads to either port of `gateway`, or one not yet connected."""
+        idle, self._idle = self._idle, None
+        if idle is not None:
+            if idle[0] == gateway.url and idle[1].is_open:
+                return idle[1]
+            idle[1].close()
+        return self._create_connection(parse_endpoint(request.get_url(gateway)))
+
+    async def run_attempt(
+        self, request: Request, attempt: _Attempt, enter_stage: Callable[[_Attempt, _Stage], None]
+    ) -> Response:
+        connection, gateway_url = attempt.connection, attempt.gateway.url
+        is_new = attempt.stage is _Stage.CONNECTING
+        if is_new:
+            await connection.connect()
+            sample_seconds = asyncio.get_running_loop().time() - attempt.stage_time
+            # A retransmitted SYN gives a sample of a second or more, so the estimate rises slowly.
+            limit_seconds = 1.5 * self.round_trip_seconds + self.config.hedge_margin_seconds
+            self.round_trip_seconds = (
+                (self.round_trip_seconds + min(sample_seconds, limit_seconds)) / 2
+                if self.round_trip_seconds
+                else sample_seconds
+            )
+            if connection.endpoint.is_tls:
+                enter_stage(attempt, _Stage.HANDSHAKING)
+                context = self._tls_context or _get_default_tls_context()
+                await connection.start_tls(context, self._tls_sessions.get(gateway_url))
+        enter_stage(attempt, _Stage.SENT)
+        response = await connection.exchange(format_request(connection.endpoint, request.path, request.body))
+        if is_new and connection.tls is not None and (session := connection.tls.session) is not None:
+            self._tls_sessions[gateway_url] = session  # TLS 1.3 tickets arrive after the handshake.
+        if connection.is_open:
+            self.close_idle_connection()
+            self._idle = (gateway_url, connection)
+        return Response(response.status, response.body, attempt.gateway)
+
+
+class _Race:
+    """The attempts of one request. An attempt that completes a step cancels those that are behind it."""
+
+    def __init__(self, transport: Transport, request: Request) -> None:
+        self._transport = transport
+        self._request = request
+        self._loop = asyncio.get_running_loop()
+        self._tasks: dict[_Attempt, asyncio.Task[None]] = {}
+        self._attempt_count = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._paid_hedge: _Attempt | None = None
+        self._is_hedge_late = False
+        self.result: asyncio.Future[Response] = self._loop.create_future()
+        self._start_attempt()
+
+    def cancel(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        for attempt in list(self._tasks):
+            self._cancel_attempt(attempt)
+
+    def _cancel_attempt(self, attempt: _Attempt) -> None:
+        self._tasks.pop(attempt).cancel()
+        attempt.connection.close()
+
+    def _start_attempt(self) -> _Attempt:
+        gateways = self._request.gateways
+        gateway = gateways[self._attempt_count % len(gateways)]
+        self._attempt_count += 1
+        connection = self._transport.acquire_connection(self._request, gateway)
+        stage = _Stage.SENT if connection.is_open else _Stage.CONNECTING
+        attempt = _Attempt(gateway=gateway, connection=connection, stage=stage, stage_time=self._loop.time())
+        self._tasks[attempt] = self._loop.create_task(self._run_attempt(attempt))
+        self._restart_timer(attempt)
+        return attempt
+
+    def _enter_stage(self, attempt: _Attempt, stage: _Stage) -> None:
+        attempt.stage, attempt.stage_time = stage, self._loop.time()
+        for other in [other for other in self._tasks if other.stage < stage]:
+            self._cancel_attempt(other)
+        self._restart_timer(attempt)
+
+    def _restart_timer(self, attempt: _Attempt) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        config = self._transport.config
+        is_upload_sent = attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH
+        margin_seconds = config.upload_hedge_margin_seconds if is_upload_sent else config.hedge_margin_seconds
+        if not self._transport.round_trip_seconds:
+            margin_seconds *= self._attempt_count**2  # The round trip is unknown, and may be long.
+        self._timer = self._loop.call_later(1.2 * self._transport.round_trip_seconds + margin_seconds, self._hedge)
+
+    def _hedge(self) -> None:
+        if self._paid_hedge is not None:
+            self._is_hedge_late = True
+        is_connecting = all(attempt.stage is _Stage.CONNECTING for attempt in self._tasks)
+        is_receiving = any(attempt.connection.has_response_started for attempt in self._tasks)
+        if is_connecting:
+            if self._attempt_count < min(_MAX_ATTEMPT_COUNT, len(self._request.gateways)):
+                self._start_attempt()
+        elif not is_receiving and self._paid_hedge is None and self._transport.hedge_credit >= 1:
+            self._transport.hedge_credit -= 1
+            self._paid_hedge = self._start_attempt()
+
+    async def _run_attempt(self, attempt: _Attempt) -> None:
+        try:
+            response = await self._transport.run_attempt(self._request, attempt, self._enter_stage)
+        except Exception as error:
+            del self._tasks[attempt]
+            attempt.connection.close()
+            self._handle_error(attempt, error)
+        else:
+            del self._tasks[attempt]
+            self._handle_response(attempt, response)
+
+    def _handle_response(self, attempt: _Attempt, response: Response) -> None:
+        if response.status == HTTPStatus.OK:
+            is_refunded = attempt is self._paid_hedge and not self._is_hedge_late
+            credit = self._transport.hedge_credit + (1 if is_refunded else _HEDGE_CREDIT_PER_RESPONSE)
+            self._transport.hedge_credit = min(credit, _MAX_HEDGE_CREDIT)
+        if not self.result.done():
+            self.result.set_result(response)
+
+    def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
+        if self.result.done():
+            return
+        if not isinstance(error, OSError | UnicodeError):  # UnicodeError: an invalid host name.
+            self.result.set_exception(error)
+        elif attempt.stage is _Stage.CONNECTING and self._attempt_count < min(
+            _MAX_ATTEMPT_COUNT, len(self._request.gateways)
+        ):
+            self._start_attempt()
+        elif not self._tasks:
+            self.result.set_exception(TransportError(f"{attempt.connection.endpoint.authority}: {error!r}"))
