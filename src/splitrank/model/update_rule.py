@@ -1,0 +1,63 @@
+"""The server's update rule: a pure function from integer sums of uploads to the next weights.
+
+It uses only elementwise IEEE 754 double arithmetic in a fixed order, so every machine gets the same bits.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, Weights, create_initial_weights
+from splitrank.protocol.versions import UpdateRule
+
+INITIAL_OPTIMIZER_STATE = b""  # For every version that is not a fold.
+
+
+class DeltaSum(NamedTuple):
+    """The counted deltas on one base version."""
+
+    lag: int  # The parent version minus the base version.
+    delta_count: int
+    integer_sum: NDArray[np.int64]
+    scale: float  # `compute_delta_scale` of the base version's privacy parameters.
+
+
+class FoldResult(NamedTuple):
+    weights: Weights
+    optimizer_state: bytes
+
+
+def create_update_rule(buffer_size: int) -> UpdateRule:
+    """Return the default rule for buffers of `buffer_size` uploads."""
+    learning_rate = min(buffer_size / 1000, 1.0)
+    return UpdateRule(
+        learning_rate=learning_rate,
+        weight_decay=0.001 * learning_rate,
+        buffer_size=buffer_size,
+        averaging_rate=1.0,
+    )
+
+
+def compute_staleness_weight(lag: int) -> float:
+    return 1 / math.sqrt(1 + lag)
+
+
+def fold_deltas(
+    weights: Weights, optimizer_state: bytes, delta_sums: Iterable[DeltaSum], rule: UpdateRule
+) -> FoldResult:
+    """Return the successor of the parent's `weights`. `delta_sums` has one entry per base version."""
+    total = np.zeros(len(weights))
+    delta_count = 0
+    for delta_sum in sorted(delta_sums, key=lambda delta_sum: delta_sum.lag):
+        total += compute_staleness_weight(delta_sum.lag) * delta_sum.scale * delta_sum.integer_sum
+        delta_count += delta_sum.delta_count
+    if delta_count == 0:
+        return FoldResult(weights, optimizer_state)
+    divisor = max(delta_count, rule.buffer_size)
+    parent = weights.astype(np.float64)
+    decay = rule.weight_decay * delta_count / divisor
+    updated = parent + rule.learning_rate / divisor * total - decay * (parent - create_initial_weights())
+    return FoldResult(np.clip(updated, LOWER_BOUNDS, UPPER_BOUNDS).astype(np.float32), optimizer_state)

@@ -1,0 +1,71 @@
+"""The weight vector: its layout, prior, bounds and wire form."""
+
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.protocol.framing import ProtocolError
+
+FEATURE_SCHEMA = 1
+MAX_WEIGHT_MAGNITUDE = 64.0
+
+Weights = NDArray[np.float32]
+
+
+class WeightSpec(NamedTuple):
+    name: str
+    prior: float = 0.0
+    lower_bound: float = -inf
+    upper_bound: float = inf
+
+
+# The bounds keep every learned version reacting in the right direction.
+WEIGHT_SPECS = (
+    WeightSpec("popularity", 0.5),
+    WeightSpec("group_score", 0.5),
+    WeightSpec("recent_category", 1.0, 0.5),
+    WeightSpec("recent_department", 0.25, 0.0),
+    WeightSpec("recent_brand", 0.25, 0.0),
+    WeightSpec("recent_price", 0.25, 0.0),
+    WeightSpec("recent_similarity", 0.5, 0.0),
+    WeightSpec("lasting_category", 0.5, 0.0),
+    WeightSpec("lasting_department"),
+    WeightSpec("lasting_brand"),
+    WeightSpec("lasting_price"),
+    WeightSpec("lasting_similarity"),
+    WeightSpec("skipped_category", -1.0, upper_bound=-0.5),
+    WeightSpec("skipped_brand", upper_bound=0.0),
+    WeightSpec("skipped_similarity", -0.25, upper_bound=0.0),
+    WeightSpec("revisit"),
+)
+WEIGHT_COUNT = len(WEIGHT_SPECS)
+LOWER_BOUNDS = np.array([max(spec.lower_bound, -MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
+UPPER_BOUNDS = np.array([min(spec.upper_bound, MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
+
+
+def create_initial_weights() -> Weights:
+    return np.array([spec.prior for spec in WEIGHT_SPECS], np.float32)
+
+
+def carry_over_weights(weights: Weights) -> Weights:
+    """Return the weights for a new feature space: those that depend on item vectors return to the prior."""
+    depends_on_vectors = ["similarity" in spec.name for spec in WEIGHT_SPECS]
+    return np.where(depends_on_vectors, create_initial_weights(), weights)
+
+
+def encode_weights(weights: NDArray[np.floating]) -> bytes:
+    encoded = weights.astype("<f4").tobytes()
+    decode_weights(encoded)
+    return encoded
+
+
+def decode_weights(encoded: bytes) -> Weights:
+    """Return the read-only weights in `encoded`, after checking their count and magnitude."""
+    if len(encoded) != 4 * WEIGHT_COUNT:
+        raise ProtocolError(f"weights must be {WEIGHT_COUNT} float32 values, got {len(encoded)} bytes")
+    weights = np.frombuffer(encoded, "<f4")
+    if not (np.abs(weights) <= MAX_WEIGHT_MAGNITUDE).all():
+        raise ProtocolError(f"weights must be finite and of magnitude at most {MAX_WEIGHT_MAGNITUDE:g}")
+    return weights

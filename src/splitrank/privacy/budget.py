@@ -1,0 +1,56 @@
+"""The device's privacy budget over a sliding day.
+
+A debit expires only when a day has passed on the device's clock and on the server's. So neither a changed
+device clock nor the server can refill the budget alone.
+"""
+
+import msgspec
+
+from splitrank.privacy.randomizer import MIN_EPSILON
+
+DAY_SECONDS = 86400.0
+
+
+class PrivacyLimits(msgspec.Struct, frozen=True):
+    """Set by the app. No server response changes them."""
+
+    upload_epsilon: float = 4.0
+    daily_epsilon: float = 8.0
+
+
+DEFAULT_LIMITS = PrivacyLimits()
+
+
+class Debit(msgspec.Struct, frozen=True, array_like=True):
+    epsilon: float
+    device_time: float
+    server_time: float | None  # The first server time seen after the debit; an earlier one could be stale.
+
+
+class PrivacyBudget(msgspec.Struct, frozen=True, array_like=True):
+    """Immutable. Store it in the transaction that queues the upload, and exclude it from backups."""
+
+    debits: tuple[Debit, ...] = ()
+
+    def can_spend(self, epsilon: float, limits: PrivacyLimits) -> bool:
+        total_epsilon = sum(debit.epsilon for debit in self.debits) + epsilon
+        return MIN_EPSILON <= epsilon <= limits.upload_epsilon and total_epsilon <= limits.daily_epsilon
+
+    def add_debit(self, epsilon: float, device_time: float) -> "PrivacyBudget":
+        return PrivacyBudget((*self.debits, Debit(epsilon, device_time, None)))
+
+    def expire_debits(self, device_time: float, server_time: float) -> "PrivacyBudget":
+        """Return the budget after a sync response that carried `server_time`. Times are in seconds."""
+        debits = []
+        for debit in self.debits:
+            # A timestamp in the future restarts the day, so a corrected clock does not block uploads forever.
+            device_start = min(debit.device_time, device_time)
+            server_start = server_time if debit.server_time is None else min(debit.server_time, server_time)
+            if min(device_time - device_start, server_time - server_start) < DAY_SECONDS:
+                debits.append(Debit(debit.epsilon, device_start, server_start))
+        return PrivacyBudget(tuple(debits))
+
+
+def create_exhausted_budget(limits: PrivacyLimits, device_time: float) -> PrivacyBudget:
+    """Return the budget of a device that was restored from a backup, whose recent debits are unknown."""
+    return PrivacyBudget().add_debit(limits.daily_epsilon, device_time)
