@@ -1,0 +1,1 @@
+"""The simulated shop: its catalog, and the hidden preferences of its shoppers."""
