@@ -1,0 +1,1 @@
+"""Readers for the catalog files that shops export."""

@@ -1,0 +1,51 @@
+"""Mapping a table's columns to the fields of a format."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from operator import itemgetter
+
+from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.delimited import Table
+from splitrank.catalog.readers.listings import Listing
+
+Row = Sequence[str]  # One cell for each field of the format, in the order of its ColumnNames.
+ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of each field, preferred first.
+
+
+def find_columns(table: Table, column_names: ColumnNames, overrides: Mapping[str, str]) -> dict[str, int]:
+    """Return the column index of each field that `table` has. An empty override ignores the field."""
+    indexes = {}
+    for field, name in overrides.items():
+        if field not in column_names:
+            raise CatalogError(
+                f"--column names the field {field!r}; the fields are {', '.join(column_names)}"
+            )
+        if name:
+            if (index := table.find_column(name)) is None:
+                raise CatalogError(f"--column {field}={name}: the header has no such column")
+            indexes[field] = index
+    for field, names in column_names.items():
+        index = None if field in overrides else table.find_column(field, *names)
+        if index is not None and index not in indexes.values():
+            indexes[field] = index
+    return indexes
+
+
+def select_columns(
+    rows: Iterable[tuple[int, list[str]]], column_names: ColumnNames, indexes: Mapping[str, int]
+) -> Iterator[tuple[int, Row]]:
+    """Yield each row's line number and its cells in field order, with an empty cell for an absent field."""
+    get_cells = itemgetter(*(indexes.get(field, -1) for field in column_names))
+    for line_number, cells in rows:
+        cells.append("")
+        yield line_number, get_cells(cells)
+
+
+def convert_rows(
+    rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], Iterable[Listing]]
+) -> Iterator[Listing]:
+    """Yield the listings of each row, and add the line number to an error."""
+    for line_number, row in rows:
+        try:
+            yield from convert_row(line_number, row)
+        except CatalogError as error:
+            raise CatalogError(f"line {line_number}: {error}") from None

@@ -1,0 +1,154 @@
+"""Delimited text files as spreadsheets and shop systems save them. Used for catalogs and event logs."""
+
+import csv
+import gzip
+import io
+import itertools
+import re
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from splitrank.errors import SplitRankError
+
+DEFAULT_ENCODING = "utf-8-sig"
+SEPARATORS = ",\t;|"
+MAX_LINE_CHARACTERS = 1 << 22
+MAX_PREAMBLE_LINES = 50
+MAX_COLUMN_COUNT = 8192
+
+# Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
+_LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
+
+
+class TableError(SplitRankError):
+    """A file that cannot be read as a table. The message does not include the path."""
+
+
+def normalize_name(name: str) -> str:
+    """Return the form in which names are compared: `Item ID`, `itemId` and `item_id` are equal."""
+    return re.sub(r"[\W_]+", "", name.casefold())
+
+
+class Table:
+    """The header and the rows of a delimited file."""
+
+    def __init__(self, header: list[str], header_line: int, separator: str, lines: Iterator[str]) -> None:
+        self.header = header
+        self.separator = separator
+        self.normalized_header = [normalize_name(name) for name in header]
+        self._header_line = header_line
+        self._lines = map(_quote_literal_fields, lines) if separator == "\t" else lines
+
+    def find_column(self, *names: str) -> int | None:
+        """Return the index of the column with the earliest of `names`, or None."""
+        for name in map(normalize_name, names):
+            if self.normalized_header.count(name) > 1:
+                raise TableError(f"line {self._header_line}: more than one column is named {name!r}")
+            if name in self.normalized_header:
+                return self.normalized_header.index(name)
+        return None
+
+    def __iter__(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield each row's first line number and its cells, one for each column, not stripped.
+
+        Empty rows and repetitions of the header are skipped.
+        """
+        header, column_count = self.header, len(self.header)
+        reader = csv.reader(self._lines, delimiter=self.separator, skipinitialspace=True, strict=True)
+        line_number = self._header_line + 1
+        try:
+            for cells in reader:
+                if len(cells) != column_count:
+                    if "".join(cells[column_count:]).strip():
+                        raise TableError(
+                            f"line {line_number}: expected {column_count} fields, got {len(cells)};"
+                            f" quote values that contain {self.separator!r}"
+                        )
+                    cells = (cells + [""] * column_count)[:column_count]
+                if (cells[0].strip() or "".join(cells).strip()) and cells != header:
+                    yield line_number, cells
+                line_number = self._header_line + reader.line_num + 1
+        except csv.Error as error:
+            raise TableError(f"line {line_number}: invalid quoting or oversized field: {error}") from error
+
+
+@contextmanager
+def open_bytes(path: Path) -> Iterator[io.BufferedReader | gzip.GzipFile]:
+    """Open `path`, decompressing it if its name ends in `.gz`. A read error becomes a TableError."""
+    try:
+        with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
+            yield file
+    except (OSError, EOFError, zlib.error) as error:
+        raise TableError(f"cannot read the file: {getattr(error, 'strerror', None) or error}") from error
+
+
+@contextmanager
+def open_table(
+    path: Path,
+    is_header: Callable[[Sequence[str]], bool],
+    *,
+    header_description: str = "the required columns",
+    encoding: str = DEFAULT_ENCODING,
+) -> Iterator[Table]:
+    """Open the table whose header is the first line that `is_header` accepts under one of SEPARATORS.
+
+    `is_header` receives names as `normalize_name` returns them. Lines above the header are ignored.
+    """
+    csv.field_size_limit(MAX_LINE_CHARACTERS)
+    with open_bytes(path) as file:
+        try:
+            text_file = io.TextIOWrapper(file, encoding=encoding, newline="")
+        except LookupError as error:
+            raise TableError(f"encoding must name a text encoding, got {encoding!r}") from error
+        try:
+            yield _find_header(_read_lines(text_file), is_header, header_description)
+        except UnicodeError as error:
+            raise TableError(
+                f"the file is not {encoding.removesuffix('-sig')} text; save it as UTF-8,"
+                " or name its encoding with --encoding (such as cp1252 or utf-16)"
+            ) from error
+
+
+def _read_lines(text_file: io.TextIOBase) -> Iterator[str]:
+    for line_number in itertools.count(1):
+        line = text_file.readline(MAX_LINE_CHARACTERS + 1)
+        if not line:
+            return
+        if len(line) > MAX_LINE_CHARACTERS:
+            raise TableError(f"line {line_number}: a line has at most {MAX_LINE_CHARACTERS} characters")
+        yield line
+
+
+def _quote_literal_fields(line: str) -> str:
+    if '"' not in line:
+        return line
+    return _LITERAL_QUOTE_FIELD.sub(lambda match: '"' + match[0].replace('"', '""') + '"', line)
+
+
+def _split_header(line: str) -> Iterable[tuple[list[str], str]]:
+    """Return the cells of `line` under each separator, the split with the most cells first."""
+    splits = [
+        (next(csv.reader([line], delimiter=separator, skipinitialspace=True)), separator)
+        for separator in SEPARATORS
+        if line.count(separator) < MAX_COLUMN_COUNT
+    ]
+    return sorted(splits, key=lambda split: -len(split[0]))
+
+
+def _find_header(
+    lines: Iterator[str], is_header: Callable[[Sequence[str]], bool], header_description: str
+) -> Table:
+    first_line = ""
+    for line_number, line in enumerate(itertools.islice(lines, MAX_PREAMBLE_LINES), 1):
+        first_line = first_line or line.strip()
+        for cells, separator in _split_header(line):
+            if is_header([normalize_name(cell) for cell in cells]):
+                return Table(cells, line_number, separator, lines)
+    if not first_line:
+        raise TableError("the file is empty")
+    raise TableError(
+        f"no header in the first {MAX_PREAMBLE_LINES} lines has {header_description};"
+        f" the file starts with {first_line[:120]!r}"
+    )

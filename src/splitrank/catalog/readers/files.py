@@ -1,0 +1,142 @@
+"""Reading a catalog file of any supported format."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from enum import StrEnum
+from pathlib import Path
+
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.readers import flat, merchant_xml, shopify, woocommerce
+from splitrank.catalog.readers.columns import find_columns, select_columns
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
+from splitrank.catalog.readers.listings import fold_listings
+
+
+class CatalogFormat(StrEnum):
+    CSV = "csv"
+    SHOPIFY = "shopify"
+    WOOCOMMERCE = "woocommerce"
+    MERCHANT_TSV = "merchant_tsv"
+    MERCHANT_XML = "merchant_xml"
+
+
+_TABLE_READERS = {
+    CatalogFormat.CSV: (flat.COLUMN_NAMES, flat.read_listings),
+    CatalogFormat.MERCHANT_TSV: (flat.COLUMN_NAMES, flat.read_listings),
+    CatalogFormat.SHOPIFY: (shopify.COLUMN_NAMES, shopify.read_listings),
+    CatalogFormat.WOOCOMMERCE: (woocommerce.COLUMN_NAMES, woocommerce.read_listings),
+}
+# A header has a format if it has a name from each of the format's sets.
+_SIGNATURES = {
+    CatalogFormat.SHOPIFY: [
+        {"handle", "urlhandle"},
+        {
+            "variantprice",
+            "option1value",
+            "bodyhtml",
+            "imagesrc",
+            "productimageurl",
+            "urlhandle",
+            "variantsku",
+        },
+    ],
+    CatalogFormat.WOOCOMMERCE: [
+        {"type"},
+        {"name"},
+        {"regularprice", "visibilityincatalog", "visibilityincatalogue", "isfeatured"},
+    ],
+    CatalogFormat.MERCHANT_TSV: [
+        {"id", "gid"},
+        {"imagelink", "gimagelink", "itemgroupid", "googleproductcategory", "link"},
+    ],
+}
+_ITEM_ID_NAMES = {normalize_name(name) for name in ("item_id", "URL handle", *flat.COLUMN_NAMES["item_id"])}
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class CatalogOptions:
+    format: CatalogFormat | None = None  # None recognizes the format from the content.
+    columns: Mapping[str, str] = field(default_factory=dict)  # Column name by field; "" ignores the field.
+    decimal_separator: str | None = None
+    encoding: str = DEFAULT_ENCODING  # An XML file declares its own.
+
+    def __post_init__(self) -> None:
+        if self.decimal_separator not in (None, ".", ","):
+            raise CatalogError(f"decimal_separator must be '.' or ',', got {self.decimal_separator!r}")
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class CatalogFile:
+    format: CatalogFormat
+    items: list[CatalogItem]
+    exclusions: dict[str, int]  # The number of products left out, by reason.
+    columns: dict[str, str]  # The column that supplied each field.
+    ignored_columns: list[str]
+
+    @property
+    def excluded_count(self) -> int:
+        return sum(self.exclusions.values())
+
+
+def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFile:
+    """Return the available products of `path`, or raise a CatalogError that names the line and the cause."""
+    options = options or CatalogOptions()
+    try:
+        is_xml = options.format == CatalogFormat.MERCHANT_XML or (
+            options.format is None and merchant_xml.is_xml_file(path)
+        )
+        catalog = _read_feed(path, options) if is_xml else _read_table(path, options)
+    except (CatalogError, TableError) as error:
+        raise CatalogError(f"{path}: {error}") from error
+    if not catalog.items and not catalog.exclusions:
+        raise CatalogError(f"{path}: the file has no products")
+    return catalog
+
+
+def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
+    if options.columns:
+        raise CatalogError("--column applies to delimited files, not to XML")
+    listings = flat.read_listings(merchant_xml.read_rows(path))
+    items, exclusions = fold_listings(listings, options.decimal_separator)
+    return CatalogFile(
+        format=CatalogFormat.MERCHANT_XML,
+        items=items,
+        exclusions={reason.value: count for reason, count in exclusions.items()},
+        columns={},
+        ignored_columns=[],
+    )
+
+
+def _detect_format(names: Sequence[str]) -> CatalogFormat:
+    for catalog_format, signature in _SIGNATURES.items():
+        if all(not alternatives.isdisjoint(names) for alternatives in signature):
+            return catalog_format
+    return CatalogFormat.CSV
+
+
+def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
+    id_column = options.columns.get("item_id")
+    id_names = {normalize_name(id_column)} if id_column else _ITEM_ID_NAMES
+    with open_table(
+        path,
+        lambda names: not id_names.isdisjoint(names),
+        header_description=f"the column {id_column!r}"
+        if id_column
+        else "an item_id column (name it with --column item_id=NAME)",
+        encoding=options.encoding,
+    ) as table:
+        catalog_format = options.format or _detect_format(table.normalized_header)
+        column_names, read_listings = _TABLE_READERS[catalog_format]
+        indexes = find_columns(table, column_names, options.columns)
+        listings = read_listings(select_columns(table, column_names, indexes))
+        items, exclusions = fold_listings(listings, options.decimal_separator)
+    used_indexes = set(indexes.values())
+    return CatalogFile(
+        format=catalog_format,
+        items=items,
+        exclusions={reason.value: count for reason, count in exclusions.items()},
+        columns={name: table.header[index].strip() for name, index in indexes.items()},
+        ignored_columns=[
+            name for index, name in enumerate(table.header) if name and index not in used_indexes
+        ],
+    )

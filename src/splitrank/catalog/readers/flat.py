@@ -1,0 +1,80 @@
+"""Formats with one self-contained row per item or variant: plain CSV and Google Merchant feeds."""
+
+from collections.abc import Iterable, Iterator
+
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
+from splitrank.catalog.readers.listings import Exclusion, Listing
+from splitrank.catalog.readers.validation import clean_text
+from splitrank.catalog.readers.values import (
+    choose_category,
+    choose_price,
+    parse_flag,
+    parse_item_id,
+    parse_regions,
+    parse_sales_rank,
+    parse_vector,
+)
+
+# fmt: off
+COLUMN_NAMES: ColumnNames = {
+    "item_id": ("id", "g:id", "variant_id", "sku", "product_id", "product_code", "product_sku", "item_code",
+                "item_number", "item_no", "article_id", "article_number", "article_no", "stock_code",
+                "handle", "asin", "artikelnummer"),
+    "item_group_id": ("g:item_group_id", "parent_id", "parent_sku", "product_id", "handle"),
+    "title": ("g:title", "name", "product_name", "product_title", "item_name", "item_title", "product",
+              "produktname", "artikelname", "bezeichnung"),
+    "category": ("product_type", "g:product_type", "category_path", "product_category", "category_name",
+                 "categories", "department", "kategorie"),
+    "google_product_category": ("g:google_product_category",),
+    "brand": ("g:brand", "brand_name", "vendor", "manufacturer", "maker", "marke", "hersteller"),
+    "price": ("g:price", "unit_price", "regular_price", "retail_price", "selling_price", "list_price",
+              "product_price", "price_usd", "price_eur", "price_gbp", "preis"),
+    "sale_price": ("g:sale_price", "special_price"),
+    "sale_price_effective_date": ("g:sale_price_effective_date",),
+    "image": ("image_link", "g:image_link", "image_url", "image_src", "picture", "photo", "thumbnail"),
+    "sales_rank": ("rank", "best_seller_rank", "popularity_rank"),
+    "vector": ("embedding",),
+    "regions": ("region", "countries"),
+    "published": ("active", "is_active", "enabled", "status"),
+    "visible": ("is_visible",),
+    "availability": ("g:availability", "in_stock", "stock_status", "available", "stock", "stock_quantity",
+                     "inventory", "inventory_quantity"),
+}
+# fmt: on
+
+
+def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
+    first_lines: dict[str, int] = {}
+
+    def convert_row(line_number: int, row: Row) -> tuple[Listing]:
+        item_id, group_id, title, category, taxonomy_category, brand, price, sale_price, sale_dates = row[:9]
+        image, sales_rank, vector, regions, published, visible, availability = row[9:]
+        item_id = parse_item_id(item_id)
+        if item_id in first_lines:
+            raise CatalogError(f"item_id {item_id!r} is already on line {first_lines[item_id]}")
+        first_lines[item_id] = line_number
+        if sale_price:
+            sale_start, _, sale_end = sale_dates.partition("/")
+            price = choose_price(price, sale_price, sale_start, sale_end)
+        exclusion = None
+        if published and parse_flag("published", published) is False:
+            exclusion = Exclusion.UNPUBLISHED
+        elif visible and parse_flag("visible", visible) is False:
+            exclusion = Exclusion.HIDDEN
+        elif availability and parse_flag("availability", availability) is False:
+            exclusion = Exclusion.OUT_OF_STOCK
+        item = CatalogItem(
+            (group_id and clean_text("item_id", group_id)) or item_id,
+            clean_text("title", title),
+            choose_category(category, taxonomy_category),
+            clean_text("brand", brand),
+            price,
+            image and clean_text("image", image),
+            parse_sales_rank(sales_rank) if sales_rank else None,
+            parse_vector(vector) if vector else b"",
+            parse_regions(regions) if regions else (),
+        )
+        return (Listing(line_number, item, True, exclusion),)
+
+    return convert_rows(rows, convert_row)

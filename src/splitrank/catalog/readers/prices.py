@@ -1,0 +1,92 @@
+"""Prices as shops write them: `1.299,00 €`, `$1,299.00`, `15.00 USD`, `CHF 1'299.-`."""
+
+import re
+import unicodedata
+from collections.abc import Mapping
+
+from splitrank.catalog.item import CatalogError
+
+_MAX_PRICE_CHARACTERS = 48
+_MAX_WHOLE_DIGITS = 12
+_MAX_FRACTION_DIGITS = 6
+_PRICE = re.compile(r"([^0-9]*?) ?([.,]?[0-9](?:[0-9.,' ]*[0-9])?)(?:[.,]-{1,2})? ?([^0-9]*)")
+_GROUPED_DIGITS = re.compile(r"[1-9][0-9]{0,2}(?:([.,' ])[0-9]{3}(?:\1[0-9]{3})*|(?:,[0-9]{2})+,[0-9]{3})")
+_AMBIGUOUS_NUMBER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
+_CURRENCY_ABBREVIATIONS = frozenset(
+    {"kr", "zł", "kč", "ft", "lei", "лв", "руб", "грн", "rs", "rp", "rm", "r", "fr", "tl", "円", "元", "원"}  # noqa: RUF001
+)
+_UNKNOWN_PRICES = frozenset({"", "-", "n/a", "na", "null", "none"})
+
+
+def parse_prices(first_lines: Mapping[str, int], decimal_separator: str | None) -> dict[str, str]:
+    """Return the plain decimal number of each price text in `first_lines`, which gives its line number.
+
+    `1.299` and `1,299` are read with `decimal_separator` or, without it, with the separator on which all
+    other prices of the file agree. Otherwise they are refused.
+    """
+    prices, ambiguous_numbers = {}, {}
+    observed_separators: set[str] = set()
+    currencies: dict[bool, str] = {}  # Codes and symbols are compared separately: `$` can mean USD.
+    for text, line_number in first_lines.items():
+        if text.strip().casefold() in _UNKNOWN_PRICES:
+            prices[text] = ""
+            continue
+        try:
+            number, currency = _split_currency(text)
+            if currency and currencies.setdefault(_is_currency_code(currency), currency) != currency:
+                raise CatalogError(
+                    f"is not in {currencies[_is_currency_code(currency)]}, as earlier prices are"
+                )
+            if decimal_separator is None and _AMBIGUOUS_NUMBER.fullmatch(number):
+                ambiguous_numbers[text] = number
+                continue
+            separator = decimal_separator or _infer_decimal_separator(number)
+            prices[text] = _format_number(number, separator)
+        except CatalogError as error:
+            raise CatalogError(f"line {line_number}: price {text[:60]!r} {error}") from None
+        if "." in number or "," in number:
+            observed_separators.add(separator)
+    for text, number in ambiguous_numbers.items():
+        if len(observed_separators) != 1:
+            raise CatalogError(
+                f"line {first_lines[text]}: price {text!r} is ambiguous: it has a thousands separator or"
+                " three decimals; pass --decimal-separator . or --decimal-separator ,"
+            )
+        prices[text] = _format_number(number, *observed_separators)
+    return prices
+
+
+def _is_currency_code(currency: str) -> bool:
+    return len(currency) == 3 and currency.isascii() and currency.isalpha()
+
+
+def _is_currency(word: str) -> bool:
+    is_symbol = len(word) <= 3 and unicodedata.category(word[-1]) == "Sc" and word[0] not in "-+(<>~"
+    return is_symbol or _is_currency_code(word) or word.casefold().rstrip(".") in _CURRENCY_ABBREVIATIONS
+
+
+def _split_currency(text: str) -> tuple[str, str]:
+    normalized = unicodedata.normalize("NFKC", text).replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").strip()
+    match = _PRICE.fullmatch(normalized) if len(normalized) <= _MAX_PRICE_CHARACTERS else None
+    words = f"{match[1]} {match[3]}".upper().split() if match else []
+    if not match or not all(map(_is_currency, words)):
+        raise CatalogError("is not one non-negative number with an optional currency")
+    return match[2], max(words, key=_is_currency_code, default="")
+
+
+def _infer_decimal_separator(number: str) -> str:
+    last, other = (",", ".") if number.rfind(",") > number.rfind(".") else (".", ",")
+    return other if number.count(last) > 1 else last
+
+
+def _format_number(number: str, decimal_separator: str) -> str:
+    whole, _, fraction = number.partition(decimal_separator)
+    is_whole_valid = not whole or whole.isdigit() or _GROUPED_DIGITS.fullmatch(whole)
+    if not is_whole_valid or (fraction and not fraction.isdigit()):
+        raise CatalogError(f"is not a number with the decimal separator {decimal_separator!r}")
+    whole = re.sub(r"[^0-9]", "", whole).lstrip("0") or "0"
+    if len(whole) > _MAX_WHOLE_DIGITS:
+        raise CatalogError(f"has more than {_MAX_WHOLE_DIGITS} digits before the decimal separator")
+    if len(fraction) > _MAX_FRACTION_DIGITS:  # Binary floating-point residue, as in 19.989999999999998.
+        return f"{float(f'{whole}.{fraction}'):.{_MAX_FRACTION_DIGITS}f}".rstrip("0").rstrip(".")
+    return f"{whole}.{fraction}" if fraction else whole

@@ -1,0 +1,63 @@
+"""Shopify product exports, with the earlier and the current column names.
+
+A product's first row has its attributes and its first variant. Later rows with the same handle add a
+variant, an image or both.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
+from splitrank.catalog.readers.listings import Exclusion, Listing
+from splitrank.catalog.readers.validation import clean_text
+from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+
+COLUMN_NAMES: ColumnNames = {
+    "item_id": ("Handle", "URL handle"),
+    "title": (),
+    "category": ("Product Category", "Standardized Product Type", "Standard Product Type"),
+    "type": ("Custom Product Type", "Product Type"),
+    "google_product_category": ("Google Shopping / Google Product Category",),
+    "brand": ("Vendor",),
+    "image": ("Image Src", "Product image URL"),
+    "published": ("Published on online store",),
+    "status": (),
+    "price": ("Variant Price",),
+    "option_value": ("Option1 Value",),
+    "variant_image": ("Variant image URL",),
+    "inventory_tracker": ("Variant Inventory Tracker",),
+    "inventory_quantity": ("Variant Inventory Qty",),
+    "inventory_policy": ("Variant Inventory Policy", "Continue selling when out of stock"),
+}
+
+
+def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
+    return convert_rows(rows, _convert_row)
+
+
+def _convert_row(line_number: int, row: Row) -> Iterator[Listing]:
+    handle, title, category, product_type, google_category, vendor, image, published, status = row[:9]
+    price, option_value, variant_image, tracker, quantity, policy = row[9:]
+    handle = parse_item_id(handle, "handle")
+    exclusion = None
+    if status.strip().casefold() == "unlisted":
+        exclusion = Exclusion.HIDDEN
+    elif False in (parse_flag("published", published), parse_flag("status", status)):
+        exclusion = Exclusion.UNPUBLISHED
+    product = CatalogItem(
+        item_id=handle,
+        title=clean_text("title", title),
+        category=choose_category(category, product_type, google_category),
+        brand=clean_text("brand", vendor),
+        image=clean_text("image", image),
+    )
+    yield Listing(line_number, product, is_variant=False, exclusion=exclusion)
+    if price.strip() or option_value.strip():
+        # Without a tracker Shopify ignores the quantity, and exports it as 0.
+        is_sold_out = (
+            tracker.strip()
+            and parse_flag("inventory_quantity", quantity) is False
+            and not parse_flag("inventory_policy", policy)
+        )
+        variant = CatalogItem(item_id=handle, price=price, image=clean_text("image", variant_image))
+        yield Listing(line_number, variant, exclusion=Exclusion.OUT_OF_STOCK if is_sold_out else None)

@@ -1,0 +1,111 @@
+"""Cell values that several formats share."""
+
+import math
+import re
+from datetime import UTC, datetime
+from functools import lru_cache
+
+import numpy as np
+
+from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.delimited import normalize_name
+from splitrank.catalog.readers.validation import (
+    check_sales_rank,
+    check_vector,
+    clean_category,
+    clean_regions,
+    clean_text,
+)
+
+_TRUE_WORDS = (
+    "true yes y t x on wahr vrai verdadero ja active enabled published publish visible live continue"
+    " instock available preorder presale backorder onbackorder limitedavailability lowstock buildtoorder"
+    " availablefororder"
+)
+_FALSE_WORDS = (
+    "false no n f off falsch faux falso nein inactive disabled unpublished draft pending private archived"
+    " unlisted hidden deleted deny outofstock soldout unavailable notavailable discontinued"
+)
+_FLAGS = dict.fromkeys(_TRUE_WORDS.split(), True) | dict.fromkeys(_FALSE_WORDS.split(), False)
+_NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,' ][0-9]+)*)")  # Exports put an apostrophe before a minus sign.
+_GROUPED_INTEGER = re.compile(r"([0-9]{1,3}(?:[.,'\s][0-9]{3})+|[0-9]{1,12})(?:[.,]0{1,2})?")
+_SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
+
+
+def parse_item_id(text: str, field: str = "item_id") -> str:
+    item_id = clean_text("item_id", text)
+    if not item_id:
+        raise CatalogError(f"{field} is empty")
+    if "E+" in item_id and _SCIENTIFIC_NOTATION.fullmatch(item_id):
+        raise CatalogError(f"{field} {item_id!r} was rounded by a spreadsheet; export the column as text")
+    return item_id
+
+
+@lru_cache(maxsize=1 << 12)
+def parse_flag(field: str, text: str) -> bool | None:
+    """Read a yes or no word, a status or a quantity (true if positive). Return None for a blank cell."""
+    if not text.strip():
+        return None
+    if match := _NUMBER.fullmatch(text.strip()):
+        return not match[1].startswith("-") and any(digit in "123456789" for digit in match[1])
+    flag = _FLAGS.get(normalize_name(text))
+    if flag is None:
+        raise CatalogError(
+            f"{field} must be true, false, a status or a quantity, got {text[:40]!r};"
+            f" pass --column {field}= to ignore the column"
+        )
+    return flag
+
+
+@lru_cache(maxsize=1 << 14)
+def choose_category(*texts: str) -> str:
+    """Return the first of `texts` that names a category."""
+    categories = (clean_category(text) for text in texts)
+    return next((category for category in categories if category.casefold() not in ("", "uncategorized")), "")
+
+
+def parse_sales_rank(text: str) -> int | None:
+    if not text.strip():
+        return None
+    match = _GROUPED_INTEGER.fullmatch(text.strip()) if len(text) < 32 else None
+    if match is None:
+        raise CatalogError(f"sales_rank must be a positive integer, got {text[:40]!r}")
+    return check_sales_rank(int(match[1] if match[1].isdigit() else re.sub(r"\D", "", match[1])))
+
+
+def parse_vector(text: str) -> bytes:
+    """Read numbers that are separated by spaces, semicolons, bars or commas, in optional brackets."""
+    numbers = text.strip().strip("[](){}").replace(";", " ").replace("|", " ").replace(",", " ").split()
+    try:
+        with np.errstate(over="ignore"):
+            return check_vector(np.array(numbers, "<f4").tobytes())
+    except ValueError:
+        raise CatalogError(f"vector must be a list of numbers, got {text[:40]!r}") from None
+
+
+@lru_cache(maxsize=1 << 12)
+def parse_regions(text: str) -> tuple[str, ...]:
+    return clean_regions(tuple(re.findall(r"[^\s,;|]+", text)))
+
+
+def choose_price(price: str, sale_price: str, sale_start: str, sale_end: str) -> str:
+    """Return `sale_price` if it is set and the present lies within the sale's dates, otherwise `price`."""
+    if not sale_price.strip().strip("0.,"):
+        return price
+    now = datetime.now(UTC).timestamp()
+    is_on_sale = (
+        _parse_time(sale_start, -math.inf, "00:00") <= now <= _parse_time(sale_end, math.inf, "23:59")
+    )
+    return sale_price if is_on_sale else price
+
+
+def _parse_time(text: str, default: float, default_time_of_day: str) -> float:
+    text = text.strip()
+    if not text:
+        return default
+    padded = re.sub(r" (?=[0-9]:)", " 0", text) if ":" in text else f"{text} {default_time_of_day}"
+    try:
+        moment = datetime.fromisoformat(padded)
+    except ValueError:
+        raise CatalogError(f"a sale date must be in ISO 8601 form (2026-11-27), got {text[:40]!r}") from None
+    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
