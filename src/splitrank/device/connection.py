@@ -1,4 +1,4 @@
-"""One HTTP/1.1 connection. TLS runs over memory buffers because asyncio's own cannot resume a session."""
+"""One HTTP/1.1 connection. TLS runs over memory buffers, because asyncio's takes 256 KB a connection."""
 
 import asyncio
 import contextlib
@@ -79,10 +79,8 @@ class Connection(asyncio.Protocol):
     async def connect(self) -> None:
         await asyncio.get_running_loop().create_connection(lambda: self, self.endpoint.host, self.endpoint.port)
 
-    async def start_tls(self, context: ssl.SSLContext, session: ssl.SSLSession | None) -> None:
-        self.tls = context.wrap_bio(
-            self._incoming, self._outgoing, server_hostname=self.endpoint.host, session=session
-        )
+    async def start_tls(self, context: ssl.SSLContext) -> None:
+        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname=self.endpoint.host)
         while True:
             try:
                 self.tls.do_handshake()
@@ -112,12 +110,7 @@ class Connection(asyncio.Protocol):
         return parser.response
 
     def close(self) -> None:
-        if self.tls is not None:
-            # OpenSSL invalidates the session of a connection that is freed without a close_notify.
-            with contextlib.suppress(OSError):
-                self.tls.unwrap()
-        if self._transport is not None and self.is_open:
-            self._transport.write(self._outgoing.read())
+        if self._transport is not None:
             self._transport.abort()
         self.is_open = False
 

@@ -53,6 +53,9 @@ class GatewayList:
         current_url = current.url if current else None
         self.ordered = (*sorted(self.listed, key=lambda gateway: gateway.url != current_url), *unlisted)
 
+    def reset_order(self) -> None:
+        self.set_listed(self.listed)
+
     def demote(self, failed: GatewayAddress) -> None:
         self.ordered = tuple(sorted(self.ordered, key=lambda gateway: gateway.url == failed.url))
 

@@ -14,15 +14,15 @@ MAX_SLATE_COUNT = 3
 MAX_SLATE_ITEM_COUNT = 2048
 
 
-@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+@dataclass(frozen=True, slots=True, eq=False)
 class Slate:
     """One sync response with groups, and the catalog changes to its items that arrived later."""
 
     sequence: int  # The device's slate counter after installing it.
     body: bytes
     item_numbers: NDArray[np.uint32]
-    evicted_item_numbers: tuple[int, ...] = ()
-    price_changes: tuple[PriceChange, ...] = ()
+    evicted_item_numbers: tuple[int, ...]
+    price_changes: tuple[PriceChange, ...]
 
 
 def decode_sync_response(body: bytes) -> tuple[SyncResponse, DecodedGroups]:
@@ -36,8 +36,14 @@ def decode_sync_response(body: bytes) -> tuple[SyncResponse, DecodedGroups]:
     return response, groups
 
 
-def create_slate(sequence: int, body: bytes, groups: DecodedGroups) -> Slate:
-    return Slate(sequence=sequence, body=body, item_numbers=groups.items["item_number"].copy())
+def create_slate(
+    sequence: int,
+    body: bytes,
+    groups: DecodedGroups,
+    evicted_item_numbers: tuple[int, ...] = (),
+    price_changes: tuple[PriceChange, ...] = (),
+) -> Slate:
+    return Slate(sequence, body, groups.items["item_number"].copy(), evicted_item_numbers, price_changes)
 
 
 def apply_catalog_changes(slates: Sequence[Slate], changes: CatalogChanges) -> tuple[Slate, ...]:

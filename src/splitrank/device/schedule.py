@@ -4,9 +4,9 @@ import math
 from random import Random
 
 from splitrank.device.clock import Clock
+from splitrank.device.exchange import Request
 
 SYNC_JITTER_FRACTION = 0.25
-DEFAULT_SYNC_INTERVAL_SECONDS = 60.0
 MIN_SYNC_INTERVAL_SECONDS = 1.0
 MAX_SYNC_INTERVAL_SECONDS = 3600.0
 
@@ -17,25 +17,36 @@ _MAX_RETRY_AFTER_SECONDS = 3600.0
 class Schedule:
     """The earliest monotonic time of the next attempt of one kind of request."""
 
-    __slots__ = ("_clock", "_random", "due_time", "failure_count")
+    __slots__ = ("_clock", "_random", "due_time", "failure_count", "in_flight")
 
     def __init__(self, clock: Clock, random_source: Random) -> None:
         self._clock = clock
         self._random = random_source
         self.due_time = -math.inf
         self.failure_count = 0
+        self.in_flight: Request | None = None
 
-    def record_success(self, interval_seconds: float) -> None:
-        """Schedule the next request a jittered `interval_seconds` of device time from now."""
-        jitter_factor = self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
-        self.due_time = self._clock.get_monotonic_time() + interval_seconds * jitter_factor
+    def advance_to_now(self) -> bool:
+        """Move an expired `due_time` to the present, and return whether it had expired."""
+        now = self._clock.get_monotonic_time()
+        self.due_time = max(self.due_time, now)
+        return self.due_time == now
+
+    def record_success(self, interval_seconds: float | None) -> None:
+        """Schedule the next request a jittered `interval_seconds` of device time from now, or at once."""
+        self.in_flight = None
         self.failure_count = 0
+        self.due_time = self._clock.get_monotonic_time()
+        if interval_seconds is not None:
+            mean_seconds = min(max(interval_seconds, MIN_SYNC_INTERVAL_SECONDS), MAX_SYNC_INTERVAL_SECONDS)
+            self.due_time += mean_seconds * self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
 
     def record_failure(self, *, max_backoff_seconds: float, retry_after_seconds: float | None) -> None:
         """Schedule a retry, with exponential backoff in wall seconds.
 
         `retry_after_seconds` is None if another gateway may succeed; the first such failure is retried at once.
         """
+        self.in_flight = None
         self.failure_count += 1
         if retry_after_seconds is None and self.failure_count == 1:
             delay_seconds = 0.0

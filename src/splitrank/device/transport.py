@@ -1,4 +1,4 @@
-"""The HTTP transport: keep-alive, TLS session resumption and hedging. One instance serves one device."""
+"""The HTTP transport: keep-alive, TLS and hedging. One instance serves one device."""
 
 import asyncio
 import ssl
@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from functools import cache
 from http import HTTPStatus
+from pathlib import Path
 
 from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
@@ -21,6 +22,10 @@ _MAX_HEDGE_CREDIT = 2.0
 
 class TransportError(SplitRankError):
     """No gateway answered. The request may or may not have been processed."""
+
+    def __init__(self, message: str, *, is_overload: bool = False) -> None:
+        super().__init__(message)
+        self.is_overload = is_overload  # A gateway's admission control closed the connection before TLS.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -47,8 +52,11 @@ class _Attempt:
 
 
 @cache
-def _get_default_tls_context() -> ssl.SSLContext:
-    return ssl.create_default_context()
+def create_tls_context(ca_certificate: Path | str | None = None) -> ssl.SSLContext:
+    """Return the shared context that trusts the file `ca_certificate`, or by default the system's roots."""
+    context = ssl.create_default_context(cafile=ca_certificate)
+    context.set_ecdh_curve("X25519")  # The gateways' only group; another key share costs a round trip.
+    return context
 
 
 class Transport:
@@ -73,7 +81,6 @@ class Transport:
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
-        self._tls_sessions: dict[str, ssl.SSLSession] = {}
 
     async def send(self, request: Request) -> Response:
         race = _Race(self, request)
@@ -103,8 +110,7 @@ class Transport:
         self, request: Request, attempt: _Attempt, enter_stage: Callable[[_Attempt, _Stage], None]
     ) -> Response:
         connection, gateway_url = attempt.connection, attempt.gateway.url
-        is_new = attempt.stage is _Stage.CONNECTING
-        if is_new:
+        if attempt.stage is _Stage.CONNECTING:
             await connection.connect()
             sample_seconds = asyncio.get_running_loop().time() - attempt.stage_time
             # A retransmitted SYN gives a sample of a second or more, so the estimate rises slowly.
@@ -116,12 +122,9 @@ class Transport:
             )
             if connection.endpoint.is_tls:
                 enter_stage(attempt, _Stage.HANDSHAKING)
-                context = self._tls_context or _get_default_tls_context()
-                await connection.start_tls(context, self._tls_sessions.get(gateway_url))
+                await connection.start_tls(self._tls_context or create_tls_context())
         enter_stage(attempt, _Stage.SENT)
         response = await connection.exchange(format_request(connection.endpoint, request.path, request.body))
-        if is_new and connection.tls is not None and (session := connection.tls.session) is not None:
-            self._tls_sessions[gateway_url] = session  # TLS 1.3 tickets arrive after the handshake.
         if connection.is_open:
             self.close_idle_connection()
             self._idle = (gateway_url, connection)
@@ -221,4 +224,5 @@ class _Race:
         ):
             self._start_attempt()
         elif not self._tasks:
-            self.result.set_exception(TransportError(f"{attempt.connection.endpoint.authority}: {error!r}"))
+            message = f"{attempt.connection.endpoint.authority}: {error!r}"
+            self.result.set_exception(TransportError(message, is_overload=attempt.stage is _Stage.HANDSHAKING))

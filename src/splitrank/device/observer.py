@@ -1,0 +1,52 @@
+"""Callbacks for apps and test harnesses. Nothing reported here is sent anywhere by the SDK."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.device.cache import Cache
+from splitrank.device.uploads import QueuedUpload
+from splitrank.model.features import Candidates
+from splitrank.model.history import History
+from splitrank.protocol.messages import Outcome
+from splitrank.protocol.refusals import Refusal
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Ranking:
+    """One selection of tiles, with references to its inputs."""
+
+    cache: Cache
+    history: History
+    history_feature_space: bytes
+    is_reranked: bool  # False for server order.
+    candidates: Candidates  # The pool, in server order.
+    is_available: NDArray[np.bool_]  # Not displayed in this session before the selection.
+    displayed_categories: tuple[int, ...]
+    selected_indexes: list[int]
+
+
+class Observer:
+    """Override the callbacks of interest. `on_rank` runs on the caller's thread, the others on the runner's."""
+
+    def on_install(self, cache: Cache) -> None:
+        """`cache` became active, after a sync or at start-up."""
+
+    def on_rank(self, ranking: Ranking) -> None:
+        """`get_next_tiles` selected tiles."""
+
+    def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
+        """`upload`, trained from the weights in `cache`, is durably queued. A comparison has no delta."""
+
+    def on_acknowledgment(self, upload_id: bytes) -> None:
+        """The server saved the upload."""
+
+    def on_upload_refusal(self, upload_id: bytes, refusal: Refusal) -> None:
+        """The server permanently refused the upload, and the device deleted it."""
+
+    def on_outcome(self, upload_id: bytes, outcome: Outcome) -> None:
+        """An acknowledged upload reached its final outcome."""
+
+    def on_token_refusal(self) -> None:
+        """The token expired or its key was retired: fetch another and call `set_token`."""

@@ -1,0 +1,117 @@
+"""Runners that connect the state machine to the network: one for asyncio, and one on a background thread."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import ssl
+import threading
+from typing import Self
+
+from splitrank.device.client import ProtocolClient
+from splitrank.device.device import Device, call_now
+from splitrank.device.exchange import Request
+from splitrank.device.transport import Transport, TransportError
+
+_logger = logging.getLogger(__name__)
+
+
+class ClientRunner:
+    """Sends each request of `client` when it is due, on the running event loop. An idle one costs one timer."""
+
+    def __init__(self, client: ProtocolClient, transport: Transport) -> None:
+        self._client = client
+        self._transport = transport
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.Handle | None = None
+        self._tasks: dict[Request, asyncio.Task[None]] = {}
+        self._is_closed = False
+        self._idle_waiter: asyncio.Future[None] | None = None
+        client.on_change = self._handle_change
+        self._handle_change()
+
+    async def wait_until_idle(self) -> None:
+        """Return once nothing is in flight or planned, which requires that no session is open."""
+        self._idle_waiter = self._loop.create_future()
+        self._handle_change()
+        await self._idle_waiter
+
+    def close(self) -> None:
+        """Stop at once. Queued uploads stay in storage."""
+        self._is_closed = True
+        self._handle_change()
+        self._transport.close_idle_connection()
+
+    def _handle_change(self) -> None:
+        for request in list(self._tasks):
+            if self._is_closed or not self._client.is_in_flight(request):
+                self._tasks.pop(request).cancel()
+                self._client.handle_failure(request)
+        if self._timer is not None:
+            self._timer.cancel()
+        if not self._is_closed:
+            self._timer = self._loop.call_soon(self._poll)
+
+    def _poll(self) -> None:
+        client = self._client
+        while request := client.poll_request():
+            self._tasks[request] = self._loop.create_task(self._send(request))
+        delay_seconds = (client.get_due_time() - client.clock.get_monotonic_time()) / client.clock.time_scale
+        if delay_seconds < math.inf:
+            self._timer = self._loop.call_later(max(delay_seconds, 0.001), self._poll)
+        elif not self._tasks:
+            self._transport.close_idle_connection()
+            if self._idle_waiter is not None and not self._idle_waiter.done():
+                self._idle_waiter.set_result(None)
+
+    async def _send(self, request: Request) -> None:
+        try:
+            response = await self._transport.send(request)
+        except TransportError as error:
+            _logger.info("%s failed: %s", request.path, error)
+            del self._tasks[request]
+            self._client.handle_failure(request, is_overload=error.is_overload)
+        else:
+            del self._tasks[request]
+            self._client.handle_response(request, response)
+
+
+class BackgroundRunner:
+    """Runs a device's network traffic, disk writes and training on one thread. Use it as a context manager."""
+
+    def __init__(
+        self, device: Device, tls_context: ssl.SSLContext | None = None, *, drain_timeout_seconds: float = 3.0
+    ) -> None:
+        self._device = device
+        self._drain_timeout_seconds = drain_timeout_seconds
+        self._loop = asyncio.new_event_loop()
+        self._stop_event = asyncio.Event()
+        self._thread = threading.Thread(
+            target=self._run_thread, args=(Transport(tls_context),), name="splitrank", daemon=True
+        )
+        device.dispatch = self._loop.call_soon_threadsafe
+        self._thread.start()
+
+    def close(self) -> None:
+        """End the session, wait up to `drain_timeout_seconds` for requests that are planned, and stop."""
+        if self._thread.is_alive():
+            self._device.end_session()
+            self._loop.call_soon_threadsafe(self._stop_event.set)
+            self._thread.join()
+            self._device.dispatch = call_now
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _run_thread(self, transport: Transport) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._run(transport))
+
+    async def _run(self, transport: Transport) -> None:
+        with contextlib.closing(ClientRunner(self._device.client, transport)) as runner:
+            await self._stop_event.wait()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(runner.wait_until_idle(), self._drain_timeout_seconds)

@@ -1,0 +1,117 @@
+"""From a finished session to a final outcome: randomizing, budgeting, queueing and retrying uploads."""
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from random import Random
+from typing import Protocol
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from splitrank.device.cache import Cache
+from splitrank.device.clock import Clock
+from splitrank.device.observer import Observer
+from splitrank.device.records import read_record
+from splitrank.device.storage import BUDGET_KEY, Changes
+from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
+from splitrank.model.weights import Weights, decode_weights
+from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
+from splitrank.privacy.randomizer import clip_delta, randomize_comparison, randomize_delta, validate_privacy
+from splitrank.protocol.framing import ProtocolError, encode_frame
+from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, UploadKind
+
+
+class Trainer(Protocol):
+    """One session's examples. `feature_space` is that of the weights; examples of another are left out."""
+
+    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]: ...
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float: ...
+
+
+class Uploader:
+    """Every change is committed to storage before it takes effect in memory."""
+
+    __slots__ = ("_clock", "_commit", "_limits", "_observer", "_random", "budget", "queue")
+
+    def __init__(
+        self,
+        records: Mapping[str, bytes],
+        commit: Callable[[Changes], None],
+        *,
+        limits: PrivacyLimits,
+        clock: Clock,
+        random_source: Random,
+        observer: Observer,
+    ) -> None:
+        self._commit = commit
+        self._limits = limits
+        self._clock = clock
+        self._random = random_source
+        self._observer = observer
+        self.queue = read_record(records, UPLOADS_KEY, UploadQueue) or UploadQueue(b"")
+        stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
+        if stored_budget is not None:
+            self.budget = stored_budget
+        else:
+            self.budget = create_exhausted_budget(limits, clock.get_unix_time()) if records else PrivacyBudget()
+
+    def set_device_id(self, device_id: bytes) -> None:
+        """Drop the entries of another identity: a retry under this one would be counted again."""
+        if device_id != self.queue.device_id:
+            self._discard(UploadQueue(device_id))
+
+    def discard_queued(self) -> None:
+        self._discard(replace(self.queue, queued=()))
+
+    def queue_session(self, trainer: Trainer, cache: Cache) -> None:
+        """Queue one upload if the budget allows. Only its payload depends on `trainer`."""
+        model, weights = cache.model, cache.weights
+        if model is None or weights is None or self.queue.is_full:
+            return
+        if not self.budget.can_spend(model.privacy.epsilon, self._limits):
+            return
+        is_comparison = self._random.random() < model.comparison_fraction and model.reference_version > 0
+        try:
+            validate_privacy(model.privacy)
+            reference_weights = decode_weights(model.reference_weights) if is_comparison else None
+        except ProtocolError:
+            return
+        if reference_weights is None:
+            kind = UploadKind.DELTA
+            delta = clip_delta(trainer.compute_delta(weights, model.feature_space), model.privacy.clip_norm)
+            payload = randomize_delta(delta, model.privacy, self.queue.device_id, model.version)
+        else:
+            kind, delta = UploadKind.COMPARISON, None
+            difference = trainer.compare_weights(weights, reference_weights, model.feature_space)
+            payload = randomize_comparison(difference, model.privacy)
+        upload = QueuedUpload(os.urandom(UPLOAD_ID_SIZE), model.version, kind, payload)
+        budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
+        self.save(self.queue.add_upload(upload), budget)
+        self._observer.on_train(upload, cache, delta)
+
+    def apply_sync(
+        self, receipts: Sequence[PendingReceipt], outcomes: Sequence[Outcome], server_time: float, changes: Changes
+    ) -> None:
+        """Commit `changes` together with a sync response's outcomes and the debits that it expires."""
+        final_outcomes = {
+            receipt.upload_id: outcome
+            for receipt, outcome in zip(receipts, outcomes, strict=True)
+            if outcome.status != OutcomeStatus.PENDING
+        }
+        budget = self.budget.expire_debits(self._clock.get_unix_time(), server_time)
+        self.save(self.queue.remove_receipts(final_outcomes), budget, changes)
+        for upload_id, outcome in final_outcomes.items():
+            self._observer.on_outcome(upload_id, outcome)
+
+    def save(self, queue: UploadQueue, budget: PrivacyBudget, changes: Changes | None = None) -> None:
+        # Both records are part of every commit, so that storage with other records always has a budget.
+        self._commit({**(changes or {}), UPLOADS_KEY: encode_frame(queue), BUDGET_KEY: encode_frame(budget)})
+        self.queue, self.budget = queue, budget
+
+    def _discard(self, queue: UploadQueue) -> None:
+        """Take effect in memory first: a failed write must not let a discarded upload be sent."""
+        previous, self.queue = self.queue, queue
+        if (previous.queued, previous.receipts) != (queue.queued, queue.receipts):
+            self.save(queue, self.budget)
