@@ -86,6 +86,7 @@ class SyncResponse(Message, frozen=True):
     next_sync_ms: UInt32  # Mean interval on the device's clock; the device adds jitter.
     is_training_enabled: bool
     is_reranking_enabled: bool
+    server_time: UInt53  # Unix seconds times `time_scale`. A privacy debit expires only by both clocks.
 
 
 class UploadKind(IntEnum):
