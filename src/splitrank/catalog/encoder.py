@@ -36,6 +36,7 @@ _BATCH_SIZE = 20_000
 _MAX_VOCABULARY_SIZE = 20_000
 _POWER_ITERATION_COUNT = 6
 _MEAN_SHRINKAGE_COUNT = 8  # Pseudo-count that keeps a small category's mean from cancelling its items.
+_DIGITS_PATTERN = re.compile(r"[0-9]+")
 _TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|[^\W_\u3040-\u30ff\u3400-\u9fff]+")
 
 Matrix = NDArray[np.float32]
@@ -52,9 +53,8 @@ class ItemEncoder:
     category_means: Matrix  # Indexed by [has a shop vector, category bucket].
 
     def encode_items(self, items: Sequence[CatalogItem]) -> ItemArray:
-        """Return the records of `items`, with `item_number` set to the index in `items`."""
+        """Return the records of `items`, with `item_number` left 0."""
         records = np.zeros(len(items), ITEM_DTYPE)
-        records["item_number"] = np.arange(len(items))
         for start in range(0, len(items), _BATCH_SIZE):
             batch, batch_records = items[start : start + _BATCH_SIZE], records[start : start + _BATCH_SIZE]
             batch_records["category"] = [compute_bucket(item.category) for item in batch]
@@ -77,7 +77,7 @@ class ItemEncoder:
 
     def _compute_vectors(self, items: Sequence[CatalogItem], categories: NDArray[np.uint16]) -> Matrix:
         vectors, sources = self.project_items(items)
-        undescribed = np.flatnonzero(~vectors.any(axis=1))
+        undescribed = np.flatnonzero(~vectors.any(axis=1)).tolist()
         vectors -= self.category_means[sources, categories]
         # An item with nothing to describe it is similar only to items with the same title.
         texts = [items[index].title or items[index].item_id for index in undescribed]
@@ -90,7 +90,18 @@ class ItemEncoder:
 
 def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray:
     """Return the records of `items` in a feature space fitted to them. Each `seed` gives other vectors."""
-    return fit_encoder(items, seed).encode_items(items)
+    records = fit_encoder(items, seed).encode_items(items)
+    order = sorted(range(len(items)), key=lambda index: compute_numbering_key(items[index]))
+    records["item_number"][order] = np.arange(len(items))
+    return records
+
+
+def compute_numbering_key(item: CatalogItem) -> str:
+    """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers.
+
+    Neighbours in a shop's own numbering are often browsed together, and the re-ranker uses that.
+    """
+    return _DIGITS_PATTERN.sub(lambda match: match[0].zfill(20), item.item_id)
 
 
 def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
@@ -120,7 +131,8 @@ def compute_bucket(name: str) -> int:
 
 @lru_cache(maxsize=1 << 16)
 def _compute_department(category: str) -> int:
-    return 1 + compute_bucket(category.rsplit(CATEGORY_SEPARATOR, 1)[0]) % 0xFF if category else 0
+    parent = category.rpartition(CATEGORY_SEPARATOR)[0]
+    return 1 + compute_bucket(parent) % 0xFF if parent else 0
 
 
 def _compute_price_bucket(price: str) -> int:

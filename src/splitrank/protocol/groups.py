@@ -1,8 +1,9 @@
 """Item groups: the pre-encoded unit of a slate.
 
-Layout: `u32 checksum | u8 item_count | u16 display_length | item records | display block`. The checksum is
-the CRC-32 of the feature space tag followed by the rest of the group, so a group verifies only under the tag
-for which its features were produced. The display block is raw DEFLATE, inflated when a tile is needed.
+Layout: `u32 checksum | u8 item_count | u32 display_length | item records | item scores | display block`. The
+checksum is the CRC-32 of the feature space tag followed by the rest of the group, so a group verifies only
+under the tag for which its features were produced. An item score is one byte. The display block is raw
+DEFLATE, inflated when a tile is needed; it holds the display fields in column-major order, one on each line.
 """
 
 import struct
@@ -17,12 +18,16 @@ from numpy.typing import NDArray
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
-MAX_DISPLAY_BYTES = 1 << 16
+MAX_DISPLAY_BYTES = 1 << 20
 _CHECKSUM = struct.Struct("<I")
-_SIZES = struct.Struct("<BH")
-_GROUP_HEADER = struct.Struct("<IBH")
+_SIZES = struct.Struct("<BI")
+_GROUP_HEADER = struct.Struct("<IBI")
 _FIELD_SEPARATOR = "\n"
 _RAW_DEFLATE = -15
+
+_SWAP_SPACE_AND_HYPHEN = bytes.maketrans(b" -", b"- ")
+_CASE_BITS = np.array([32 * bytes([byte]).isalpha() for byte in range(256)], np.uint8)
+_WORD_START_MASKS = np.array([255 * (byte in b" -\n") for byte in range(256)], np.uint8)
 
 
 class DisplayFields(NamedTuple):
@@ -39,25 +44,55 @@ class DisplayFields(NamedTuple):
 @dataclass(frozen=True, slots=True, kw_only=True)
 class DecodedGroups:
     items: ItemArray  # The items of all groups, in wire order.
+    item_scores: NDArray[np.uint8]
     item_counts: list[int]
     display_blocks: list[bytes]
 
 
+def _transform_titles(titles: str) -> str:
+    """Swap spaces with hyphens, and the case of each ASCII letter that starts a word. Its own inverse.
+
+    "Rain Jacket" becomes "rain-jacket", which DEFLATE then finds in the item identifier or the image URL.
+    """
+    codes = np.frombuffer(b"\n" + titles.encode().translate(_SWAP_SPACE_AND_HYPHEN), np.uint8)
+    case_bits = _CASE_BITS.take(codes[1:]) & _WORD_START_MASKS.take(codes[:-1])
+    return (codes[1:] ^ case_bits).tobytes().decode()
+
+
+def format_display_columns(displays: Sequence[DisplayFields]) -> list[bytes]:
+    """Return the uncompressed text of each field; line feeds join them into a display block."""
+    item_ids, titles, *others = (_FIELD_SEPARATOR.join(column) for column in zip(*displays, strict=True))
+    return [column.encode() for column in (item_ids, _transform_titles(titles), *others)]
+
+
 def encode_group(
-    feature_space: bytes, items: ItemArray, displays: Sequence[DisplayFields], dictionary: bytes
+    feature_space: bytes,
+    items: ItemArray,
+    displays: Sequence[DisplayFields],
+    dictionary: bytes,
+    item_scores: NDArray[np.uint8] | None = None,
 ) -> bytes:
-    # Column-major order puts similar strings next to each other.
-    text = _FIELD_SEPARATOR.join(field for column in zip(*displays, strict=True) for field in column)
-    compressor = zlib.compressobj(9, wbits=_RAW_DEFLATE, memLevel=4, zdict=dictionary)
-    display_block = compressor.compress(text.encode()) + compressor.flush()
-    content = _SIZES.pack(len(items), len(display_block)) + items.tobytes() + display_block
+    """`item_scores` defaults to the items' popularity."""
+    columns = format_display_columns(displays)
+    compressor = zlib.compressobj(9, wbits=_RAW_DEFLATE, memLevel=7, zdict=dictionary)
+    # Words, and the digits of prices and URLs, each get a DEFLATE block with its own Huffman code.
+    display_block = compressor.compress(b"\n".join(columns[:4])) + compressor.flush(zlib.Z_BLOCK)
+    display_block += compressor.compress(b"\n".join([b"", *columns[4:]])) + compressor.flush()
+    scores = items["popularity"] if item_scores is None else item_scores
+    content = _SIZES.pack(len(items), len(display_block)) + items.tobytes() + scores.tobytes() + display_block
     return _CHECKSUM.pack(zlib.crc32(content, zlib.crc32(feature_space))) + content
+
+
+def get_record_bytes(encoded_group: memoryview) -> memoryview:
+    """Return the item records of one trusted group, without verifying it."""
+    item_count = encoded_group[_CHECKSUM.size]
+    return encoded_group[_GROUP_HEADER.size : _GROUP_HEADER.size + item_count * ITEM_DTYPE.itemsize]
 
 
 def decode_groups(feature_space: bytes, encoded_groups: bytes, group_count: int) -> DecodedGroups:
     """Verify and split exactly `group_count` concatenated groups."""
     tag_checksum = zlib.crc32(feature_space)
-    records, item_counts, display_blocks = [], [], []
+    records, scores, item_counts, display_blocks = [], [], [], []
     offset = 0
     for group_index in range(group_count):
         records_start = offset + _GROUP_HEADER.size
@@ -65,18 +100,24 @@ def decode_groups(feature_space: bytes, encoded_groups: bytes, group_count: int)
             raise ProtocolError(f"truncated slate: expected {group_count} groups, got {group_index}")
         checksum, item_count, display_length = _GROUP_HEADER.unpack_from(encoded_groups, offset)
         records_end = records_start + item_count * ITEM_DTYPE.itemsize
-        end = records_end + display_length
+        scores_end = records_end + item_count
+        end = scores_end + display_length
         content = encoded_groups[offset + _CHECKSUM.size : end]
         if end > len(encoded_groups) or zlib.crc32(content, tag_checksum) != checksum:
             raise ProtocolError(f"group {group_index} is corrupt or not of space {feature_space.hex()}")
         records.append(encoded_groups[records_start:records_end])
         item_counts.append(item_count)
-        display_blocks.append(encoded_groups[records_end:end])
+        scores.append(encoded_groups[records_end:scores_end])
+        display_blocks.append(encoded_groups[scores_end:end])
         offset = end
     if offset != len(encoded_groups):
         raise ProtocolError(f"{len(encoded_groups) - offset} unexpected bytes after {group_count} groups")
-    items = np.frombuffer(b"".join(records), ITEM_DTYPE)
-    return DecodedGroups(items=items, item_counts=item_counts, display_blocks=display_blocks)
+    return DecodedGroups(
+        items=np.frombuffer(b"".join(records), ITEM_DTYPE),
+        item_scores=np.frombuffer(b"".join(scores), np.uint8),
+        item_counts=item_counts,
+        display_blocks=display_blocks,
+    )
 
 
 def decode_display_block(display_block: bytes, item_count: int, dictionary: bytes) -> list[DisplayFields]:
@@ -87,11 +128,13 @@ def decode_display_block(display_block: bytes, item_count: int, dictionary: byte
         raise ProtocolError(f"invalid display block: {error}") from error
     if not decompressor.eof or len(fields) != item_count * len(DisplayFields._fields):
         raise ProtocolError(f"display block has {len(fields)} fields for {item_count} items, or is truncated")
+    titles = slice(item_count, 2 * item_count)
+    fields[titles] = _transform_titles(_FIELD_SEPARATOR.join(fields[titles])).split(_FIELD_SEPARATOR)
     return [DisplayFields(*fields[index::item_count]) for index in range(item_count)]
 
 
 def compute_server_scores(groups: DecodedGroups, group_scores: bytes) -> NDArray[np.int32]:
     """Return each item's server score. Server order is descending score, with ties in wire order."""
     item_group_scores = np.repeat(np.frombuffer(group_scores, np.uint8), groups.item_counts)
-    server_scores: NDArray[np.int32] = item_group_scores.astype(np.int32) + groups.items["popularity"]
+    server_scores: NDArray[np.int32] = item_group_scores.astype(np.int32) + groups.item_scores
     return server_scores
