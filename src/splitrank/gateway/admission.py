@@ -1,0 +1,79 @@
+"""Admission control: what to shed at a given queueing delay, and the request limit of one device."""
+
+import socket
+import struct
+import sys
+from enum import IntEnum
+
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+
+LOAD_WINDOW_SECONDS = 0.25
+RATE_WINDOW_SECONDS = 10.0
+
+_LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
+
+
+def get_queue_delay(connection: socket.socket) -> float:
+    """Return the seconds since the kernel last received data on `connection`, to one timer tick.
+
+    Only Linux reports it. Elsewhere the delay is 0, so nothing is shed: such hosts are for development.
+    """
+    if sys.platform != "linux":
+        return 0.0
+    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
+    return float(_LAST_DATA_RECEIVED_MS.unpack(tcp_info)[0] / 1000)
+
+
+class ShedLevel(IntEnum):
+    """Each level also sheds what the lower levels do. Devices without a slate always get one."""
+
+    NONE = 0
+    UPLOADS = 1
+    PERSONALIZATION = 2
+    SLATE_REFRESHES = 3  # A device with a usable pool gets catalog changes only.
+
+
+_MIN_DELAY_SECONDS = {ShedLevel.UPLOADS: 0.05, ShedLevel.PERSONALIZATION: 0.1, ShedLevel.SLATE_REFRESHES: 0.4}
+_MIN_SAMPLE_COUNT = 4  # A worker with fewer samples in a window was idle or paused, not overloaded.
+
+
+class LoadMonitor:
+    """Derives the shed level from the minimum queueing delay of each window, as CoDel does.
+
+    The minimum ignores a burst or a stall that drains within the window; only a standing queue raises it.
+    """
+
+    def __init__(self) -> None:
+        self.shed_level = ShedLevel.NONE
+        self._delays: list[float] = []
+
+    def record_delay(self, queue_delay: float) -> None:
+        self._delays.append(queue_delay)
+
+    def end_window(self) -> None:
+        """Set the level for the next window. It falls one step at a time, which damps oscillation."""
+        standing_delay = min(self._delays) if len(self._delays) >= _MIN_SAMPLE_COUNT else 0.0
+        reached_levels = [level for level, delay in _MIN_DELAY_SECONDS.items() if standing_delay >= delay]
+        self.shed_level = ShedLevel(max(ShedLevel.NONE, self.shed_level - 1, *reached_levels))
+        self._delays.clear()
+
+
+class DeviceRateLimiter:
+    """Counts authenticated requests in fixed windows, so memory is bounded by one window's throughput."""
+
+    def __init__(self, request_limit: int) -> None:
+        self._request_limit = request_limit
+        self._request_counts: dict[bytes, int] = {}
+
+    def admit_request(self, device_id: bytes) -> None:
+        """Count one request, and raise the `rate_limited` refusal if it exceeds the limit."""
+        request_count = self._request_counts[device_id] = self._request_counts.get(device_id, 0) + 1
+        if request_count > self._request_limit:
+            raise RefusalError(
+                RefusalCode.RATE_LIMITED,
+                f"a device may send {self._request_limit} requests in {RATE_WINDOW_SECONDS:.0f} s",
+                retry_after_ms=int(RATE_WINDOW_SECONDS * 1000),
+            )
+
+    def end_window(self) -> None:
+        self._request_counts = {}

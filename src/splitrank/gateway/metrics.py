@@ -1,0 +1,60 @@
+"""Gateway metrics. A request increments dictionary entries, which are exported once a second."""
+
+from collections import defaultdict
+
+from prometheus_client import Counter, Gauge, Histogram
+
+
+class BufferedCounter:
+    """A counter with one label. Increment `counts[label_value]`, which takes no lock."""
+
+    def __init__(self, name: str, description: str, label_name: str) -> None:
+        self.counts: defaultdict[str | int, int] = defaultdict(int)
+        self._counter = Counter(name, description, [label_name])
+        _BUFFERED_COUNTERS.append(self)
+
+    def export_counts(self) -> None:
+        for label_value, count in self.counts.items():
+            self._counter.labels(label_value).inc(count)
+        self.counts.clear()
+
+
+def export_counters() -> None:
+    for counter in _BUFFERED_COUNTERS:
+        counter.export_counts()
+
+
+_BUFFERED_COUNTERS: list[BufferedCounter] = []
+
+SYNCS = BufferedCounter(
+    "splitrank_gateway_syncs", "Sync responses, by content: personalized, generic or changes_only.", "slate"
+)
+SYNC_LAGS = BufferedCounter(
+    "splitrank_gateway_sync_lags",
+    "Syncs by how many versions the device was behind (at most 5), or none for a device without a model.",
+    "lag",
+)
+UPLOADS = BufferedCounter(
+    "splitrank_gateway_uploads", "Forwarded uploads: acknowledged or refused.", "result"
+)
+REFUSALS = BufferedCounter("splitrank_gateway_refusals", "Refused requests, by refusal code.", "code")
+OUTCOMES = BufferedCounter("splitrank_gateway_outcomes", "Outcomes reported for receipts.", "status")
+CONNECTION_EVENTS = BufferedCounter(
+    "splitrank_gateway_connection_events",
+    "Connections accepted, shed before TLS, or closed as expired, timed_out or evicted.",
+    "event",
+)
+REQUEST_SECONDS = Histogram(
+    "splitrank_gateway_request_seconds",
+    "From arrival in the kernel to the end of processing, for a sample of reads. Excludes upload commits.",
+    buckets=(0.0005, 0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5),
+)
+OPEN_CONNECTIONS = Gauge("splitrank_gateway_connections", "Open connections.", multiprocess_mode="livesum")
+SHED_LEVEL = Gauge(
+    "splitrank_gateway_shed_level",
+    "What is shed: 0 nothing, 1 uploads, 2 also personalization, 3 also slate refreshes.",
+    multiprocess_mode="livemax",
+)
+SERVED_VERSION = Gauge(
+    "splitrank_gateway_model_version", "The version served; 0 if not ready.", multiprocess_mode="livemin"
+)

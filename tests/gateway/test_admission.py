@@ -1,0 +1,43 @@
+import pytest
+
+from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+
+
+def record_window(monitor, delays):
+    for delay in delays:
+        monitor.record_delay(delay)
+    monitor.end_window()
+    return monitor.shed_level
+
+
+@pytest.mark.parametrize(
+    ("delays", "expected_level"),
+    [
+        ([0.01] * 10, ShedLevel.NONE),
+        ([0.06] * 10, ShedLevel.UPLOADS),
+        ([0.2] * 10, ShedLevel.PERSONALIZATION),
+        ([3.0] * 10, ShedLevel.SLATE_REFRESHES),
+        ([3.0] * 10 + [0.0], ShedLevel.NONE),  # A burst that drained within the window.
+        ([3.0], ShedLevel.NONE),  # One request that waited for a paused process.
+    ],
+)
+def test_shed_level_follows_the_standing_delay(delays, expected_level):
+    assert record_window(LoadMonitor(), delays) is expected_level
+
+
+def test_shed_level_falls_one_step_for_each_window():
+    monitor = LoadMonitor()
+    record_window(monitor, [3.0] * 10)
+    assert [record_window(monitor, []) for _ in range(4)] == [2, 1, 0, 0]
+
+
+def test_request_limit_applies_to_one_device_for_one_window():
+    limiter = DeviceRateLimiter(request_limit=2)
+    for device_id in (b"flooding", b"flooding", b"other"):
+        limiter.admit_request(device_id)
+    with pytest.raises(RefusalError) as raised:
+        limiter.admit_request(b"flooding")
+    assert raised.value.refusal.code is RefusalCode.RATE_LIMITED
+    limiter.end_window()
+    limiter.admit_request(b"flooding")

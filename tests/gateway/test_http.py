@@ -1,0 +1,73 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from splitrank.gateway.http import MAX_HEAD_BYTES, RequestHead, split_request
+from splitrank.protocol.messages import MAX_REQUEST_BYTES
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+from tests.support.http_client import format_request
+
+HTTP_FRAGMENTS = [
+    *(b"POST ", b"GET ", b"CONNECT ", b"/v1/sync", b"*", b"?", b" HTTP/1.1", b" HTTP/1.0", b" HTTP/2.0"),
+    *(b"\r\n", b"\r\n\r\n", b"\n", b"\r", b" ", b"\t", b":", b"\x00", b"\xff", b"0", b"5", b"-1", b"9" * 30),
+    *(b"Content-Length: ", b"Transfer-Encoding: chunked", b"Connection: upgrade", b"Upgrade: h2c"),
+]
+
+
+@given(body=st.binary(max_size=200), remainder=st.binary(max_size=50), data=st.data())
+def test_request_is_returned_exactly_when_complete(body, remainder, data):
+    request = format_request("/v1/sync?ignored", body)
+    assert split_request(request[: data.draw(st.integers(0, len(request) - 1))]) is None
+    expected_head = RequestHead("POST", "/v1/sync", len(body), is_persistent=True)
+    assert split_request(request + remainder) == (expected_head, body, remainder)
+
+
+@settings(max_examples=2000)
+@given(
+    prefix=st.sampled_from([b"", b"POST /v1/sync HTTP/1.1\r\n", b"POST / HTTP/1.1\r\nContent-Length: "]),
+    fragments=st.lists(st.sampled_from(HTTP_FRAGMENTS) | st.binary(max_size=8), max_size=12),
+)
+def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
+    received = prefix + b"".join(fragments) + b"\r\n\r\n12345"
+    try:
+        request = split_request(received)
+    except RefusalError as error:
+        assert error.refusal.code in (RefusalCode.MALFORMED, RefusalCode.TOO_LARGE)
+    else:
+        if request is not None:
+            head, body, remainder = request
+            assert len(body) == head.content_length
+            assert received.endswith(b"\r\n\r\n" + body + remainder)
+
+
+@pytest.mark.parametrize(
+    "header_lines",
+    [
+        b"Content-Length: 1\r\nContent-Length: 2",
+        b"Content-Length: 1\r\nTransfer-Encoding: chunked",
+        b"Transfer-Encoding: chunked",
+        b"Content-Length: +1",
+        b"Content-Length : 1",
+        b"Host: a\nContent-Length: 1",
+        b"Connection: upgrade\r\nUpgrade: websocket",
+    ],
+)
+def test_ambiguous_framing_is_refused(header_lines):
+    with pytest.raises(RefusalError) as raised:
+        split_request(b"POST /v1/sync HTTP/1.1\r\n" + header_lines + b"\r\n\r\n12")
+    assert raised.value.refusal.code is RefusalCode.MALFORMED
+
+
+def test_size_limits_apply_before_the_request_is_complete():
+    assert split_request(format_request("/", bytes(MAX_REQUEST_BYTES))) is not None
+    for received in (format_request("/", bytes(MAX_REQUEST_BYTES + 1))[:100], b"G" * MAX_HEAD_BYTES):
+        with pytest.raises(RefusalError) as raised:
+            split_request(received)
+        assert raised.value.refusal.code is RefusalCode.TOO_LARGE
+
+
+@pytest.mark.parametrize(
+    "head", [b"GET / HTTP/1.0", b"GET / HTTP/1.1\r\nConnection: close", b"HEAD / HTTP/1.1"]
+)
+def test_connection_is_not_reused_when_the_client_cannot(head):
+    assert not split_request(head + b"\r\n\r\n")[0].is_persistent

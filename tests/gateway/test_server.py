@@ -1,0 +1,240 @@
+"""The HTTP server over real sockets, with a handler that echoes."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import ssl
+import time
+from http import HTTPStatus
+
+import pytest
+
+from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.config.node import NodeAddress
+from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.http import MAX_HEAD_BYTES, Response, format_head
+from splitrank.gateway.server import HttpServer, ServerLimits
+from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.runtime.secrets import SecretFiles
+from tests.support.http_client import HttpConnection, format_request
+from tests.support.waiting import wait_until
+
+OK_HEAD = format_head(HTTPStatus.OK)
+LARGE_BODY = random.Random(0).randbytes(1 << 20)
+
+
+class EchoServer:
+    def __init__(self, secret_files, **limits):
+        self.bodies = []
+        self.deferred_responses = []
+        self.connections = []
+        self.client_context = secret_files and ssl.create_default_context(cafile=secret_files.ca_certificate)
+        self.server = HttpServer(
+            self.handle_request,
+            LoadMonitor(),
+            ServerLimits(**{"max_connections": 1000, "idle_timeout_seconds": 600} | limits),
+            secret_files and TlsTerminator(create_gateway_tls_context(secret_files)),
+        )
+        self.port = self.server.listen("127.0.0.1", 0, is_first_slate=False)
+        self.first_slate_port = self.server.listen("127.0.0.1", 0, is_first_slate=True)
+        self.task = asyncio.create_task(self.server.run())
+
+    def handle_request(self, head, body):
+        self.bodies.append(body)
+        if head.path == "/deferred":
+            self.deferred_responses.append(asyncio.get_running_loop().create_future())
+            return self.deferred_responses[-1]
+        return Response(OK_HEAD, LARGE_BODY if head.path == "/large" else body)
+
+    async def connect(self, port=None):
+        self.connections.append(await HttpConnection.open(port or self.port, self.client_context))
+        return self.connections[-1]
+
+    async def stop(self):
+        self.task.cancel()
+        await asyncio.wait([self.task])
+
+
+@pytest.fixture(scope="module")
+def secret_files(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("secrets")
+    write_node_secrets(generate_cluster_secrets(), NodeAddress(name="node"), directory)
+    return SecretFiles(directory)
+
+
+@pytest.fixture
+async def start_server(secret_files):
+    servers = []
+
+    async def start(*, tls_enabled=False, **limits):
+        servers.append(EchoServer(secret_files if tls_enabled else None, **limits))
+        await asyncio.sleep(0)
+        return servers[-1]
+
+    yield start
+    for echo in servers:
+        for connection in echo.connections:
+            connection.close()
+        await echo.stop()
+        assert not echo.server.connections and not echo.server.transfer_deadlines
+
+
+with_and_without_tls = pytest.mark.parametrize("tls_enabled", [False, True])
+
+
+@with_and_without_tls
+async def test_concurrent_fragmented_requests_get_their_own_responses(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled)
+
+    async def exchange_requests(seed):
+        rng = random.Random(seed)
+        connection = await echo.connect(rng.choice([echo.port, echo.first_slate_port]))
+        bodies = [rng.randbytes(rng.randrange(8192)) for _ in range(5)]
+        stream = b"".join(format_request("/echo", body) for body in bodies)
+        while stream:
+            fragment_size = rng.randrange(1, 6000)
+            connection.writer.write(stream[:fragment_size])
+            stream = stream[fragment_size:]
+            await asyncio.sleep(0)
+        assert [(await connection.read_response()).body for _ in bodies] == bodies
+
+    await asyncio.gather(*map(exchange_requests, range(10)))
+
+
+async def test_invalid_tls_records_do_not_affect_other_connections(start_server):
+    echo = await start_server(tls_enabled=True)
+    connection = await echo.connect()
+    for garbage in (b"\x16\x03\x01\x02\x00" + bytes(900), format_request("/echo"), b"\x16\x03\x01\x02"):
+        invalid_connection = await HttpConnection.open(echo.port)
+        invalid_connection.writer.write(garbage)
+        assert (await connection.send_request("/echo", garbage)).body == garbage
+        invalid_connection.writer.write_eof()
+        assert b"HTTP" not in await invalid_connection.read_until_closed()
+        invalid_connection.close()
+
+
+async def test_tls_1_2_clients_are_served(start_server):
+    echo = await start_server(tls_enabled=True)
+    echo.client_context.maximum_version = ssl.TLSVersion.TLSv1_2
+    assert (await (await echo.connect()).send_request("/echo", b"body")).body == b"body"
+
+
+@with_and_without_tls
+async def test_responses_keep_request_order_across_a_deferred_and_a_large_one(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled)
+    connection = await echo.connect()
+    connection.writer.write(b"".join(format_request(path, b"x") for path in ("/deferred", "/large", "/echo")))
+    (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, b"deferred"))
+    assert [(await connection.read_response()).body for _ in range(3)] == [b"deferred", LARGE_BODY, b"x"]
+
+
+@with_and_without_tls
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_code"),
+    [
+        (format_request("/echo", bytes(200_000)), RefusalCode.TOO_LARGE),
+        (b"GET / HTTP/1.1\r\nCookie: " + b"x" * MAX_HEAD_BYTES, RefusalCode.TOO_LARGE),
+        (b"\x00\x01\x02\r\n\r\n", RefusalCode.MALFORMED),
+    ],
+    ids=["body", "head", "syntax"],
+)
+async def test_unreadable_request_is_refused_and_ends_the_connection(
+    start_server, tls_enabled, request_bytes, expected_code
+):
+    echo = await start_server(tls_enabled=tls_enabled)
+    connection = await echo.connect()
+    connection.writer.write(request_bytes + format_request("/echo"))
+    response = await connection.read_response()
+    assert (response.refusal.code, response.headers["connection"]) == (expected_code, "close")
+    assert await connection.read_until_closed() == b""
+    assert not echo.bodies
+
+
+async def test_slow_writer_times_out_although_it_keeps_sending(start_server):
+    echo = await start_server(transfer_timeout_seconds=0.1)
+    connection = await echo.connect()
+    connection.writer.write(b"GET / HTTP/1.1\r\nCookie: ")
+    closed = asyncio.create_task(connection.read_until_closed())
+    while not closed.done():
+        connection.writer.write(b"x")
+        await asyncio.sleep(0.05)
+    assert closed.result() == b""
+
+
+async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server):
+    echo = await start_server(transfer_timeout_seconds=0.1)
+    with socket.create_connection(("127.0.0.1", echo.port)) as stalled:
+        stalled.sendall(format_request("/large") * 100)
+        await wait_until(lambda: echo.bodies and not echo.server.connections)
+    assert len(echo.bodies) == 1
+
+
+async def test_idle_connection_times_out(start_server):
+    echo = await start_server(idle_timeout_seconds=0.1)
+    connection = await echo.connect()
+    assert "connection" not in (await connection.send_request("/echo")).headers
+    assert await connection.read_until_closed() == b""
+
+
+async def test_oldest_partial_requests_are_evicted_for_new_ones(start_server):
+    echo = await start_server(max_transfers=4, transfer_timeout_seconds=600)
+    for _ in range(20):
+        (await echo.connect()).writer.write(b"POST /echo")
+    assert (await (await echo.connect()).send_request("/echo", b"body")).body == b"body"
+    assert await echo.connections[0].read_until_closed() == b""
+    assert len(echo.server.connections) <= 5
+
+
+async def test_at_the_connection_limit_new_devices_are_served_without_keep_alive(start_server):
+    echo = await start_server(max_connections=16)
+    responses = [await (await echo.connect()).send_request("/echo") for _ in range(40)]
+    assert [response.headers.get("connection") for response in responses] == [None] * 15 + ["close"] * 25
+    assert (await echo.connections[0].send_request("/echo", b"kept")).body == b"kept"
+
+
+async def test_requests_that_queued_past_their_expiry_are_not_processed(start_server):
+    echo = await start_server(request_expiry_seconds=0.5)
+    for _ in range(100):
+        await (await echo.connect()).send_request("/echo")
+    for connection in echo.connections:
+        connection.writer.write(format_request("/echo", b"expired"))
+    time.sleep(0.7)  # Blocks the server's event loop.
+    for connection in echo.connections:
+        with contextlib.suppress(asyncio.IncompleteReadError):
+            await connection.read_response()
+    assert echo.bodies.count(b"expired") < 16  # The delay is sampled on one read in 16.
+
+
+async def test_overload_resets_regular_connections_before_first_slate_connections(start_server):
+    echo = await start_server()
+    with (
+        socket.create_connection(("127.0.0.1", echo.port)) as regular,
+        socket.create_connection(("127.0.0.1", echo.first_slate_port)) as first_slate,
+    ):
+        regular.sendall(format_request("/echo", b"regular"))
+        time.sleep(0.7)  # Blocks the server's event loop.
+        first_slate.sendall(format_request("/echo", b"first"))
+        await wait_until(lambda: echo.bodies)
+        with pytest.raises(ConnectionResetError):
+            await asyncio.to_thread(regular.recv, 1)
+    assert echo.bodies == [b"first"]
+
+
+@with_and_without_tls
+async def test_drain_finishes_requests_in_progress_and_refuses_new_connections(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled, drain_timeout_seconds=600)
+    idle, uploading = await echo.connect(), await echo.connect()
+    await idle.send_request("/echo")
+    uploading.writer.write(format_request("/deferred"))
+    await wait_until(lambda: echo.deferred_responses)
+    stopped = asyncio.create_task(echo.stop())
+    await wait_until(lambda: not echo.server.can_keep_connection())
+    with pytest.raises(ConnectionRefusedError):
+        await echo.connect()
+    echo.deferred_responses[0].set_result(Response(OK_HEAD, b"receipt"))
+    response = await uploading.read_response()
+    assert (response.body, response.headers["connection"]) == (b"receipt", "close")
+    await stopped
+    assert await idle.read_until_closed() == b""
