@@ -86,7 +86,10 @@ def apply_sync_response(cache: Cache, response: SyncResponse, groups: DecodedGro
         raise ProtocolError(f"model_version {response.model_version} is below {cache.model_version}")
     if is_same_space and response.catalog_revision < cache.catalog_revision:
         raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {cache.catalog_revision}")
-    if model is None or (model.version, model.feature_space) != (response.model_version, response.feature_space):
+    if model is None or (model.version, model.feature_space) != (
+        response.model_version,
+        response.feature_space,
+    ):
         raise ProtocolError(f"no model of version {response.model_version} matches the slate's feature space")
     if response.model and compute_digest(model.weights) != model.weights_digest:
         raise ProtocolError(f"the weights of version {model.version} do not match their digest")
@@ -113,7 +116,9 @@ def apply_sync_response(cache: Cache, response: SyncResponse, groups: DecodedGro
 def encode_cache_changes(previous: Cache, cache: Cache) -> dict[str, bytes | None]:
     """Return the records that turn the stored `previous` into `cache`."""
     slate_records = tuple(
-        _SlateRecord(each.sequence, each.body[:_FRAME_HEADER_SIZE], each.evicted_item_numbers, each.price_changes)
+        _SlateRecord(
+            each.sequence, each.body[:_FRAME_HEADER_SIZE], each.evicted_item_numbers, each.price_changes
+        )
         for each in cache.slates
     )
     record = _CacheRecord(

@@ -48,12 +48,14 @@ class CandidateList:
             ]
         all_items = np.frombuffer(b"".join(records), ITEM_DTYPE)
         first_indexes = np.sort(np.unique(all_items["item_number"], return_index=True)[1])
-        self.candidates = prepare_candidates(all_items.take(first_indexes), np.concatenate(scores)[first_indexes])
+        self.candidates = prepare_candidates(
+            all_items.take(first_indexes), np.concatenate(scores)[first_indexes]
+        )
         self._locations = np.concatenate(locations)[first_indexes]
 
     def get_display_fields(self, index: int) -> DisplayFields | None:
         """Inflate one item's group. Return None if its display block is invalid."""
-        block_index, offset = self._locations[index].tolist()
+        block_index, offset = map(int, self._locations[index])
         block = self._inflate_block(block_index)
         if not block:
             return None

@@ -35,8 +35,9 @@ from splitrank.protocol.messages import (
 from splitrank.protocol.refusals import HTTP_STATUSES, PERMANENT_UPLOAD_REFUSALS, Refusal, RefusalCode
 from splitrank.protocol.token_format import get_device_id, parse_token
 
-# Wall seconds after a session in which nothing is sent, so that no send time reveals how long training took.
-QUIET_PERIOD_SECONDS = 0.5
+# Wall seconds from the start of training or installing to the next request, so that no send time reveals how
+# long that work took.
+QUIET_PERIOD_SECONDS = 0.25
 MAX_BACKGROUND_FAILURE_COUNT = 6  # After this many, a request waits for the next sync or opportunity.
 
 _GATEWAYS_KEY = "gateways"
@@ -116,6 +117,7 @@ class ProtocolClient:
         self._quiet_until = -math.inf
         self._is_sync_requested = False
         self._may_upload = False
+        self._is_upload_paused = False
         self._sent_receipts: Sequence[PendingReceipt] = ()
         self._sent_upload_id = b""
         self.set_token(token)
@@ -137,7 +139,7 @@ class ProtocolClient:
         if not self.is_in_session:
             return
         self.is_in_session = False
-        self._quiet_until = self.clock.get_monotonic_time() + QUIET_PERIOD_SECONDS * self.clock.time_scale
+        self._quiet_until = self._get_quiet_period_end()
         if self.has_consent and self.cache.is_training_enabled:
             self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
         if self.get_extra_records():
@@ -162,6 +164,13 @@ class ProtocolClient:
         self._uploads.shorten_backoff()
         self.on_change()
 
+    def set_uploads_paused(self, is_paused: bool) -> None:
+        """Keep uploads in the queue, for example on a metered network."""
+        self._is_upload_paused = is_paused
+        if not is_paused:
+            self._uploads.advance_to_now()
+        self.on_change()
+
     def set_consent(self, has_consent: bool) -> None:
         self.has_consent = has_consent
         if not has_consent:
@@ -178,7 +187,7 @@ class ProtocolClient:
             self.notify_online()
 
     def get_due_time(self) -> float:
-        """Return the monotonic device time at which `poll_request` has a request; infinity if none is planned."""
+        """Return the monotonic time at which `poll_request` has a request; infinity if none is planned."""
         return min(self._get_sync_due_time(), self._get_upload_due_time())
 
     def is_in_flight(self, request: Request) -> bool:
@@ -202,7 +211,9 @@ class ProtocolClient:
         elif (due_time := self._get_upload_due_time()) <= now:
             upload = queue.queued[0]
             self._sent_upload_id = upload.upload_id
-            message = UploadRequest(self._token, upload.upload_id, upload.base_version, upload.kind, upload.payload)
+            message = UploadRequest(
+                self._token, upload.upload_id, upload.base_version, upload.kind, upload.payload
+            )
             schedule, path = self._uploads, UPLOADS_PATH
         else:
             return None
@@ -248,15 +259,23 @@ class ProtocolClient:
 
     def _get_upload_due_time(self) -> float:
         is_allowed = self._may_upload and self.has_consent and self.cache.is_training_enabled
-        if self._uploads.in_flight or not (is_allowed and self.uploader.queue.queued):
+        if (
+            self._uploads.in_flight
+            or self._is_upload_paused
+            or not (is_allowed and self.uploader.queue.queued)
+        ):
             return math.inf
         return max(self._uploads.due_time, self._quiet_until)
+
+    def _get_quiet_period_end(self) -> float:
+        return self.clock.get_monotonic_time() + QUIET_PERIOD_SECONDS * self.clock.time_scale
 
     def _open_upload_window(self) -> None:
         self._may_upload = bool(self.uploader.queue.queued)
         self._uploads.advance_to_now()
 
     def _install(self, response: Response) -> None:
+        upload_time = self._get_quiet_period_end()
         message, groups = decode_sync_response(response.body)
         if len(message.outcomes) != len(self._sent_receipts):
             raise ProtocolError(f"expected {len(self._sent_receipts)} outcomes, got {len(message.outcomes)}")
@@ -269,7 +288,9 @@ class ProtocolClient:
         self.gateways.set_listed(message.gateways, response.gateway)
         self._syncs.record_success(message.next_sync_ms / 1000)
         self._is_sync_requested = False
-        self._open_upload_window()
+        if not self._may_upload:
+            self._uploads.due_time = max(self._uploads.due_time, upload_time)
+            self._open_upload_window()
         self.on_install(cache)
         self._observer.on_install(cache)
 
@@ -277,7 +298,9 @@ class ProtocolClient:
         upload_id, acknowledgment = self._sent_upload_id, decode_frame(response.body, UploadResponse)
         if acknowledgment.upload_id != upload_id or len(acknowledgment.receipt) > _MAX_RECEIPT_BYTES:
             raise ProtocolError("the acknowledgment is for another upload, or its receipt is too long")
-        self.uploader.save(self.uploader.queue.add_receipt(upload_id, acknowledgment.receipt), self.uploader.budget)
+        self.uploader.save(
+            self.uploader.queue.add_receipt(upload_id, acknowledgment.receipt), self.uploader.budget
+        )
         self._finish_upload()
         self._observer.on_acknowledgment(upload_id)
 
@@ -298,7 +321,9 @@ class ProtocolClient:
         else:
             # Uploads are shed first, so a refused one says nothing about this gateway's slates.
             is_gateway_busy = request.path == SYNC_PATH or refusal.code == RefusalCode.UNAVAILABLE
-            self._schedule_retry(request, response.gateway if is_gateway_busy else None, refusal.retry_after_ms / 1000)
+            self._schedule_retry(
+                request, response.gateway if is_gateway_busy else None, refusal.retry_after_ms / 1000
+            )
             if refusal.code == RefusalCode.INVALID_TOKEN:
                 self._observer.on_token_refusal()
 
@@ -307,7 +332,9 @@ class ProtocolClient:
     ) -> None:
         schedule = self._syncs if request.path == SYNC_PATH else self._uploads
         schedule.record_failure(
-            max_backoff_seconds=_MAX_FIRST_SLATE_BACKOFF_SECONDS if request.is_first_slate else _MAX_BACKOFF_SECONDS,
+            max_backoff_seconds=_MAX_FIRST_SLATE_BACKOFF_SECONDS
+            if request.is_first_slate
+            else _MAX_BACKOFF_SECONDS,
             retry_after_seconds=retry_after_seconds,
         )
         if failed_gateway is not None:

@@ -77,7 +77,9 @@ class Connection(asyncio.Protocol):
         self._waiter: asyncio.Future[None] | None = None
 
     async def connect(self) -> None:
-        await asyncio.get_running_loop().create_connection(lambda: self, self.endpoint.host, self.endpoint.port)
+        await asyncio.get_running_loop().create_connection(
+            lambda: self, self.endpoint.host, self.endpoint.port
+        )
 
     async def start_tls(self, context: ssl.SSLContext) -> None:
         self.tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname=self.endpoint.host)

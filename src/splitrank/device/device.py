@@ -55,7 +55,12 @@ class Device:
     ) -> None:
         records = storage.load()
         self.client = ProtocolClient(
-            gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options, records=records
+            gateways=gateways,
+            token=token,
+            storage=storage,
+            has_consent=has_consent,
+            options=options,
+            records=records,
         )
         self.dispatch: Callable[[Callable[[], None]], object] = call_now  # Runs work on the client's thread.
         self._has_consent = has_consent
@@ -112,7 +117,7 @@ class Device:
         self._feed.record_event(tile, EventKind.DWELL, dwell_ms)
 
     def get_prefetch_urls(self) -> list[str]:
-        """Return the pool's image URLs in server order. Fetching an image on display would reveal behaviour."""
+        """Return the pool's image URLs in server order. Fetching one on display reveals behaviour."""
         return self._feed.pool.list_image_urls()
 
     def set_consent(self, has_consent: bool) -> None:

@@ -37,6 +37,10 @@ class Tile:
     server_score: int = field(repr=False)
     feature_space: bytes = field(repr=False)
 
+    @property
+    def item_number(self) -> int:
+        return int(self.item["item_number"])
+
 
 @dataclass(slots=True, eq=False)
 class SessionExamples:
@@ -57,7 +61,9 @@ class SessionExamples:
         return compare_models(weights, reference_weights, self._create_session())
 
     def _create_session(self) -> Session:
-        return Session(history=self.history, events=join_events(*self.events), slate=_NO_CANDIDATES.candidates)
+        return Session(
+            history=self.history, events=join_events(*self.events), slate=_NO_CANDIDATES.candidates
+        )
 
 
 class Feed:

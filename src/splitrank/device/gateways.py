@@ -38,8 +38,12 @@ class GatewayList:
     def __init__(self, configured: Sequence[GatewayAddress | str], random_source: Random) -> None:
         if not configured or isinstance(configured, str):
             raise ValueError(f"gateways must be a non-empty list of URLs, got {configured!r}")
-        self._configured = [GatewayAddress(each, each) if isinstance(each, str) else each for each in configured]
-        endpoints = [parse_endpoint(url) for each in self._configured for url in (each.url, each.first_slate_url)]
+        self._configured = [
+            GatewayAddress(each, each) if isinstance(each, str) else each for each in configured
+        ]
+        endpoints = [
+            parse_endpoint(url) for each in self._configured for url in (each.url, each.first_slate_url)
+        ]
         self._is_tls_required = all(endpoint.is_tls for endpoint in endpoints)
         random_source.shuffle(self._configured)
         self.listed: tuple[GatewayAddress, ...] = ()

@@ -28,7 +28,7 @@ class Ranking:
 
 
 class Observer:
-    """Override the callbacks of interest. `on_rank` runs on the caller's thread, the others on the runner's."""
+    """`on_rank` runs on the app's thread, the other callbacks on the runner's. They must not raise."""
 
     def on_install(self, cache: Cache) -> None:
         """`cache` became active, after a sync or at start-up."""

@@ -17,7 +17,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ClientRunner:
-    """Sends each request of `client` when it is due, on the running event loop. An idle one costs one timer."""
+    """Sends each request of `client` when it is due, on the running event loop."""
 
     def __init__(self, client: ProtocolClient, transport: Transport) -> None:
         self._client = client
@@ -77,7 +77,7 @@ class ClientRunner:
 
 
 class BackgroundRunner:
-    """Runs a device's network traffic, disk writes and training on one thread. Use it as a context manager."""
+    """A context manager that runs a device's network traffic, disk writes and training on one thread."""
 
     def __init__(
         self, device: Device, tls_context: ssl.SSLContext | None = None, *, drain_timeout_seconds: float = 3.0

@@ -39,12 +39,14 @@ class Schedule:
         self.due_time = self._clock.get_monotonic_time()
         if interval_seconds is not None:
             mean_seconds = min(max(interval_seconds, MIN_SYNC_INTERVAL_SECONDS), MAX_SYNC_INTERVAL_SECONDS)
-            self.due_time += mean_seconds * self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
+            self.due_time += mean_seconds * self._random.uniform(
+                1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION
+            )
 
     def record_failure(self, *, max_backoff_seconds: float, retry_after_seconds: float | None) -> None:
         """Schedule a retry, with exponential backoff in wall seconds.
 
-        `retry_after_seconds` is None if another gateway may succeed; the first such failure is retried at once.
+        `retry_after_seconds` is None if another gateway may succeed; then the first retry is immediate.
         """
         self.in_flight = None
         self.failure_count += 1

@@ -101,7 +101,9 @@ def _load_file(path: Path) -> list[tuple[str, bytes]]:
             connection.text_factory = lambda encoded: encoded.decode(errors="replace")
             connection.execute(_CREATE_TABLE.format("main"))
             if connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]:
-                return connection.execute("SELECT key, value FROM records WHERE typeof(value) = 'blob'").fetchall()
+                return connection.execute(
+                    "SELECT key, value FROM records WHERE typeof(value) = 'blob'"
+                ).fetchall()
     except UnicodeDecodeError:
         pass  # SQLite's error message quotes the corrupt schema.
     except sqlite3.DatabaseError as error:

@@ -72,7 +72,7 @@ class Transport:
         self,
         tls_context: ssl.SSLContext | None = None,
         *,
-        config: TransportConfig = TransportConfig(),  # noqa: B008
+        config: TransportConfig = TransportConfig(),
         create_connection: Callable[[Endpoint], Connection] = Connection,
     ) -> None:
         self.config = config
@@ -181,7 +181,9 @@ class _Race:
         margin_seconds = config.upload_hedge_margin_seconds if is_upload_sent else config.hedge_margin_seconds
         if not self._transport.round_trip_seconds:
             margin_seconds *= self._attempt_count**2  # The round trip is unknown, and may be long.
-        self._timer = self._loop.call_later(1.2 * self._transport.round_trip_seconds + margin_seconds, self._hedge)
+        self._timer = self._loop.call_later(
+            1.2 * self._transport.round_trip_seconds + margin_seconds, self._hedge
+        )
 
     def _hedge(self) -> None:
         if self._paid_hedge is not None:
@@ -225,4 +227,6 @@ class _Race:
             self._start_attempt()
         elif not self._tasks:
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
-            self.result.set_exception(TransportError(message, is_overload=attempt.stage is _Stage.HANDSHAKING))
+            self.result.set_exception(
+                TransportError(message, is_overload=attempt.stage is _Stage.HANDSHAKING)
+            )

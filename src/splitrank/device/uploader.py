@@ -27,7 +27,9 @@ class Trainer(Protocol):
 
     def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]: ...
 
-    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float: ...
+    def compare_weights(
+        self, weights: Weights, reference_weights: Weights, feature_space: bytes
+    ) -> float: ...
 
 
 class Uploader:
@@ -55,7 +57,9 @@ class Uploader:
         if stored_budget is not None:
             self.budget = stored_budget
         else:
-            self.budget = create_exhausted_budget(limits, clock.get_unix_time()) if records else PrivacyBudget()
+            self.budget = (
+                create_exhausted_budget(limits, clock.get_unix_time()) if records else PrivacyBudget()
+            )
 
     def set_device_id(self, device_id: bytes) -> None:
         """Drop the entries of another identity: a retry under this one would be counted again."""
@@ -92,7 +96,11 @@ class Uploader:
         self._observer.on_train(upload, cache, delta)
 
     def apply_sync(
-        self, receipts: Sequence[PendingReceipt], outcomes: Sequence[Outcome], server_time: float, changes: Changes
+        self,
+        receipts: Sequence[PendingReceipt],
+        outcomes: Sequence[Outcome],
+        server_time: float,
+        changes: Changes,
     ) -> None:
         """Commit `changes` together with a sync response's outcomes and the debits that it expires."""
         final_outcomes = {

@@ -45,4 +45,6 @@ class UploadQueue(Message, frozen=True):
         return replace(self.remove_upload(upload_id), receipts=receipts)
 
     def remove_receipts(self, upload_ids: Collection[bytes]) -> "UploadQueue":
-        return replace(self, receipts=tuple(each for each in self.receipts if each.upload_id not in upload_ids))
+        return replace(
+            self, receipts=tuple(each for each in self.receipts if each.upload_id not in upload_ids)
+        )

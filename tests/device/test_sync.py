@@ -1,0 +1,148 @@
+import itertools
+import math
+
+import pytest
+
+from splitrank.device import Device, MemoryStorage
+from splitrank.device.exchange import Response
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
+from splitrank.protocol.refusals import RefusalCode
+from tests.support.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, create_token
+
+
+def get_gaps(phone):
+    return [later - earlier for (earlier, _), (later, _) in itertools.pairwise(phone.sent)]
+
+
+def test_syncs_follow_a_jittered_timer_only_while_the_feed_is_open():
+    phone = VirtualPhone()
+    phone.gateway.group_count = 1
+    phone.run_for(1000)
+    assert phone.sent == []
+    phone.open_feed()
+    phone.run_for(12_000)
+    gaps = get_gaps(phone)
+    assert 45 <= min(gaps) < 48 and 72 < max(gaps) <= 75
+    assert sum(gaps) / len(gaps) == pytest.approx(60, abs=2)
+    phone.device.end_session()
+    assert phone.device.client.get_due_time() == math.inf
+
+
+def test_reopening_the_feed_does_not_sync_before_the_timer():
+    phone = VirtualPhone()
+    for _ in range(5):
+        phone.open_feed()
+        phone.device.end_session()
+    assert len(phone.get_requests(SYNC_PATH)) == 1
+
+
+def test_only_a_device_without_a_slate_uses_the_first_slate_port():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.sync_again()
+    assert [request.is_first_slate for _, request in phone.sent] == [True, False]
+
+
+def test_failures_retry_once_at_once_then_back_off_across_gateways():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.go_offline()
+    phone.run_for(400)
+    first_gap, *later_gaps = get_gaps(phone)[1:]
+    assert first_gap == 0 and 0.5 <= later_gaps[0] <= 1 and all(8 <= gap <= 16 for gap in later_gaps[4:])
+    assert {request.gateways[0] for _, request in phone.sent[1:4]} == set(GATEWAYS)
+    phone.go_online()
+    phone.device.notify_online()
+    phone.run_for(1)
+    assert phone.device.client.cache.slate_counter == 2
+
+
+def test_overload_refusal_is_never_retried_before_retry_after():
+    phone = VirtualPhone()
+    phone.answer = lambda path, body: create_refusal(RefusalCode.OVERLOADED, retry_after_ms=20_000)
+    phone.open_feed()
+    phone.run_for(300)
+    assert all(20 <= gap <= 30 for gap in get_gaps(phone)) and len(phone.sent) >= 10
+
+
+def test_response_to_an_abandoned_request_is_ignored():
+    phone = VirtualPhone()
+    phone.device.start_session()
+    client = phone.device.client
+    abandoned = client.poll_request()
+    late_response = Response(*phone.gateway.answer(abandoned.path, abandoned.body), GATEWAYS[0])
+    client.handle_failure(abandoned)
+    phone.gateway.publish()
+    phone.run_for(1)
+    client.handle_response(abandoned, late_response)
+    assert phone.observer.installed_versions == [2]
+
+
+@pytest.mark.parametrize("change", ["version", "catalog"])
+def test_older_response_is_discarded_even_after_a_restart(change):
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.sync_again()
+    older_body = phone.device.client.cache.slates[0].body
+    phone.gateway.publish() if change == "version" else phone.gateway.removed_item_numbers.append(3)
+    phone.sync_again()
+    phone.restart()
+    installed = phone.device.client.cache
+    phone.answer = lambda path, body: (200, older_body)
+    phone.open_feed()
+    assert phone.device.client.cache is installed and phone.sent[-1][1].failure_count > 0
+
+
+@pytest.mark.parametrize("defect", ["missing model", "wrong digest", "model tag", "group tag", "no groups"])
+def test_working_pair_stays_until_the_next_is_complete(defect):
+    phone = VirtualPhone()
+    phone.open_feed()
+    gateway, installed = phone.gateway, phone.device.client.cache
+    gateway.publish(
+        feature_space=b"B" * 16, **({"weights_digest": bytes(16)} if defect == "wrong digest" else {})
+    )
+    gateway.group_count = 0 if defect == "no groups" else 30
+    gateway.response_overrides = {
+        "missing model": {"model": None},
+        "model tag": {"model": gateway.models[1], "model_version": 1},
+        "group tag": {"model": gateway.models[1], "model_version": 1, "feature_space": b"A" * 16},
+    }.get(defect, {})
+    phone.run_for(200)
+    assert phone.device.client.cache is installed
+    assert phone.device.get_next_tiles(1)[0].is_reranked
+
+
+def test_response_without_groups_updates_the_model_and_keeps_the_pool():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.gateway.publish()
+    phone.gateway.group_count = 0
+    phone.gateway.removed_item_numbers.append(1)
+    phone.sync_again()
+    tiles = phone.device.get_next_tiles(1000)
+    assert len(tiles) == 299 and tiles[0].model_version == 2
+
+
+def test_listed_gateways_are_remembered_but_cannot_downgrade_tls():
+    phone = VirtualPhone()
+    added = GatewayAddress("https://d.test", "https://d.test:444")
+    unusable = [
+        GatewayAddress(url, url) for url in ("http://e.test", "https://f.test:x", "https://g\r\n.test")
+    ]
+    phone.gateway.response_overrides["gateways"] = (*unusable, added)
+    phone.open_feed()
+    phone.restart()
+    ordered = phone.device.client.gateways.ordered
+    assert ordered[0] == added and set(ordered[1:]) == set(GATEWAYS)
+
+
+@pytest.mark.parametrize("gateways", [[], "https://a.test", ["a.test"], ["ftp://a.test"]])
+def test_invalid_gateways_are_refused(gateways):
+    with pytest.raises(ValueError, match="gateway"):
+        Device(gateways=gateways, token=create_token(), storage=MemoryStorage())
+
+
+def test_invalid_token_is_refused():
+    with pytest.raises(ProtocolError, match="token must"):
+        Device(gateways=GATEWAYS, token="abcd", storage=MemoryStorage())
