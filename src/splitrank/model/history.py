@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import ITEM_DTYPE
 
-MAX_INTEREST_COUNT = 24
+MAX_INTEREST_COUNT = 48
 MAX_SKIP_COUNT = 32
-MIN_DWELL_MS = 2000  # A shorter dwell is a skip.
-FULL_DWELL_MS = 8000  # A dwell of this length has the strength of a tap.
+MIN_DWELL_MS = 500  # A shorter dwell is a skip.
+HALF_STRENGTH_DWELL_MS = 4000  # A dwell of this length has half the strength of a tap.
 _HISTORY_FORMAT = 1
 
 
@@ -37,7 +37,7 @@ EventArray = NDArray[np.void]
 
 def compute_strength(kind: EventKind, dwell_ms: float) -> float:
     if kind == EventKind.DWELL and dwell_ms >= MIN_DWELL_MS:
-        return min(dwell_ms / FULL_DWELL_MS, 1.0)
+        return 1 / (1 + (HALF_STRENGTH_DWELL_MS / dwell_ms) ** 2)
     return float(kind == EventKind.TAP)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.features import Candidates, FloatArray, compute_features, prepare_candidates
+from splitrank.model.features import Candidates, FloatArray, compute_bias_indexes, compute_features, compute_scores, prepare_candidates
 from splitrank.model.history import History
 from splitrank.model.weights import Weights
 from splitrank.protocol.items import ItemArray
@@ -15,7 +15,8 @@ DIVERSITY_PENALTY = 0.0625
 
 
 def score_candidates(weights: Weights, candidates: Candidates, history: History) -> FloatArray:
-    return weights @ compute_features(candidates, history)
+    features = compute_features(candidates, history.interests, history.skips)
+    return compute_scores(weights, features, compute_bias_indexes(candidates))
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
@@ -36,7 +37,7 @@ def select_tiles(
     same category among the preceding DIVERSITY_WINDOW. `displayed_categories` holds the `category` of the
     tiles displayed so far, oldest first. The lowest index wins a tie.
     """
-    categories = np.ascontiguousarray(candidates.items["category"])
+    categories = candidates.categories
     remaining_scores = np.where(is_available, scores, -np.inf)
     window = list(displayed_categories)[-DIVERSITY_WINDOW:]
     selected = []

@@ -1,48 +1,71 @@
 """Local training on one session, and the comparison of two versions on it."""
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.features import Candidates, FloatArray, compute_features, prepare_candidates
-from splitrank.model.history import EventArray, History
-from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.model.examples import MAX_SESSION_EVENT_COUNT, Examples, Session, build_examples
+from splitrank.model.features import (
+    CATEGORY_BIAS_SCALE,
+    POSITION_FEATURE_INDEX,
+    FloatArray,
+    compute_scores,
+)
+from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 
-MAX_SESSION_EVENT_COUNT = 512  # A device keeps, and training uses, at most the first this many.
+__all__ = ["MAX_SESSION_EVENT_COUNT", "Session", "compare_models", "train_session"]
 
-
-@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
-class Session:
-    """The training examples of one session, all from one feature space."""
-
-    history: History  # Before the first event.
-    events: EventArray
-    slate: Candidates  # The negatives if `events` holds only taps; otherwise unused, and may be empty.
+DAMPING = 1.0
 
 
-def _iterate_examples(session: Session) -> Iterator[FloatArray]:
-    events = session.events[:MAX_SESSION_EVENT_COUNT]
-    displayed = prepare_candidates(events["item"], events["server_score"])
-    for index in np.flatnonzero(events["strength"] > 0)[:16]:
-        features = compute_features(displayed, session.history.add_events(events[:index]))
-        yield features[:, index:] - features[:, [index]]
+class Derivatives(NamedTuple):
+    """Of the log likelihood of the labels under a softmax over each list."""
+
+    gradient: NDArray[np.float64]
+    feature_curvature: NDArray[np.float64]  # The negated Hessian of the feature weights.
+    bias_curvature: NDArray[np.float64]  # The diagonal of that of the category biases.
+
+
+def _score_examples(weights: Weights, examples: Examples) -> FloatArray:
+    scores = compute_scores(weights, examples.features, examples.bias_indexes)
+    return np.where(examples.is_present, scores, -np.inf)
+
+
+def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
+    scores = _score_examples(weights, examples)
+    probabilities = np.exp(scores - scores.max(axis=-1, keepdims=True, initial=-np.inf))
+    probabilities /= probabilities.sum(axis=-1, keepdims=True)
+    expected_labels = probabilities * examples.labels.sum(axis=-1, keepdims=True)
+    residuals = examples.labels - expected_labels
+    centred = examples.features - examples.features @ probabilities[..., None]
+    bias_indexes = examples.bias_indexes.ravel()
+    gradient = CATEGORY_BIAS_SCALE * np.bincount(bias_indexes, residuals.ravel(), WEIGHT_COUNT)
+    gradient[:FEATURE_COUNT] = (centred @ residuals[..., None]).sum(axis=(0, 2))
+    curvature = (centred * expected_labels[:, None]) @ centred.swapaxes(1, 2)
+    bias_curvature = CATEGORY_BIAS_SCALE**2 * np.bincount(bias_indexes, expected_labels.ravel(), WEIGHT_COUNT)
+    return Derivatives(gradient, curvature.sum(axis=0, dtype=np.float64), bias_curvature[FEATURE_COUNT:])
+
+
+def compute_newton_step(derivatives: Derivatives, damping: float) -> NDArray[np.float64]:
+    gradient, feature_curvature, bias_curvature = derivatives
+    feature_step = np.linalg.solve(feature_curvature + damping * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT])
+    return np.concatenate([feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + damping)])
 
 
 def train_session(weights: Weights, session: Session) -> NDArray[np.float64]:
-    """Return the unclipped weight delta for `session`; zero if it holds no example."""
-    delta = np.zeros(WEIGHT_COUNT)
-    for differences in _iterate_examples(session):
-        scores = weights @ differences
-        probabilities = np.exp(scores - scores.max())
-        delta -= differences @ probabilities / probabilities.sum()
-    return delta
+    """Return the unclipped weight delta for `session`: one damped Newton step. Zero without an example."""
+    return compute_newton_step(compute_derivatives(weights, build_examples(session)), DAMPING)
+
+
+def _compute_dcg(weights: Weights, examples: Examples) -> float:
+    order = np.argsort(-_score_examples(weights, examples), axis=-1, kind="stable")
+    discounts = 1 / np.log2(2 + np.arange(order.shape[-1]))
+    return float((np.take_along_axis(examples.labels, order, axis=-1) @ discounts).sum())
 
 
 def compare_models(weights: Weights, reference_weights: Weights, session: Session) -> float:
-    """Return the ranking quality of `weights` on `session` minus that of `reference_weights`."""
-    return sum(
-        float(np.mean(reference_weights @ differences > 0) - np.mean(weights @ differences > 0))
-        for differences in _iterate_examples(session)
-    )
+    """Return the discounted cumulative gain of `weights` on `session` minus that of `reference_weights`."""
+    examples = build_examples(session)
+    examples.features[:, POSITION_FEATURE_INDEX] = 0
+    return _compute_dcg(weights, examples) - _compute_dcg(reference_weights, examples)

@@ -21,25 +21,46 @@ class WeightSpec(NamedTuple):
     upper_bound: float = inf
 
 
-# The bounds keep every learned version reacting in the right direction.
-WEIGHT_SPECS = (
-    WeightSpec("popularity", 0.5),
-    WeightSpec("group_score", 0.5),
+# In the order of `compute_features`. The bounds keep every learned version reacting in the right direction.
+FEATURE_SPECS = (
+    WeightSpec("popularity", 0.25),
+    WeightSpec("group_score", 0.25),
+    WeightSpec("position"),
+    WeightSpec("revisit", -2.0),
+    WeightSpec("following_4"),
+    WeightSpec("following_32"),
+    WeightSpec("preceding_32"),
+    WeightSpec("nearby_512"),
+    WeightSpec("latest_category", 1.0, 0.5),
     WeightSpec("recent_category", 1.0, 0.5),
+    WeightSpec("lasting_category", 0.5),
+    WeightSpec("latest_department", 0.0, 0.0),
     WeightSpec("recent_department", 0.25, 0.0),
-    WeightSpec("recent_brand", 0.25, 0.0),
-    WeightSpec("recent_price", 0.25, 0.0),
-    WeightSpec("recent_similarity", 0.5, 0.0),
-    WeightSpec("lasting_category", 0.5, 0.0),
     WeightSpec("lasting_department"),
+    WeightSpec("latest_brand", 0.0, 0.0),
+    WeightSpec("recent_brand", 0.25, 0.0),
     WeightSpec("lasting_brand"),
-    WeightSpec("lasting_price"),
+    WeightSpec("latest_similarity", 0.0, 0.0),
+    WeightSpec("recent_similarity", 0.5, 0.0),
     WeightSpec("lasting_similarity"),
-    WeightSpec("skipped_category", -1.0, upper_bound=-0.5),
-    WeightSpec("skipped_brand", upper_bound=0.0),
-    WeightSpec("skipped_similarity", -0.25, upper_bound=0.0),
-    WeightSpec("revisit"),
+    WeightSpec("latest_high_similarity", 0.0, 0.0),
+    WeightSpec("recent_high_similarity", 0.0, 0.0),
+    WeightSpec("lasting_high_similarity"),
+    WeightSpec("latest_price", 0.0, 0.0),
+    WeightSpec("recent_price", 0.25, 0.0),
+    WeightSpec("lasting_price"),
+    WeightSpec("recent_skipped_category", -1.0, upper_bound=-0.5),
+    WeightSpec("lasting_skipped_category", -0.5, upper_bound=0.0),
+    WeightSpec("recent_skipped_department", upper_bound=0.0),
+    WeightSpec("lasting_skipped_department", upper_bound=0.0),
+    WeightSpec("recent_skipped_brand", upper_bound=0.0),
+    WeightSpec("lasting_skipped_brand", upper_bound=0.0),
+    WeightSpec("recent_skipped_similarity", -0.25, upper_bound=0.0),
+    WeightSpec("lasting_skipped_similarity", upper_bound=0.0),
 )
+FEATURE_COUNT = len(FEATURE_SPECS)
+CATEGORY_BIAS_COUNT = 128
+WEIGHT_SPECS = (*FEATURE_SPECS, *(WeightSpec(f"category_bias_{i}") for i in range(CATEGORY_BIAS_COUNT)))
 WEIGHT_COUNT = len(WEIGHT_SPECS)
 LOWER_BOUNDS = np.array([max(spec.lower_bound, -MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
 UPPER_BOUNDS = np.array([min(spec.upper_bound, MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
