@@ -1,10 +1,30 @@
-"""The `[aggregation]` table. Durations are divided by the node's `time_scale`."""
+"""The `[aggregation]` table. Policy durations are divided by the node's `time_scale`."""
+
+from typing import Annotated, Literal
+
+import msgspec
 
 from splitrank.config.section import PositiveFloat, PositiveInt, Section
 
 
 class AggregationConfig(Section, frozen=True):
-    shard_count: PositiveInt = 4  # Fixed when the cluster is created.
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=256)] = 4  # Fixed when the cluster is created.
     buffer_size: PositiveInt = 1000
     min_publish_interval_seconds: PositiveFloat = 300.0
     max_publish_interval_seconds: PositiveFloat = 1800.0
+    staleness_limit_seconds: PositiveFloat = 86400.0
+    max_pending_uploads_per_device: PositiveInt = 4  # Acknowledged and not yet folded; so also per version.
+    max_daily_uploads_per_device: PositiveInt = 16  # Within `staleness_limit_seconds`.
+    # The least wall time between two appends to one shard. An acknowledgment takes up to twice as long.
+    commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.08
+    # "gaussian" is the usual baseline. It needs about ten times as many uploads for the same model quality,
+    # so select it only for a comparison or where a policy requires it; see journal/upload-log.md.
+    mechanism: Literal["codebook", "gaussian"] = "codebook"
+    epsilon: Annotated[float, msgspec.Meta(ge=0.1, le=16)] = 4.0  # Devices send none above their own limit.
+
+    def __post_init__(self) -> None:
+        if self.min_publish_interval_seconds > self.max_publish_interval_seconds:
+            raise ValueError(
+                f"min_publish_interval_seconds ({self.min_publish_interval_seconds:g}) must not exceed "
+                f"max_publish_interval_seconds ({self.max_publish_interval_seconds:g})"
+            )

@@ -1,0 +1,170 @@
+"""The gateway's side of an upload: batching by shard, failover between aggregators, and receipts."""
+
+import asyncio
+import time
+from collections import deque
+from typing import NamedTuple
+
+from splitrank.aggregation import metrics
+from splitrank.aggregation.routing import ShardRoute
+from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
+from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
+from splitrank.aggregation.verdicts import Verdict
+from splitrank.config.node import NodeConfig
+from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
+from splitrank.protocol.receipts import LogPosition, sign_receipt
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+from splitrank.protocol.token_format import compute_shard
+from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.tls import create_mutual_tls_context
+
+_MAX_QUEUED_BYTES = 2 * MAX_TABLE_BYTES  # For each shard: about 6,000 codebook uploads.
+_UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an upload was queued.
+_RETRY_DELAY_SECONDS = 0.1
+_RETRY_AFTER_MS = 1000
+
+_REFUSALS = {
+    Verdict.RATE_LIMITED: (RefusalCode.RATE_LIMITED, "this device has used its upload quota; retry later"),
+    Verdict.STORE_FULL: (RefusalCode.OVERLOADED, "the upload log has reached its share of the store's quota"),
+    Verdict.MALFORMED: (
+        RefusalCode.MALFORMED,
+        "payload is not an output of the randomizer of base_version {}",
+    ),
+    Verdict.UNKNOWN_VERSION: (RefusalCode.UNKNOWN_VERSION, "base_version {} was never published"),
+    Verdict.STALE: (RefusalCode.STALE, "base_version {} is below the staleness floor"),
+    Verdict.CONFLICT: (
+        RefusalCode.CONFLICT,
+        "upload_id was already used with another payload or base_version",
+    ),
+    Verdict.EXPIRED: (RefusalCode.EXPIRED, "base_version {} is below the expiry floor"),
+}
+_ACKNOWLEDGMENTS = frozenset({Verdict.ACCEPTED, Verdict.DUPLICATE})
+# These can change later, when a paused aggregator may still append an attempt that got no answer.
+_PROVISIONAL_REFUSALS = frozenset({Verdict.RATE_LIMITED, Verdict.STORE_FULL, Verdict.UNKNOWN_VERSION})
+
+
+class _QueuedUpload(NamedTuple):
+    device_id: bytes
+    request: UploadRequest
+    receipt: asyncio.Future[bytes]
+    queued_at: float
+
+
+def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry_after_ms: int) -> None:
+    if not upload.receipt.done():
+        upload.receipt.set_exception(RefusalError(code, message, retry_after_ms))
+
+
+class _ShardSender:
+    """Keeps one request in flight. Uploads that arrive meanwhile form the next one."""
+
+    def __init__(self, route: ShardRoute, receipt_key: bytes, quota_retry_ms: int) -> None:
+        self._route = route
+        self._receipt_key = receipt_key
+        self._quota_retry_ms = quota_retry_ms
+        self._queue: deque[_QueuedUpload] = deque()
+        self._queued_bytes = 0
+        self._batch: list[_QueuedUpload] = []
+        self._task: asyncio.Task[None] | None = None
+
+    def queue_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
+        if self._queued_bytes >= _MAX_QUEUED_BYTES:
+            raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _RETRY_AFTER_MS)
+        receipt: asyncio.Future[bytes] = asyncio.Future()
+        self._queue.append(_QueuedUpload(device_id, request, receipt, time.monotonic()))
+        self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._send_queue())
+        return receipt
+
+    def _fill_batch(self) -> None:
+        byte_count = sum(ROW_OVERHEAD_BYTES + len(upload.request.payload) for upload in self._batch)
+        while self._queue and byte_count + ROW_OVERHEAD_BYTES + MAX_REQUEST_BYTES <= MAX_TABLE_BYTES:
+            upload = self._queue.popleft()
+            self._batch.append(upload)
+            upload_bytes = ROW_OVERHEAD_BYTES + len(upload.request.payload)
+            byte_count += upload_bytes
+            self._queued_bytes -= upload_bytes
+
+    async def _send_queue(self) -> None:
+        while self._queue or self._batch:
+            resent_count = len(self._batch)
+            self._fill_batch()
+            rows = [
+                ROW_STRUCT.pack(device_id, request.upload_id, request.base_version, request.kind)
+                for device_id, request, _, _ in self._batch
+            ]
+            table = UploadTable(b"".join(rows), [upload.request.payload for upload in self._batch])
+            reply = await self._route.send_uploads(table)
+            if reply.error:
+                metrics.FAILOVERS.inc()
+                self._expire_uploads()
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            else:
+                self._resolve_batch(reply, resent_count)
+
+    def _expire_uploads(self) -> None:
+        oldest_time = time.monotonic() - _UPLOAD_TIMEOUT_SECONDS
+        for upload in self._batch:
+            if upload.queued_at < oldest_time:
+                _refuse_upload(
+                    upload, RefusalCode.UNAVAILABLE, "the upload log is unavailable", _RETRY_AFTER_MS
+                )
+        self._batch = [upload for upload in self._batch if not upload.receipt.done()]
+        while self._queue and self._queue[0].queued_at < oldest_time:
+            upload = self._queue.popleft()
+            self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.request.payload)
+            _refuse_upload(upload, RefusalCode.OVERLOADED, "the upload log is unavailable", _RETRY_AFTER_MS)
+
+    def _resolve_batch(self, reply: AppendReply, resent_count: int) -> None:
+        batch, self._batch = self._batch, []
+        shard = self._route.shard
+        for index, (upload, verdict, sequence) in enumerate(
+            zip(batch, reply.verdicts, reply.sequences, strict=True)
+        ):
+            base_version = upload.request.base_version
+            if verdict in _ACKNOWLEDGMENTS:
+                if not upload.receipt.done():
+                    position = LogPosition(reply.epoch, shard, sequence, base_version)
+                    upload.receipt.set_result(sign_receipt(self._receipt_key, upload.device_id, position))
+                continue
+            code, message = _REFUSALS[Verdict(verdict)]
+            is_provisional = verdict in _PROVISIONAL_REFUSALS
+            if is_provisional and index < resent_count:
+                code = RefusalCode.UNAVAILABLE
+            is_quota = verdict in (Verdict.RATE_LIMITED, Verdict.STORE_FULL)
+            _refuse_upload(upload, code, message.format(base_version), self._quota_retry_ms * is_quota)
+
+    async def close(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+        await self._route.close()
+        for upload in (*self._batch, *self._queue):
+            _refuse_upload(upload, RefusalCode.UNAVAILABLE, "this gateway is stopping", _RETRY_AFTER_MS)
+
+
+class UploadClient:
+    def __init__(self, config: NodeConfig) -> None:
+        secret_files = SecretFiles(config.secrets_directory)
+        context = create_mutual_tls_context(secret_files, is_server=False)
+        receipt_key = read_secret(secret_files.receipt_key)
+        # On the device's clock, which is scaled like the publication interval.
+        quota_retry_ms = int(min(config.aggregation.min_publish_interval_seconds, 3600) * 1000)
+        self._senders = [
+            _ShardSender(ShardRoute(config, shard, context), receipt_key, quota_retry_ms)
+            for shard in range(config.aggregation.shard_count)
+        ]
+
+    def submit_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
+        """Return the future receipt. A refusal is a RefusalError, raised here or by the future."""
+        if len(request.payload) > MAX_REQUEST_BYTES:
+            raise RefusalError(
+                RefusalCode.TOO_LARGE,
+                f"payload must have at most {MAX_REQUEST_BYTES} bytes, got {len(request.payload)}",
+            )
+        return self._senders[compute_shard(device_id, len(self._senders))].queue_upload(device_id, request)
+
+    async def close(self) -> None:
+        for sender in self._senders:
+            await sender.close()

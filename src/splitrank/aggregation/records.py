@@ -1,0 +1,117 @@
+"""Versions in the store. Each is a manifest and a small record that holds what servers look up often."""
+
+from bisect import bisect_left
+from collections import OrderedDict
+
+from splitrank.aggregation.encoding import decode_message
+from splitrank.errors import SplitRankError
+from splitrank.protocol.framing import Message
+from splitrank.protocol.versions import Manifest, PrivacyParameters
+from splitrank.store.interface import Store
+
+LATEST_KEY = "versions/latest"  # A copy of the latest record.
+RESTORED_KEY = "versions/restored"  # Where a restore puts the backup's LATEST_KEY.
+MAX_VERSION = 2**32 - 1
+PAGE_LENGTH = 256
+_MAX_CACHED_PAGE_COUNT = 64
+
+
+class VersionError(SplitRankError):
+    """A version that does not exist, or cannot be published."""
+
+
+class VersionRecord(Message, frozen=True):
+    version: int
+    epoch: int
+    range_epoch: int  # The epoch of the uploads in its log range: the parent's.
+    min_base_version: int
+    log_ends: tuple[int, ...]
+    upload_counts: tuple[int, ...]  # Each shard head's `upload_count` at `log_ends`.
+    privacy: PrivacyParameters
+    cluster_time: float
+    aged_version: int  # The newest version older than the staleness limit; 0 if there is none.
+    aged_log_ends: tuple[int, ...]
+    staleness_floor: int
+    expiry_floor: int
+    expired_log_ends: tuple[int, ...]  # Batches up to these are folded and hold only expired base versions.
+
+
+def get_record_key(version: int) -> str:
+    return f"versions/records/{version:010}"
+
+
+def get_manifest_key(version: int) -> str:
+    return f"versions/manifests/{version:010}"
+
+
+async def read_latest_record(store: Store, key: str = LATEST_KEY) -> VersionRecord | None:
+    value = await store.get_value(key)
+    return None if value is None else decode_message(value, VersionRecord)
+
+
+async def read_manifest(store: Store, version: int) -> Manifest | None:
+    value = await store.get_value(get_manifest_key(version))
+    return None if value is None else decode_message(value, Manifest)
+
+
+async def require_manifest(store: Store, version: int) -> Manifest:
+    if (manifest := await read_manifest(store, version)) is None:
+        raise VersionError(
+            f"version {version} was never published; `splitrank versions` lists those that were"
+        )
+    return manifest
+
+
+async def read_manifests(store: Store, first_version: int, limit: int) -> list[Manifest]:
+    """Return up to `limit` manifests from `first_version` on. Numbers are skipped only by a restore."""
+    entries = await store.get_range(
+        get_manifest_key(max(first_version, 1)), get_manifest_key(MAX_VERSION + 1), limit
+    )
+    return [decode_message(value, Manifest) for _, value in entries]
+
+
+class RecordCache:
+    """A bounded cache. Page n holds the first PAGE_LENGTH records from version n * PAGE_LENGTH on."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._pages: OrderedDict[int, list[VersionRecord]] = OrderedDict()
+
+    def get_cached_page(self, version: int) -> list[VersionRecord] | None:
+        """Return the page that holds `version` or its successor, unless that needs a read."""
+        page = self._pages.get(version // PAGE_LENGTH)
+        if not page or page[-1].version < version:
+            return None
+        self._pages.move_to_end(version // PAGE_LENGTH)
+        return page
+
+    async def load_page(self, version: int) -> list[VersionRecord]:
+        """Return the page of `version`, after reading the records that it lacks."""
+        page_index = version // PAGE_LENGTH
+        page = self._pages.get(page_index, [])
+        if len(page) < PAGE_LENGTH:
+            start_key = get_record_key(page[-1].version + 1 if page else page_index * PAGE_LENGTH)
+            entries = await self._store.get_range(
+                start_key, get_record_key(MAX_VERSION + 1), PAGE_LENGTH - len(page)
+            )
+            page = page + [decode_message(value, VersionRecord) for _, value in entries]
+            if len(page) > len(self._pages.get(page_index, ())):
+                self._pages[page_index] = page
+            if len(self._pages) > _MAX_CACHED_PAGE_COUNT:
+                self._pages.popitem(last=False)
+        return page
+
+    async def fetch_successor(self, version: int) -> VersionRecord | None:
+        """Return the record of the lowest version that is at least `version`."""
+        page = self.get_cached_page(version) or await self.load_page(version)
+        index = bisect_left(page, version, key=lambda record: record.version)
+        return page[index] if index < len(page) else None
+
+    async def require_record(self, version: int) -> VersionRecord:
+        record = await self.fetch_successor(version)
+        if record is None or record.version != version:
+            raise VersionError(
+                f"a log refers to version {version}, which the store lacks; restore the control group from "
+                "a backup that is no older than the logs"
+            )
+        return record

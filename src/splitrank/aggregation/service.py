@@ -1,0 +1,100 @@
+"""A node's aggregator process: a mutual TLS listener in front of its shard aggregators."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.shard import ShardAggregator
+from splitrank.aggregation.transport import (
+    CONNECTION_ERRORS,
+    MAX_TABLE_BYTES,
+    WARM_AGGREGATOR_COUNT,
+    AppendReply,
+    AppendRequest,
+    list_aggregators,
+    read_message,
+    write_message,
+)
+from splitrank.aggregation.versions import VersionFollower
+from splitrank.config.node import NodeConfig
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.stores import Stores
+
+logger = logging.getLogger(__name__)
+
+_COLD_SHARD_IDLE_SECONDS = 300.0
+_CONNECTION_IDLE_SECONDS = 600.0
+
+
+class _AggregatorService:
+    """Keeps this node's own shards warm, and loads any other while gateways ask for it."""
+
+    def __init__(self, config: NodeConfig, stores: Stores, tasks: asyncio.TaskGroup) -> None:
+        self._config = config
+        self._stores = stores
+        self._tasks = tasks
+        self._versions = VersionFollower(stores)
+        self._shards: dict[int, ShardAggregator] = {}
+        self._requested_at: dict[int, float] = {}
+        tasks.create_task(self._versions.run())
+        for shard in range(config.aggregation.shard_count):
+            if config.address in list_aggregators(config, shard)[:WARM_AGGREGATOR_COUNT]:
+                self._start_shard(shard)
+
+    def _start_shard(self, shard: int) -> asyncio.Task[None]:
+        log = ShardLog(self._stores, shard)
+        self._shards[shard] = ShardAggregator(self._config.aggregation, log, self._versions)
+        return self._tasks.create_task(self._shards[shard].run())
+
+    async def _unload_when_idle(self, shard: int, task: asyncio.Task[None]) -> None:
+        while (delay := self._requested_at[shard] + _COLD_SHARD_IDLE_SECONDS - time.monotonic()) > 0:
+            await asyncio.sleep(delay)
+        task.cancel()
+        del self._shards[shard]
+
+    async def _answer_request(self, request: AppendRequest) -> AppendReply:
+        shard, shard_count = request.shard, self._config.aggregation.shard_count
+        if request.shard_count != shard_count or shard >= shard_count:
+            return AppendReply(
+                f"{self._config.name} has shard_count {shard_count}, got shard {shard} of {request.shard_count}"
+            )
+        if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
+            return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
+        self._requested_at[shard] = time.monotonic()
+        if shard not in self._shards:
+            logger.warning("loading shard %d, because a gateway cannot reach its own aggregators", shard)
+            self._tasks.create_task(self._unload_when_idle(shard, self._start_shard(shard)))
+        return await self._shards[shard].submit_uploads(request.uploads)
+
+    def accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        task = self._tasks.create_task(self._serve_connection(reader, writer))
+        task.add_done_callback(lambda _: writer.transport.abort())
+
+    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            while True:
+                async with asyncio.timeout(_CONNECTION_IDLE_SECONDS):
+                    await writer.drain()
+                    request = await read_message(reader, AppendRequest)
+                reply = await self._answer_request(request)
+                if writer.is_closing():
+                    return
+                write_message(writer, reply)
+
+
+async def run_aggregator(config: NodeConfig, stores: Stores) -> None:
+    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
+    async with asyncio.TaskGroup() as tasks:
+        service = _AggregatorService(config, stores, tasks)
+        server = await asyncio.start_server(
+            service.accept_connection,
+            config.listen_host,
+            config.address.aggregator_port,
+            ssl=context,
+            backlog=1024,
+        )
+        with contextlib.closing(server):
+            await asyncio.Event().wait()

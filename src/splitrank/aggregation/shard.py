@@ -1,0 +1,261 @@
+"""The aggregator of one shard: it follows the log, and appends when it has requests.
+
+There is no lease and no role. An append succeeds only against the head up to which the index is built, so
+any number of aggregators of one shard, paused or not, keep the log free of duplicates.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.aggregation import metrics
+from splitrank.aggregation.folding import check_head
+from splitrank.aggregation.index import UploadIndex
+from splitrank.aggregation.lineage import check_shard_count
+from splitrank.aggregation.log import (
+    EMPTY_HEAD,
+    MAX_SEGMENT_BATCH_COUNT,
+    Head,
+    Segment,
+    ShardLog,
+    merge_segments,
+)
+from splitrank.aggregation.records import VersionError, VersionRecord
+from splitrank.aggregation.sums import sum_uploads
+from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
+from splitrank.aggregation.uploads import UploadTable, concatenate_tables
+from splitrank.aggregation.verdicts import Judgment, Policy, Quota, Verdict, judge_uploads
+from splitrank.aggregation.versions import VersionFollower
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.errors import SplitRankError
+from splitrank.protocol.versions import PrivacyParameters
+
+logger = logging.getLogger(__name__)
+
+MAX_STORE_USAGE = 0.7
+_MAX_BATCH_BYTES = 384 << 10
+_SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit in one commit.
+_MAX_QUEUED_REQUEST_COUNT = 1024
+_FOLLOW_INTERVAL_SECONDS = 1.0
+_USAGE_INTERVAL_SECONDS = 2.0
+_RETRY_DELAY_SECONDS = 0.1
+_NO_UPLOADS = UploadTable(b"", [])
+
+
+class _Request(NamedTuple):
+    uploads: UploadTable
+    byte_count: int
+    reply: asyncio.Future[AppendReply]
+
+
+class ShardAggregator:
+    def __init__(self, settings: AggregationConfig, log: ShardLog, versions: VersionFollower) -> None:
+        self._settings = settings
+        self._log = log
+        self._versions = versions
+        self._index = UploadIndex()
+        self._indexed_sequence = 0
+        self._head = EMPTY_HEAD
+        self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
+        self._unsealed_bytes = 0
+        self._requests: deque[_Request] = deque()
+        self._has_requests = asyncio.Event()
+        self._appended_at = self._usage_read_at = -np.inf
+        self._is_store_full = False
+        self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
+        self._last_error = ""
+
+    async def submit_uploads(self, uploads: UploadTable) -> AppendReply:
+        """Return the committed verdicts, or an error within REPLY_DEADLINE_SECONDS."""
+        while self._requests and self._requests[0].reply.done():
+            self._requests.popleft()
+        if len(self._requests) >= _MAX_QUEUED_REQUEST_COUNT:
+            return AppendReply(f"the queue of shard {self._log.shard} is full")
+        reply: asyncio.Future[AppendReply] = asyncio.get_running_loop().create_future()
+        self._requests.append(_Request(uploads, uploads.compute_byte_count(), reply))
+        self._has_requests.set()
+        try:
+            async with asyncio.timeout(REPLY_DEADLINE_SECONDS):
+                return await reply
+        except TimeoutError:
+            return AppendReply(f"shard {self._log.shard} had no verdict within {REPLY_DEADLINE_SECONDS} s")
+
+    async def run(self) -> None:
+        while True:
+            requests: list[_Request] = []
+            try:
+                if not self._is_current or not self._requests:
+                    await self._catch_up()
+                requests = self._take_requests()
+                await self._serve_requests(requests)
+                if requests:
+                    await self._seal_if_due()
+                self._last_error = ""
+            except SplitRankError as error:
+                self._fail_requests(requests + self._take_requests(), str(error))
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            await self._wait_for_requests()
+
+    async def _wait_for_requests(self) -> None:
+        """Wait until an append is due, or until it is time to follow the log."""
+        if not self._requests:
+            self._has_requests.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_FOLLOW_INTERVAL_SECONDS):
+                    await self._has_requests.wait()
+        if sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
+            await asyncio.sleep(self._appended_at + self._settings.commit_interval_seconds - time.monotonic())
+
+    def _take_requests(self) -> list[_Request]:
+        requests, byte_count = [], 0
+        while self._requests and byte_count + self._requests[0].byte_count <= _MAX_BATCH_BYTES:
+            requests.append(self._requests.popleft())
+            byte_count += requests[-1].byte_count
+        return requests
+
+    def _fail_requests(self, requests: list[_Request], error: str) -> None:
+        self._is_current = False
+        if not self._last_error and self._versions.latest_record is not None:
+            logger.warning("shard %d is unavailable: %s", self._log.shard, error)
+        self._last_error = error
+        for request in requests:
+            if not request.reply.done():
+                request.reply.set_result(AppendReply(error))
+
+    def _get_latest_record(self) -> VersionRecord:
+        if (record := self._versions.latest_record) is None:
+            raise VersionError("no version is published yet")
+        return record
+
+    async def _catch_up(self) -> None:
+        """Index the batches that other aggregators, or an append without an answer, added to the log."""
+        if self._versions.latest_record is None:
+            await self._versions.refresh()
+        record = self._get_latest_record()
+        check_shard_count(self._settings, record)
+        head = await self._log.read_head()
+        check_head(head, record, self._log.shard)
+        if head.sequence < self._indexed_sequence:
+            raise SplitRankError(
+                f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
+                "the store lost acknowledged data, see docs/guarantees.md"
+            )
+        after = max(self._indexed_sequence, head.deleted_sequence)
+        async for segment in self._log.read_segments(after, head.sequence):
+            self._apply_segment(segment, head)
+        self._adopt_head(head)
+
+    def _apply_segment(self, segment: Segment, head: Head) -> None:
+        self._index.add_segment(segment)
+        self._indexed_sequence = segment.last_sequence
+        if segment.last_sequence > head.sealed_sequence:
+            self._unsealed.append((segment, segment.uploads.compute_byte_count()))
+            self._unsealed_bytes += self._unsealed[-1][1]
+
+    def _adopt_head(self, head: Head) -> None:
+        self._head, self._is_current = head, True
+        self._index.drop_through(head.deleted_sequence)
+        while self._unsealed and self._unsealed[0][0].last_sequence <= head.sealed_sequence:
+            self._unsealed_bytes -= self._unsealed.popleft()[1]
+        shard = self._log.shard
+        metrics.INDEX_ENTRIES.labels(shard).set(len(self._index))
+        folded_count = self._get_latest_record().upload_counts[shard]
+        metrics.PENDING_UPLOADS.labels(shard).set(max(head.upload_count - folded_count, 0))
+
+    def _plan_head(self, record: VersionRecord) -> Head:
+        """Return the current head with the floors and the retention of `record`."""
+        head = self._head
+        deleted_sequence = max(
+            head.deleted_sequence, min(record.expired_log_ends[self._log.shard], head.sequence)
+        )
+        return replace(
+            head,
+            staleness_floor=max(head.staleness_floor, record.staleness_floor),
+            expiry_floor=max(head.expiry_floor, record.expiry_floor),
+            deleted_sequence=deleted_sequence,
+            sealed_sequence=max(head.sealed_sequence, deleted_sequence),
+        )
+
+    async def _create_policy(self, uploads: UploadTable) -> Policy:
+        if time.monotonic() - self._usage_read_at > _USAGE_INTERVAL_SECONDS:
+            self._is_store_full = await self._log.store.get_usage_fraction() >= MAX_STORE_USAGE
+            self._usage_read_at = time.monotonic()
+        base_versions = np.unique(uploads.rows["base_version"]).tolist()
+        if max(base_versions, default=0) > self._versions.latest_version:
+            await self._versions.refresh()
+        record = self._get_latest_record()
+        head = self._plan_head(record)
+        privacy_by_version: dict[int, PrivacyParameters] = {}
+        for version in base_versions:
+            # No number is skipped above the staleness floor, because a restore raises it.
+            if head.staleness_floor <= version <= record.version:
+                privacy_by_version[version] = (await self._versions.records.require_record(version)).privacy
+        quotas = (
+            Quota(record.log_ends[self._log.shard], self._settings.max_pending_uploads_per_device),
+            Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
+        )
+        return Policy(head, privacy_by_version, quotas, self._is_store_full)
+
+    async def _serve_requests(self, requests: list[_Request]) -> None:
+        """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""
+        while requests := [request for request in requests if not request.reply.done()]:
+            uploads = concatenate_tables([request.uploads for request in requests])
+            policy = await self._create_policy(uploads)
+            judgment = judge_uploads(uploads, self._index, policy)
+            if await self._append_batch(
+                policy.head, uploads.select_rows(judgment.verdicts == Verdict.ACCEPTED)
+            ):
+                return self._send_replies(requests, judgment)
+            # The loser retries at once while the winner waits out its commit interval, so neither starves.
+            metrics.APPEND_CONFLICTS.inc()
+            await self._catch_up()
+        if (next_head := self._plan_head(self._get_latest_record())) != self._head:
+            await self._append_batch(next_head, _NO_UPLOADS)
+        return None
+
+    async def _append_batch(self, next_head: Head, uploads: UploadTable) -> bool:
+        started_at = time.monotonic()
+        head = await self._log.append_batch(self._head, next_head, uploads)
+        if head is None:
+            self._is_current = False
+            return False
+        self._appended_at = started_at
+        if len(uploads):
+            metrics.APPEND_SECONDS.observe(time.monotonic() - started_at)
+            self._apply_segment(Segment(head.sequence, [len(uploads)], uploads), head)
+        self._adopt_head(head)
+        return True
+
+    def _send_replies(self, requests: list[_Request], judgment: Judgment) -> None:
+        verdicts, sequences = judgment.verdicts.tobytes(), judgment.sequences.tolist()
+        end = 0
+        for request in requests:
+            start, end = end, end + len(request.uploads)
+            if not request.reply.done():
+                reply = AppendReply("", self._head.epoch, verdicts[start:end], sequences[start:end])
+                request.reply.set_result(reply)
+        for verdict in set(verdicts):
+            metrics.VERDICTS.labels(Verdict(verdict).name.lower()).inc(verdicts.count(verdict))
+
+    async def _seal_if_due(self) -> None:
+        while self._unsealed_bytes >= _SEGMENT_BYTES or len(self._unsealed) >= MAX_SEGMENT_BATCH_COUNT:
+            await asyncio.sleep(0.001)  # Lets the replies leave before the decoding starts.
+            batches: list[Segment] = []
+            byte_count = 0
+            for batch, batch_bytes in self._unsealed:
+                if byte_count >= _SEGMENT_BYTES or len(batches) == MAX_SEGMENT_BATCH_COUNT:
+                    break
+                batches.append(batch)
+                byte_count += batch_bytes
+            segment = merge_segments(batches)
+            base_sums = await sum_uploads(segment.uploads, self._versions.records)
+            if (head := await self._log.seal_segment(self._head, segment, base_sums)) is None:
+                self._is_current = False
+                return
+            self._adopt_head(head)

@@ -1,0 +1,98 @@
+"""Integer totals of uploads by base version, and the fold that turns them into weights."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from operator import add
+
+import numpy as np
+
+from splitrank.aggregation.log import BaseSum, ShardLog
+from splitrank.aggregation.records import RecordCache
+from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
+from splitrank.model.update_rule import DeltaSum, FoldResult, fold_deltas
+from splitrank.model.weights import WEIGHT_COUNT, decode_weights
+from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
+from splitrank.protocol.messages import UploadKind
+from splitrank.protocol.versions import BaseTally, Manifest, UpdateRule
+
+
+async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSum]:
+    """Decode `uploads`, which must have been accepted into a log."""
+    groups: defaultdict[tuple[int, int], list[tuple[bytes, bytes]]] = defaultdict(list)
+    rows = ROW_STRUCT.iter_unpack(uploads.packed_rows)
+    for (device_id, _, base_version, kind), payload in zip(rows, uploads.payloads, strict=True):
+        groups[base_version, kind].append((device_id, payload))
+    base_sums = []
+    for base_version in sorted({base_version for base_version, _ in groups}):
+        deltas, comparisons = (
+            groups[base_version, UploadKind.DELTA],
+            groups[base_version, UploadKind.COMPARISON],
+        )
+        privacy = (await records.require_record(base_version)).privacy
+        integer_sum = sum_payloads(deltas, privacy, base_version, WEIGHT_COUNT).tolist()
+        win_count = sum(payload[0] for _, payload in comparisons)
+        base_sums.append(BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum))
+    return base_sums
+
+
+class Totals:
+    """A running total for each base version. The order of additions does not affect it."""
+
+    def __init__(self) -> None:
+        self._base_sums: dict[int, BaseSum] = {}
+
+    def add_sums(self, base_sums: Iterable[BaseSum]) -> None:
+        for addend in base_sums:
+            total = self._base_sums.get(addend.base_version)
+            self._base_sums[addend.base_version] = (
+                addend
+                if total is None
+                else BaseSum(
+                    total.base_version,
+                    total.delta_count + addend.delta_count,
+                    total.comparison_count + addend.comparison_count,
+                    total.comparison_win_count + addend.comparison_win_count,
+                    list(map(add, total.integer_sum, addend.integer_sum)),
+                )
+            )
+
+    def list_sums(self) -> list[BaseSum]:
+        return [self._base_sums[version] for version in sorted(self._base_sums)]
+
+    def list_tallies(self) -> tuple[BaseTally, ...]:
+        return tuple(
+            BaseTally(
+                total.base_version, total.delta_count, total.comparison_count, total.comparison_win_count
+            )
+            for total in self.list_sums()
+        )
+
+    async def fold_into(self, parent: Manifest, rule: UpdateRule, records: RecordCache) -> FoldResult:
+        """Return the weights after `parent`, leaving out the uploads below its `min_base_version`."""
+        delta_sums = [
+            DeltaSum(
+                lag=parent.model.version - total.base_version,
+                delta_count=total.delta_count,
+                integer_sum=np.array(total.integer_sum, np.int64),
+                scale=compute_delta_scale((await records.require_record(total.base_version)).privacy),
+            )
+            for total in self.list_sums()
+            if parent.min_base_version <= total.base_version <= parent.model.version
+        ]
+        return fold_deltas(decode_weights(parent.model.weights), parent.optimizer_state, delta_sums, rule)
+
+
+async def sum_log_range(log: ShardLog, after: int, through: int, records: RecordCache) -> list[BaseSum]:
+    """Total the batches in (after, through] from their seals, and decode those that no seal covers."""
+    totals = Totals()
+
+    async def decode_batches(after: int, through: int) -> None:
+        async for segment in log.read_segments(after, through):
+            totals.add_sums(await sum_uploads(segment.uploads, records))
+
+    async for seal in log.read_seals(after, through):
+        await decode_batches(after, seal.first_sequence - 1)
+        totals.add_sums(seal.base_sums)
+        after = seal.last_sequence
+    await decode_batches(after, through)
+    return totals.list_sums()

@@ -1,0 +1,64 @@
+"""Uploads as a table, so that no step after the gateway handles them one at a time."""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from itertools import chain, compress
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.protocol.framing import Message
+
+ROW_STRUCT = struct.Struct("<16s16sIB")
+ROW_DTYPE = np.dtype(
+    [("device_id", "<u8", (2,)), ("upload_id", "<u8", (2,)), ("base_version", "<u4"), ("kind", "u1")]
+)
+ROW_OVERHEAD_BYTES = ROW_DTYPE.itemsize + 3  # A row and the MessagePack header of its payload.
+
+RowArray = NDArray[np.void]
+
+
+class UploadTable(Message, frozen=True):
+    packed_rows: bytes  # One ROW_STRUCT for each payload.
+    payloads: list[bytes]
+
+    def __post_init__(self) -> None:
+        if len(self.packed_rows) != len(self.payloads) * ROW_DTYPE.itemsize:
+            raise ValueError(f"{len(self.packed_rows)} bytes of rows for {len(self.payloads)} payloads")
+
+    def __len__(self) -> int:
+        return len(self.payloads)
+
+    @property
+    def rows(self) -> RowArray:
+        return np.frombuffer(self.packed_rows, ROW_DTYPE)
+
+    def compute_byte_count(self) -> int:
+        """Return an upper bound on the encoded size."""
+        return len(self) * ROW_OVERHEAD_BYTES + sum(map(len, self.payloads))
+
+    def compute_payload_checksums(self) -> NDArray[np.uint32]:
+        """Return the CRC-32 of each payload, seeded with its kind. Distinct 1-byte payloads never collide."""
+        return np.fromiter(map(zlib.crc32, self.payloads, self.rows["kind"].tobytes()), np.uint32, len(self))
+
+    def select_rows(self, mask: NDArray[np.bool_]) -> "UploadTable":
+        if mask.all():
+            return self
+        return UploadTable(self.rows[mask].tobytes(), list(compress(self.payloads, mask.tolist())))
+
+    def slice_rows(self, start: int, end: int) -> "UploadTable":
+        row_size = ROW_DTYPE.itemsize
+        return UploadTable(self.packed_rows[start * row_size : end * row_size], self.payloads[start:end])
+
+
+def concatenate_tables(tables: Sequence[UploadTable]) -> UploadTable:
+    return UploadTable(
+        b"".join(table.packed_rows for table in tables),
+        list(chain.from_iterable(table.payloads for table in tables)),
+    )
+
+
+def compute_device_keys(rows: RowArray) -> NDArray[np.uint64]:
+    """Return 64 bits of each device identifier, which is a digest and so uniformly distributed."""
+    return np.asarray(rows["device_id"][:, 0] ^ rows["device_id"][:, 1], np.uint64)

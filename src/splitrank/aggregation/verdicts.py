@@ -1,0 +1,141 @@
+"""The rules that accept, acknowledge again or refuse each upload. No I/O."""
+
+from collections import Counter
+from collections.abc import Mapping
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.aggregation.index import UploadIndex
+from splitrank.aggregation.log import Head
+from splitrank.aggregation.uploads import RowArray, UploadTable, compute_device_keys
+from splitrank.model.weights import WEIGHT_COUNT
+from splitrank.privacy.randomizer import validate_payload
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import UploadKind
+from splitrank.protocol.versions import PrivacyParameters
+
+
+class Verdict(IntEnum):
+    """Where several apply to an upload, the highest holds."""
+
+    ACCEPTED = 0
+    RATE_LIMITED = 1
+    STORE_FULL = 2
+    MALFORMED = 3
+    UNKNOWN_VERSION = 4
+    STALE = 5
+    CONFLICT = 6
+    DUPLICATE = 7
+    EXPIRED = 8
+
+
+class Quota(NamedTuple):
+    """A device may have at most `upload_count` uploads in the batches after `after_sequence`."""
+
+    after_sequence: int
+    upload_count: int
+
+
+class Policy(NamedTuple):
+    head: Head  # With the floors under which the verdicts will be committed.
+    privacy_by_version: Mapping[int, PrivacyParameters]  # Holds each published base version of the table.
+    quotas: tuple[Quota, ...]
+    is_store_full: bool
+
+
+class Judgment(NamedTuple):
+    verdicts: NDArray[np.uint8]
+    sequences: NDArray[np.int64]  # The batch of an accepted upload, or of a duplicate's original.
+
+
+def _is_payload_valid(kind: int, payload: bytes, privacy: PrivacyParameters) -> bool:
+    try:
+        validate_payload(UploadKind(kind), payload, privacy, WEIGHT_COUNT)
+    except (ProtocolError, ValueError):
+        return False
+    return True
+
+
+def _judge_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8]:
+    """Return the verdicts that follow from base version and payload alone."""
+    rows = uploads.rows
+    base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
+    privacies = [policy.privacy_by_version.get(version) for version in base_versions.tolist()]
+    privacy_numbers = {privacy: number for number, privacy in enumerate(set(privacies))}
+    row_numbers = np.array([privacy_numbers[privacy] for privacy in privacies], np.intp)[base_indices]
+    verdicts = np.zeros(len(rows), np.uint8)
+    for privacy, number in privacy_numbers.items():
+        mask = row_numbers == number
+        if privacy is None:
+            verdicts[mask] = Verdict.UNKNOWN_VERSION
+            continue
+        contents = list(zip(rows["kind"][mask].tolist(), uploads.select_rows(mask).payloads, strict=True))
+        if invalid := {content for content in set(contents) if not _is_payload_valid(*content, privacy)}:
+            verdicts[mask] = [Verdict.MALFORMED * (content in invalid) for content in contents]
+    # Version numbers start at 1, so base version 0 is unknown whatever the floors are.
+    is_positive = rows["base_version"] > 0
+    verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = Verdict.STALE
+    verdicts[is_positive & (rows["base_version"] < policy.head.expiry_floor)] = Verdict.EXPIRED
+    return verdicts
+
+
+def _judge_repeated_devices(
+    rows: RowArray, checksums: NDArray[np.uint32], allowances: NDArray[np.int64], verdicts: NDArray[np.uint8]
+) -> None:
+    """Judge, in table order, the rows of each device that appears more than once."""
+    device_keys = compute_device_keys(rows)
+    sorted_keys = np.sort(device_keys)
+    repeated_keys = sorted_keys[1:][sorted_keys[1:] == sorted_keys[:-1]]
+    if not len(repeated_keys):
+        return
+    (row_indices,) = (np.isin(device_keys, repeated_keys) & (verdicts < Verdict.CONFLICT)).nonzero()
+    accepted_contents: dict[tuple[int, ...], tuple[int, int]] = {}
+    accepted_counts: Counter[int] = Counter()
+    for row_index, device_key, upload_id, *content in zip(
+        row_indices.tolist(),
+        device_keys[row_indices].tolist(),
+        rows["upload_id"][row_indices].tolist(),
+        rows["base_version"][row_indices].tolist(),
+        checksums[row_indices].tolist(),
+        strict=True,
+    ):
+        if (original := accepted_contents.get((device_key, *upload_id))) is not None:
+            verdicts[row_index] = Verdict.DUPLICATE if original == tuple(content) else Verdict.CONFLICT
+        elif verdicts[row_index] == Verdict.ACCEPTED:
+            if accepted_counts[device_key] >= allowances[row_index]:
+                verdicts[row_index] = Verdict.RATE_LIMITED
+                continue
+            accepted_counts[device_key] += 1
+            accepted_contents[device_key, *upload_id] = (content[0], content[1])
+
+
+def judge_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> Judgment:
+    """Return the verdicts that hold if the accepted rows become the batch after `policy.head`."""
+    rows, checksums = uploads.rows, uploads.compute_payload_checksums()
+    matches = index.find_matches(uploads)
+    allowances = np.minimum.reduce(
+        [
+            quota.upload_count
+            - np.bincount(matches.row_indices[matches.sequences > quota.after_sequence], minlength=len(rows))
+            for quota in policy.quotas
+        ]
+    )
+    verdicts = _judge_contents(uploads, policy)
+    verdicts[(verdicts == Verdict.ACCEPTED) & policy.is_store_full] = Verdict.STORE_FULL
+    verdicts[(verdicts == Verdict.ACCEPTED) & (allowances <= 0)] = Verdict.RATE_LIMITED
+
+    is_retry = (matches.entries["upload_id"] == rows["upload_id"][matches.row_indices]).all(axis=1)
+    is_retry &= matches.sequences > policy.head.deleted_sequence
+    retry_indices, originals = matches.row_indices[is_retry], matches.entries[is_retry]
+    is_identical = originals["base_version"] == rows["base_version"][retry_indices]
+    is_identical &= originals["checksum"] == checksums[retry_indices]
+    retry_verdicts = np.where(is_identical, Verdict.DUPLICATE, Verdict.CONFLICT)
+    verdicts[retry_indices] = np.maximum(verdicts[retry_indices], retry_verdicts)
+    sequences = np.full(len(rows), policy.head.sequence + 1, np.int64)
+    sequences[retry_indices] = matches.sequences[is_retry]
+
+    _judge_repeated_devices(rows, checksums, allowances, verdicts)
+    return Judgment(verdicts, sequences)
