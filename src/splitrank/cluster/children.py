@@ -1,7 +1,6 @@
-"""Starting and stopping the processes of a node."""
+"""Starting the processes of a node."""
 
 import asyncio
-import contextlib
 import os
 import sys
 from collections.abc import Mapping, Sequence
@@ -40,14 +39,3 @@ async def start_child(
         env={**os.environ, **_SINGLE_THREADED_NUMPY, **environment},
         start_new_session=role is Role.SUPERVISOR,
     )
-
-
-async def stop_child(process: asyncio.subprocess.Process, timeout: float) -> None:
-    """Send SIGTERM, then SIGKILL after `timeout` seconds."""
-    with contextlib.suppress(ProcessLookupError):
-        process.terminate()
-    try:
-        await asyncio.wait_for(process.wait(), timeout)
-    except TimeoutError:
-        process.kill()
-        await process.wait()

@@ -11,13 +11,14 @@ from typing import Any, Self
 
 import psutil
 
-from splitrank.cluster.children import Role, start_child, stop_child
+from splitrank.cluster.children import Role, start_child
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, get_node_name, write_cluster_files
 from splitrank.cluster.ports import check_ports, reserve_port_block
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import GatewayAddress
+from splitrank.runtime.processes import stop_process
 from splitrank.runtime.secrets import SecretFiles
 
 _STOP_TIMEOUT_SECONDS = 30.0
@@ -81,7 +82,7 @@ class LocalNode:
         """Stop gracefully, also if paused."""
         if self.process is not None:
             self.send_signal(signal.SIGCONT)
-            await stop_child(self.process, _STOP_TIMEOUT_SECONDS)
+            await stop_process(self.process, _STOP_TIMEOUT_SECONDS)
             await self.kill()
 
     def check_running(self) -> None:

@@ -9,10 +9,11 @@ from pathlib import Path
 
 from prometheus_client.multiprocess import mark_process_dead
 
-from splitrank.cluster.children import Role, start_child, stop_child
+from splitrank.cluster.children import Role, start_child
 from splitrank.cluster.ports import check_ports
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.runtime.processes import stop_process
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.store.supervision import run_etcd_members
@@ -33,7 +34,7 @@ async def _supervise_child(role: Role, config_path: Path, metrics_directory: Pat
         try:
             exit_code = await process.wait()
         finally:
-            await stop_child(process, CHILD_STOP_TIMEOUT_SECONDS)
+            await stop_process(process, CHILD_STOP_TIMEOUT_SECONDS)
         mark_process_dead(process.pid, str(metrics_directory))  # type: ignore[no-untyped-call]
         if time.monotonic() - started_at > 2 * _MAX_RESTART_DELAY_SECONDS:
             restart_delay = _MIN_RESTART_DELAY_SECONDS

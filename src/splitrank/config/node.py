@@ -44,8 +44,12 @@ class NodeAddress(Section, frozen=True):
     def aggregator_port(self) -> int:
         return self.base_port + 3
 
+    @property
+    def store_report_port(self) -> int:
+        return self.base_port + 4
+
     def get_etcd_client_port(self, group_index: int) -> int:
-        return self.base_port + 4 + 2 * group_index
+        return self.base_port + 5 + 2 * group_index
 
     def get_etcd_peer_port(self, group_index: int) -> int:
         return self.get_etcd_client_port(group_index) + 1

@@ -1,7 +1,7 @@
 """The contract that every store implementation meets."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 from splitrank.errors import SplitRankError
 
@@ -43,6 +43,10 @@ class Store(ABC):
     @abstractmethod
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds."""
+
+    def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
+        """Yield every entry as of one moment, in pages, while writers continue."""
+        raise NotImplementedError
 
     @abstractmethod
     async def get_usage_fraction(self) -> float:

@@ -4,16 +4,22 @@ import asyncio
 import fcntl
 import sqlite3
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from splitrank.config.store import DEFAULT_QUOTA_BYTES
 from splitrank.runtime.files import sync_directory
 from splitrank.store.interface import Store, StoreUnavailableError
-from splitrank.store.records import STORE_FORMAT_VERSION, decode_record, encode_record, validate_commit
+from splitrank.store.records import (
+    SNAPSHOT_PAGE_SIZE,
+    STORE_FORMAT_VERSION,
+    decode_record,
+    encode_record,
+    validate_commit,
+)
 
-DEFAULT_QUOTA_BYTES = 8 << 30
 _POLL_INTERVAL_SECONDS = 0.02
 _LOCK_TIMEOUT_SECONDS = 10.0
 
@@ -72,6 +78,7 @@ def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
 
 class SqliteStore(Store):
     def __init__(self, path: Path, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
+        self._path = path
         self._quota_bytes = quota_bytes
         # Reads have their own connection, so that they never wait behind an fsync.
         self._reader = _ConnectionThread(path)
@@ -117,6 +124,16 @@ class SqliteStore(Store):
         while (value := await self.get_value(key)) == known_value and time.monotonic() < deadline:
             await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, deadline - time.monotonic()))
         return value
+
+    async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
+        reader = _ConnectionThread(self._path)
+        try:
+            query = "SELECT key, record FROM records ORDER BY key"
+            cursor = await reader.run_query(lambda connection: connection.execute(query))
+            while rows := await reader.run_query(lambda _: cursor.fetchmany(SNAPSHOT_PAGE_SIZE)):
+                yield [(key, decode_record(key, record)) for key, record in rows]
+        finally:
+            await reader.close()
 
     async def get_usage_fraction(self) -> float:
         def read_used_bytes(connection: sqlite3.Connection) -> int:

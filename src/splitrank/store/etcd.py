@@ -1,0 +1,237 @@
+"""The replicated store: one etcd group."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from aetcd import rpc
+from prometheus_client import Counter
+
+from splitrank.config.store import DEFAULT_QUOTA_BYTES
+from splitrank.store.etcd_client import (
+    REQUEST_TIMEOUT_SECONDS,
+    REQUIRE_LEADER,
+    EtcdClient,
+    MemberConnection,
+    RpcError,
+)
+from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+from splitrank.store.records import SNAPSHOT_PAGE_SIZE, decode_record, encode_record, validate_commit
+
+# Set from a group's recovery until it has enough voters again. Every commit requires its absence.
+WRITE_BARRIER_KEY = b"splitrank-internal/write-barrier"
+_COMPACTION_HOLD_PREFIX = b"splitrank-internal/compaction-hold/"
+_COMPACTION_HOLD_SECONDS = 3600
+_KEY_PREFIX = b"splitrank/"
+_WATCH_SECONDS = 2.0  # A watch on a silent member reports nothing, so it is renewed at this interval.
+_MAX_CACHED_ENTRIES = 256
+
+_logger = logging.getLogger(__name__)
+_CORRUPT_RECORDS = Counter(
+    "splitrank_store_corrupt_records", "Records that failed their checksum on a member"
+)
+
+
+class _Entry(NamedTuple):
+    value: bytes | None
+    mod_revision: int
+
+
+_ABSENT = _Entry(None, 0)
+
+
+def _encode_key(key: str) -> bytes:
+    return _KEY_PREFIX + key.encode()
+
+
+def _increment_key(prefix: bytes) -> bytes:
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def _decode_item(member: MemberConnection, item: Any) -> tuple[str, bytes]:
+    key = item.key[len(_KEY_PREFIX) :].decode(errors="replace")
+    try:
+        return key, decode_record(key, item.value)
+    except CorruptRecordError:
+        _CORRUPT_RECORDS.inc()
+        _logger.error("the record %r is corrupt on %s", key, member.url)
+        raise
+
+
+def _compare_revision(key: bytes, mod_revision: int) -> Any:
+    return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=mod_revision)
+
+
+class EtcdStore(Store):
+    """Commits compare revisions, not values: every member evaluates a transaction on its own copy, so a
+    comparison with a corrupt value would make that member diverge. See journal/store-etcd-client.md.
+    """
+
+    def __init__(self, client: EtcdClient, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
+        self._client = client
+        self._quota_bytes = quota_bytes
+        self._raft_term = 0
+        self._compared_entries: dict[str, _Entry] = {}  # Saves the read before a chain of commits.
+
+    async def _read_range(self, request: Any) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
+        async def read_from(member: MemberConnection) -> tuple[int, list[tuple[str, bytes]]]:
+            response = await member.kv.Range(request, metadata=REQUIRE_LEADER)
+            self._raft_term = response.header.raft_term
+            return response.header.revision, [_decode_item(member, item) for item in response.kvs]
+
+        member, (revision, entries) = await self._client.call_any_member(read_from)
+        return member, revision, entries
+
+    async def get_value(self, key: str) -> bytes | None:
+        _, _, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
+        return entries[0][1] if entries else None
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        if limit == 0:  # To etcd, 0 means no limit.
+            return []
+        request = rpc.RangeRequest(key=_encode_key(start_key), range_end=_encode_key(end_key), limit=limit)
+        return (await self._read_range(request))[2]
+
+    async def _read_entries(self, keys: Sequence[str]) -> tuple[MemberConnection, dict[str, _Entry], bool]:
+        """Return a responsive member, `keys` at one revision, and whether the write barrier is set."""
+        request = rpc.TxnRequest(
+            success=[{"request_range": {"key": key}} for key in (WRITE_BARRIER_KEY, *map(_encode_key, keys))]
+        )
+
+        async def read_from(member: MemberConnection) -> tuple[dict[str, _Entry], bool]:
+            response = await member.kv.Txn(request, metadata=REQUIRE_LEADER)
+            self._raft_term = response.header.raft_term
+            barrier_items, *results = (result.response_range.kvs for result in response.responses)
+            entries = {
+                key: _Entry(_decode_item(member, items[0])[1], items[0].mod_revision) if items else _ABSENT
+                for key, items in zip(keys, results, strict=True)
+            }
+            return entries, bool(barrier_items)
+
+        member, (entries, has_barrier) = await self._client.call_any_member(read_from)
+        return member, entries, has_barrier
+
+    async def commit(
+        self,
+        *,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        deleted_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        validate_commit(expected, puts, deleted_ranges)
+        writes = [
+            {"request_delete_range": {"key": _encode_key(start_key), "range_end": _encode_key(end_key)}}
+            for start_key, end_key in deleted_ranges
+        ] + [
+            {"request_put": {"key": _encode_key(key), "value": encode_record(key, value)}}
+            for key, value in puts.items()
+        ]
+        member = self._client.get_responsive_member() if writes else None
+        entries = {key: self._compared_entries.pop(key, _ABSENT) for key in expected}
+        deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+        while True:
+            if member is None or any(entries[key].value != value for key, value in expected.items()):
+                member, entries, has_barrier = await self._read_entries(list(expected))
+                if any(entries[key].value != value for key, value in expected.items()):
+                    return False
+                if not writes:
+                    return True
+                if has_barrier or time.monotonic() > deadline:
+                    cause = "is rebuilding its replicas" if has_barrier else "is too slow"
+                    raise StoreUnavailableError(f"the store {cause}; run `splitrank store status`")
+            comparisons = [_compare_revision(WRITE_BARRIER_KEY, 0)] + [
+                _compare_revision(_encode_key(key), entry.mod_revision) for key, entry in entries.items()
+            ]
+            request = rpc.TxnRequest(compare=comparisons, success=writes)
+            response = await self._client.call_once(member, request, self._raft_term)
+            self._raft_term = response.header.raft_term
+            if response.succeeded:
+                break
+            member = None  # Certainly not applied. A key may have been rewritten with the expected value.
+        if len(self._compared_entries) > _MAX_CACHED_ENTRIES:
+            self._compared_entries.clear()
+        for key, entry in entries.items():
+            self._compared_entries[key] = (
+                _Entry(puts[key], response.header.revision) if key in puts else entry
+            )
+        return True
+
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        deadline = time.monotonic() + timeout
+        while True:
+            member, revision, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
+            value = entries[0][1] if entries else None
+            remaining_seconds = deadline - time.monotonic()
+            if value != known_value or remaining_seconds <= 0:
+                return value
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(remaining_seconds, _WATCH_SECONDS)):
+                    await _wait_for_event(member, _encode_key(key), revision + 1)
+
+    async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
+        async def hold_compaction(member: MemberConnection) -> int:
+            lease = await member.lease.LeaseGrant(rpc.LeaseGrantRequest(TTL=_COMPACTION_HOLD_SECONDS))
+            await member.kv.Put(
+                rpc.PutRequest(key=b"%b%d" % (_COMPACTION_HOLD_PREFIX, lease.ID), lease=lease.ID)
+            )
+            return int(lease.ID)
+
+        _, lease_id = await self._client.call_any_member(hold_compaction)
+        request = rpc.RangeRequest(
+            key=_KEY_PREFIX, range_end=_increment_key(_KEY_PREFIX), limit=SNAPSHOT_PAGE_SIZE
+        )
+        try:
+            while True:
+                _, revision, entries = await self._read_range(request)
+                if not entries:
+                    return
+                request.key, request.revision = (
+                    _encode_key(entries[-1][0] + "\0"),
+                    request.revision or revision,
+                )
+                yield entries
+        finally:
+            revocation = rpc.LeaseRevokeRequest(ID=lease_id)
+            with contextlib.suppress(StoreUnavailableError):  # The lease expires by itself.
+                await self._client.call_any_member(lambda member: member.lease.LeaseRevoke(revocation))
+
+    async def get_usage_fraction(self) -> float:
+        _, status = await self._client.call_any_member(MemberConnection.get_status)
+        return int(status.dbSizeInUse) / self._quota_bytes
+
+    async def reclaim_space(self) -> None:
+        holds = rpc.RangeRequest(
+            key=_COMPACTION_HOLD_PREFIX, range_end=_increment_key(_COMPACTION_HOLD_PREFIX), count_only=True
+        )
+
+        async def compact_history(member: MemberConnection) -> None:
+            response = await member.kv.Range(holds, metadata=REQUIRE_LEADER)
+            try:
+                if not response.count:
+                    await member.kv.Compact(rpc.CompactionRequest(revision=response.header.revision))
+            except RpcError as error:
+                if "has been compacted" not in error.details():
+                    raise
+
+        await self._client.call_any_member(compact_history)
+
+    async def close(self) -> None:
+        await self._client.close()
+
+
+async def _wait_for_event(member: MemberConnection, key: bytes, start_revision: int) -> None:
+    """Return when `key` may have changed since `start_revision`."""
+    request = rpc.WatchRequest(create_request={"key": key, "start_revision": start_revision})
+    call = member.watch.Watch(iter([request]), metadata=REQUIRE_LEADER)
+    try:
+        async for response in call:
+            if response.events or response.canceled:
+                return
+    except RpcError as error:
+        _logger.debug("the watch on %s ended: %s", member.url, error.details())
+        await asyncio.sleep(0.1)
+    finally:
+        call.cancel()

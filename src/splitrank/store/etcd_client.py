@@ -1,0 +1,177 @@
+"""gRPC connections to the members of one etcd group, and failover between them."""
+
+import asyncio
+import os
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import grpc
+from aetcd import rpc
+
+from splitrank.config.node import NodeConfig
+from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.store.placement import get_client_url, get_group_nodes
+
+# gRPC reads this at its first channel. Its fork handlers stall and log at each subprocess start, for no gain.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
+REQUEST_TIMEOUT_SECONDS = 5.0
+STATUS_TIMEOUT_SECONDS = 1.0
+# A member without a leader refuses such a request at once, instead of holding it until the timeout.
+REQUIRE_LEADER = (("hasleader", "true"),)
+_HEDGE_DELAY_SECONDS = 0.3
+_RETRY_DELAY_SECONDS = 0.1
+_FAILBACK_INTERVAL_SECONDS = 10.0
+_CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.initial_reconnect_backoff_ms", 200),
+    ("grpc.min_reconnect_backoff_ms", 2000),  # Despite its name, the timeout of a connection attempt.
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+)
+
+RpcError = grpc.aio.AioRpcError
+_Result = TypeVar("_Result")
+
+
+class MemberConnection:
+    """The stubs of one member, at an `https://`, `http://` or `unix://` URL."""
+
+    def __init__(self, url: str, secret_files: SecretFiles) -> None:
+        self.url = url
+        if url.startswith("https://"):
+            credentials = grpc.ssl_channel_credentials(
+                read_secret(secret_files.ca_certificate),
+                read_secret(secret_files.node_key),
+                read_secret(secret_files.node_certificate),
+            )
+            self.channel = grpc.aio.secure_channel(
+                url.removeprefix("https://"), credentials, _CHANNEL_OPTIONS
+            )
+        else:
+            self.channel = grpc.aio.insecure_channel(url.removeprefix("http://"), _CHANNEL_OPTIONS)
+        self.kv = rpc.KVStub(self.channel)
+        self.watch = rpc.WatchStub(self.channel)
+        self.lease = rpc.LeaseStub(self.channel)
+        self.cluster = rpc.ClusterStub(self.channel)
+        self.maintenance = rpc.MaintenanceStub(self.channel)
+
+    async def get_status(self) -> Any:
+        return await self.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_SECONDS)
+
+
+class EtcdClient:
+    """Prefers the first URL, and stays with another member for a while when that one answers sooner."""
+
+    def __init__(self, urls: Sequence[str], secret_files: SecretFiles) -> None:
+        self.members = [MemberConnection(url, secret_files) for url in urls]
+        self._responsive_member: MemberConnection | None = None
+        self._failback_time = 0.0
+
+    def get_responsive_member(self) -> MemberConnection | None:
+        """Return the member that answered last, if it is still connected and no failback is due."""
+        member = self._responsive_member
+        if member is None or member.channel.get_state() != grpc.ChannelConnectivity.READY:
+            return None
+        return member if member is self.members[0] or time.monotonic() < self._failback_time else None
+
+    async def call_any_member(
+        self,
+        send_request: Callable[[MemberConnection], Awaitable[_Result]],
+        timeout: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> tuple[MemberConnection, _Result]:
+        """Return the first answer to an idempotent request, and the member that gave it.
+
+        A late member is not abandoned: the next one is asked as well. So a silent member costs the hedge
+        delay, and a slow group still gets the whole `timeout`.
+        """
+        deadline = time.monotonic() + timeout
+        first_member = self.get_responsive_member()
+        idle_members = sorted(self.members, key=lambda member: member is not first_member)
+        attempts: dict[asyncio.Future[_Result], MemberConnection] = {}
+        failure_count, corrupt_count, cause = 0, 0, "no answer"
+        try:
+            while (remaining_seconds := deadline - time.monotonic()) > 0:
+                if idle_members:
+                    member = idle_members.pop(0)
+                    attempts[asyncio.ensure_future(send_request(member))] = member
+                finished, _ = await asyncio.wait(
+                    attempts,
+                    timeout=min(_HEDGE_DELAY_SECONDS, remaining_seconds),
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for attempt in finished:
+                    member = attempts.pop(attempt)
+                    try:
+                        result = attempt.result()
+                    except CorruptRecordError as error:
+                        corrupt_count, cause = corrupt_count + 1, str(error)
+                        if corrupt_count == len(self.members):
+                            raise
+                    except RpcError as error:
+                        failure_count, cause = failure_count + 1, f"{member.url}: {error.details()}"
+                        idle_members.append(member)
+                    else:
+                        if member is not first_member:
+                            self._failback_time = time.monotonic() + _FAILBACK_INTERVAL_SECONDS
+                        self._responsive_member = member
+                        return member, result
+                if finished and failure_count >= len(self.members):
+                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        finally:
+            for attempt in attempts:
+                _discard_future(attempt)
+        self._responsive_member = None
+        raise StoreUnavailableError(f"no etcd member answered ({cause}); run `splitrank store status`")
+
+    async def call_once(self, member: MemberConnection, request: Any, raft_term: int) -> Any:
+        """Send the transaction `request` exactly once: after a lost answer, a repetition could not tell
+        its own earlier effect from another writer's.
+
+        Raft drops a proposal silently when the leader changes, so the wait ends early if the member
+        is silent or has left `raft_term`.
+        """
+        attempt = asyncio.ensure_future(
+            member.kv.Txn(request, timeout=REQUEST_TIMEOUT_SECONDS, metadata=REQUIRE_LEADER)
+        )
+        try:
+            while not (await asyncio.wait([attempt], timeout=_HEDGE_DELAY_SECONDS))[0]:
+                status = await member.get_status()
+                if not status.leader or status.raftTerm != raft_term:
+                    break
+            cause = attempt.result() if attempt.done() else "the leader changed"
+        except RpcError as error:
+            cause = error.details()
+        finally:
+            _discard_future(attempt)
+        if attempt.done() and not attempt.cancelled() and attempt.exception() is None:
+            return attempt.result()
+        self._responsive_member = None
+        raise StoreUnavailableError(f"the outcome of a commit is unknown ({member.url}: {cause})")
+
+    async def close(self) -> None:
+        for member in self.members:
+            await member.channel.close()
+
+
+def create_group_client(config: NodeConfig, group_index: int) -> EtcdClient:
+    """Prefer this node's own member. Nodes without one spread over the members."""
+    urls = list(config.store.external_endpoints) or [
+        get_client_url(node, group_index) for node in get_group_nodes(config, group_index)
+    ]
+    own_url = get_client_url(config.address, group_index)
+    offset = urls.index(own_url) if own_url in urls else config.nodes.index(config.address) % len(urls)
+    tls_directory = Path(config.store.external_tls_directory or config.secrets_directory)
+    return EtcdClient(urls[offset:] + urls[:offset], SecretFiles(tls_directory))
+
+
+def _discard_future(future: asyncio.Future[Any]) -> None:
+    future.cancel()
+    future.add_done_callback(lambda done: done.cancelled() or done.exception())

@@ -1,0 +1,113 @@
+"""Reads the end of a member's Raft log from etcd's write-ahead log (WAL) files.
+
+etcd reports its log position only while it has a quorum, and the supervisor needs it when there is none.
+The format is that of etcd's `wal` package: length-prefixed protobuf records with a running CRC-32C.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import google_crc32c
+import msgspec
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+from google.protobuf.message import DecodeError
+
+_FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length; the next 3 are the padding.
+_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = range(1, 6)
+
+
+def _define_message(name: str, *field_names: str) -> Any:
+    """Return a protobuf class with fields numbered from 1: `data` is bytes, and the others are integers."""
+    field_types = descriptor_pb2.FieldDescriptorProto
+    file = descriptor_pb2.FileDescriptorProto(name=f"{name}.proto")
+    message = file.message_type.add(name=name)
+    for number, field_name in enumerate(field_names, 1):
+        field_type = field_types.TYPE_BYTES if field_name == "data" else field_types.TYPE_UINT64
+        message.field.add(name=field_name, number=number, type=field_type, label=field_types.LABEL_OPTIONAL)
+    pool = descriptor_pool.DescriptorPool()
+    pool.Add(file)
+    return message_factory.GetMessageClass(pool.FindMessageTypeByName(name))
+
+
+_Record = _define_message("Record", "type", "crc", "data")
+_Metadata = _define_message("Metadata", "member_id", "cluster_id")
+_Entry = _define_message("Entry", "type", "term", "index")
+_HardState = _define_message("HardState", "term", "vote", "commit")
+_Snapshot = _define_message("Snapshot", "index", "term")
+
+
+class RaftLog(msgspec.Struct, frozen=True):
+    cluster_id: int
+    member_id: int
+    position: tuple[int, int]  # Term and index of the last entry. Raft orders logs by this pair.
+
+
+def list_segments(member_directory: Path) -> list[Path]:
+    return sorted((member_directory / "member" / "wal").glob("*.wal"))
+
+
+def _read_records(segment: Path) -> Iterator[tuple[Any, int]]:
+    """Yield each record and its end offset, up to the preallocated zeros or the first torn record."""
+    offset, checksum = 0, 0
+    with segment.open("rb") as file:
+        while len(header := file.read(_FRAME_HEADER.size)) == _FRAME_HEADER.size:
+            padding_bits, length = divmod(_FRAME_HEADER.unpack(header)[0], 1 << 56)
+            if not 0 < length < 1 << 26:
+                return
+            try:
+                record = _Record.FromString(file.read(length))
+            except DecodeError:
+                return
+            offset += _FRAME_HEADER.size + length + len(file.read(padding_bits & 7))
+            checksum = record.crc if record.type == _CRC_TYPE else google_crc32c.extend(checksum, record.data)
+            if record.crc != checksum:
+                return
+            yield record, offset
+
+
+def read_raft_log(member_directory: Path) -> RaftLog | None:
+    """Return None if the directory holds no readable log."""
+    metadata, entry, snapshot_position = None, None, (0, 0)
+    for segment in reversed(list_segments(member_directory)):
+        for record, _ in _read_records(segment):
+            if record.type == _ENTRY_TYPE:
+                entry = record.data  # A later entry replaces every earlier one from its index on.
+            elif record.type == _METADATA_TYPE:
+                metadata = _Metadata.FromString(record.data)
+            elif record.type == _SNAPSHOT_TYPE:
+                snapshot = _Snapshot.FromString(record.data)
+                snapshot_position = max(snapshot_position, (snapshot.term, snapshot.index))
+        if entry is not None:
+            break
+    if metadata is None:
+        return None
+    last_entry = _Entry.FromString(entry or b"")
+    position = max((last_entry.term, last_entry.index), snapshot_position)
+    return RaftLog(metadata.cluster_id, metadata.member_id, position)
+
+
+def commit_whole_log(member_directory: Path, last_index: int) -> None:
+    """Mark the entries up to `last_index` as committed, on a stopped member.
+
+    `--force-new-cluster` discards the entries after the member's own commit index. That index trails the
+    group's, so those entries can include acknowledged writes.
+    """
+    segment = list_segments(member_directory)[-1]
+    state, checksum, end_offset = _HardState(), 0, 0
+    for record, offset in _read_records(segment):
+        checksum, end_offset = record.crc, offset
+        if record.type == _STATE_TYPE:
+            state = _HardState.FromString(record.data)
+    state.commit = last_index
+    data = state.SerializeToString()
+    frame = _Record(type=_STATE_TYPE, crc=google_crc32c.extend(checksum, data), data=data).SerializeToString()
+    padding = -len(frame) % 8
+    padding_bits = 0x80 | padding if padding else 0
+    with segment.open("r+b") as file:
+        file.truncate(file.seek(end_offset))
+        file.write(_FRAME_HEADER.pack(padding_bits << 56 | len(frame)) + frame + bytes(padding))
+        file.flush()
+        os.fsync(file.fileno())
