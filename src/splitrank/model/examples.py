@@ -23,6 +23,7 @@ from splitrank.model.history import (
     History,
     join_events,
 )
+from splitrank.protocol.items import ITEM_DTYPE
 
 MAX_SESSION_EVENT_COUNT = 512  # A device keeps, and training uses, at most the first this many.
 TILES_PER_LIST = 8
@@ -107,14 +108,15 @@ def _build_tap_examples(session: Session, taps: EventArray) -> Examples:
     targets = gather_events(taps, indexes)
     slate = session.slate
     stride = max(-(-len(slate.items) // MAX_NEGATIVE_COUNT), 1)
-    is_negative = np.zeros(len(slate.items), np.bool_)
-    is_negative[::stride] = True
-    is_negative &= (slate.item_numbers[:, None] != targets["item"]["item_number"]).all(axis=1)
+    is_target = slate.item_numbers[::stride, None] == targets["item"]["item_number"]
+    negative_indexes = stride * np.flatnonzero(~is_target.any(axis=1))
     candidates = prepare_candidates(
-        np.frombuffer(targets["item"].tobytes() + slate.items[is_negative].tobytes(), slate.items.dtype),
-        np.concatenate([targets["server_score"], slate.server_scores[is_negative]]),
+        np.frombuffer(targets["item"].tobytes() + slate.items.take(negative_indexes).tobytes(), ITEM_DTYPE),
+        np.concatenate([targets["server_score"], slate.server_scores[negative_indexes]]),
     )
     features = compute_features(candidates, *gather_histories(session.history, taps, indexes))
     labels = np.eye(len(indexes), len(candidates.items), dtype=np.float32)
+    # Another tap of the session is a negative only if the slate holds it; otherwise it would bias the list.
+    is_in_slate = np.concatenate([is_target.any(axis=0), np.ones(len(negative_indexes), np.bool_)])
     bias_indexes = np.broadcast_to(compute_bias_indexes(candidates), labels.shape)
-    return Examples(features, bias_indexes, labels, np.ones(labels.shape, np.bool_))
+    return Examples(features, bias_indexes, labels, is_in_slate | (labels > 0))

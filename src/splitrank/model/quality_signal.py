@@ -1,0 +1,92 @@
+"""The private quality signal: an alert rule and the choice of the reference version.
+
+Both are pure functions of the latest manifests, so every process reaches the same verdict without state.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+
+from splitrank.protocol.versions import Manifest, VersionKind
+
+QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
+COMPARISON_FRACTION = 0.1  # For a version that has a reference; otherwise 0.
+
+# Page's CUSUM test between these win rates. Under the first, a false alert takes over e**12 reports on average.
+_HEALTHY_WIN_RATE = 0.49
+_DEGRADED_WIN_RATE = 0.45
+_ALERT_THRESHOLD = 12.0
+_WIN_EVIDENCE = math.log(_DEGRADED_WIN_RATE / _HEALTHY_WIN_RATE)
+_LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))
+_PROMOTION_Z_SCORE = 3.5
+
+
+class QualityAlert(msgspec.Struct, frozen=True):
+    first_degraded_version: int
+    rollback_version: int
+
+
+class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
+    """The comparison reports against the latest version's reference."""
+
+    reference_version: int  # 0 if there is none.
+    report_count: int
+    win_count: int
+    evidence: float  # Of degradation, as a fraction of the alert threshold.
+    alert: QualityAlert | None
+
+
+def _count_reports(manifests: Sequence[Manifest]) -> list[tuple[int, int, int]]:
+    """Return (version, report count, win count) of the versions that share the latest one's reference."""
+    reference_version = manifests[-1].model.reference_version
+    report_counts: Counter[int] = Counter()
+    win_counts: Counter[int] = Counter()
+    for manifest in manifests:
+        for tally in manifest.tallies:
+            report_counts[tally.base_version] += tally.comparison_count
+            win_counts[tally.base_version] += tally.comparison_win_count
+    return [
+        (model.version, report_counts[model.version], win_counts[model.version])
+        for model in (manifest.model for manifest in manifests)
+        if model.reference_version == reference_version != 0 and report_counts[model.version]
+    ]
+
+
+def assess_quality(manifests: Sequence[Manifest]) -> QualitySignal:
+    """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
+    reference_version = manifests[-1].model.reference_version
+    reports = _count_reports(manifests)
+    evidence, first_degraded_version = 0.0, 0
+    for version, report_count, win_count in reports:
+        if evidence == 0:
+            first_degraded_version = version
+        evidence = max(0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE)
+    return QualitySignal(
+        reference_version=reference_version,
+        report_count=sum(report_count for _, report_count, _ in reports),
+        win_count=sum(win_count for _, _, win_count in reports),
+        evidence=evidence / _ALERT_THRESHOLD,
+        alert=QualityAlert(first_degraded_version, reference_version) if evidence >= _ALERT_THRESHOLD else None,
+    )
+
+
+def select_reference_version(kind: VersionKind, manifests: Sequence[Manifest]) -> int:
+    """Return the reference for a new version of `kind` whose parent is the last of `manifests`; 0 for none.
+
+    The reference advances only to a version that, with its successors, beat it significantly. So a slow
+    decline accumulates against one reference and cannot hide in small steps.
+    """
+    if kind not in (VersionKind.FOLD, VersionKind.OVERRIDE):
+        return 0
+    parent = manifests[-1].model
+    if parent.reference_version == 0:
+        return parent.version
+    total_report_count = total_win_count = 0
+    for version, report_count, win_count in reversed(_count_reports(manifests)):
+        total_report_count += report_count
+        total_win_count += win_count
+        if 2 * total_win_count - total_report_count >= _PROMOTION_Z_SCORE * math.sqrt(total_report_count):
+            return version if assess_quality(manifests).evidence == 0 else parent.reference_version
+    return parent.reference_version
