@@ -73,7 +73,7 @@ async def audit_version(
                 report_progress(upload_count, expected_count)
         except MissingBatchError as error:
             raise MissingBatchError(
-                f"cannot audit version {version}: {error}; uploads are deleted once their base version expires"
+                f"cannot audit version {version}: {error}; retention deletes expired uploads"
             ) from error
         rows = np.frombuffer(packed_rows, ROW_DTYPE)
         stale_count += int((rows["base_version"] < manifest.min_base_version).sum())

@@ -129,7 +129,7 @@ def _create_record(
         cluster_time=cluster_time,
         aged_version=parent.aged_version if parent else 0,
         aged_log_ends=parent.aged_log_ends if parent else zeros,
-        # An epoch is numbered after its first version. Uploads on earlier ones may have been counted and lost.
+        # An epoch is its first version's number. Uploads on earlier ones may have been counted and lost.
         staleness_floor=max(
             parent.staleness_floor if parent else 0, manifest.min_base_version, manifest.epoch
         ),

@@ -58,9 +58,7 @@ class _AggregatorService:
     async def _answer_request(self, request: AppendRequest) -> AppendReply:
         shard, shard_count = request.shard, self._config.aggregation.shard_count
         if request.shard_count != shard_count or shard >= shard_count:
-            return AppendReply(
-                f"{self._config.name} has shard_count {shard_count}, got shard {shard} of {request.shard_count}"
-            )
+            return AppendReply(f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}")
         if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
             return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
         self._requested_at[shard] = time.monotonic()
