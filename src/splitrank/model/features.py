@@ -66,7 +66,11 @@ def _attend_to_attributes(
 ) -> tuple[list[FloatArray], FloatArray]:
     """Return the category, department, brand and similarity features, and the matrix of similarities."""
     items = events["item"]
-    columns = {"category": candidates.categories, "department": candidates.departments, "brand": candidates.brands}
+    columns = {
+        "category": candidates.categories,
+        "department": candidates.departments,
+        "brand": candidates.brands,
+    }
     features = []
     for name, column in columns.items():
         matches = items[name][..., :, None] == column[..., None, :]

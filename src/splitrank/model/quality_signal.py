@@ -62,13 +62,17 @@ def assess_quality(manifests: Sequence[Manifest]) -> QualitySignal:
     for version, report_count, win_count in reports:
         if evidence == 0:
             first_degraded_version = version
-        evidence = max(0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE)
+        evidence = max(
+            0.0, evidence + win_count * _WIN_EVIDENCE + (report_count - win_count) * _LOSS_EVIDENCE
+        )
     return QualitySignal(
         reference_version=reference_version,
         report_count=sum(report_count for _, report_count, _ in reports),
         win_count=sum(win_count for _, _, win_count in reports),
         evidence=evidence / _ALERT_THRESHOLD,
-        alert=QualityAlert(first_degraded_version, reference_version) if evidence >= _ALERT_THRESHOLD else None,
+        alert=QualityAlert(first_degraded_version, reference_version)
+        if evidence >= _ALERT_THRESHOLD
+        else None,
     )
 
 

@@ -5,7 +5,14 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.features import Candidates, FloatArray, compute_bias_indexes, compute_features, compute_scores, prepare_candidates
+from splitrank.model.features import (
+    Candidates,
+    FloatArray,
+    compute_bias_indexes,
+    compute_features,
+    compute_scores,
+    prepare_candidates,
+)
 from splitrank.model.history import History
 from splitrank.model.weights import Weights
 from splitrank.protocol.items import ItemArray

@@ -49,7 +49,9 @@ def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
 
 def compute_newton_step(derivatives: Derivatives, damping: float) -> NDArray[np.float64]:
     gradient, feature_curvature, bias_curvature = derivatives
-    feature_step = np.linalg.solve(feature_curvature + damping * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT])
+    feature_step = np.linalg.solve(
+        feature_curvature + damping * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT]
+    )
     return np.concatenate([feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + damping)])
 
 

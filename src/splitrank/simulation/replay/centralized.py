@@ -29,7 +29,9 @@ def apply_newton_step(weights: Weights, sessions: Iterable[Session]) -> Weights:
         derivatives = compute_derivatives(weights, build_examples(session))
         totals = [total + term for total, term in zip(totals, derivatives, strict=True)]
     gradient, feature_curvature, bias_curvature = totals
-    curvature = block_diag(feature_curvature, np.diag(bias_curvature)) + _PRIOR_PRECISION * np.eye(WEIGHT_COUNT)
+    curvature = block_diag(feature_curvature, np.diag(bias_curvature)) + _PRIOR_PRECISION * np.eye(
+        WEIGHT_COUNT
+    )
     factor = cholesky(curvature)
     target = solve_triangular(
         factor, gradient - _PRIOR_PRECISION * (weights - create_initial_weights()), trans="T"

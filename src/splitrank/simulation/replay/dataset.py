@@ -65,7 +65,9 @@ def split_sessions(log: TapLog) -> tuple[list[IndexArray], list[IndexArray]]:
         raise EventLogError(f"the log must have at least 2 sessions, got {len(first_taps)}")
     first_test_tap = np.sort(first_taps)[training_count]
     session_starts = first_taps[log.session_indexes]
-    kept = np.flatnonzero((session_starts >= first_test_tap) | (np.arange(len(session_starts)) < first_test_tap))
+    kept = np.flatnonzero(
+        (session_starts >= first_test_tap) | (np.arange(len(session_starts)) < first_test_tap)
+    )
     kept = kept[np.argsort(session_starts[kept], kind="stable")]
     sessions = np.split(log.item_indexes[kept], 1 + np.flatnonzero(np.diff(session_starts[kept])))
     return sessions[:training_count], sessions[training_count:]

@@ -74,9 +74,13 @@ def evaluate_dataset(
     centralized_weights = train_centralized(dataset, seed, partial(report_progress, "Centralized training"))
     federation = Federation(privacy, buffer_size, Random(seed))
     train_federated(dataset, federation, seed, partial(report_progress, "Federated training"))
-    versions = np.unique(np.linspace(1, federation.version, _MAX_CURVE_POINT_COUNT).round().astype(int)).tolist()
+    versions = np.unique(
+        np.linspace(1, federation.version, _MAX_CURVE_POINT_COUNT).round().astype(int)
+    ).tolist()
     models = [centralized_weights, *(federation.weights_by_version[version] for version in versions)]
-    results = evaluate_rankers(dataset, scored_targets, models, generator, partial(report_progress, "Scoring"))
+    results = evaluate_rankers(
+        dataset, scored_targets, models, generator, partial(report_progress, "Scoring")
+    )
     centralized, *curve = results[len(BASELINE_NAMES) :]
     return Evaluation(
         ndcg_at_10=dict(zip(BASELINE_NAMES, results, strict=False))

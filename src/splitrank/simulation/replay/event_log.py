@@ -9,7 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name, open_table
+from splitrank.catalog.readers.delimited import (
+    DEFAULT_ENCODING,
+    Table,
+    TableError,
+    normalize_name,
+    open_table,
+)
 from splitrank.catalog.readers.values import parse_item_id
 from splitrank.errors import SplitRankError
 from splitrank.simulation.replay.timestamps import parse_timestamps
@@ -49,7 +55,9 @@ class TapLog:
 def read_taps(path: Path, item_ids: Sequence[str], options: EventLogOptions) -> TapLog:
     """Return the taps that have a session and an item of `item_ids`."""
     if unknown_fields := options.columns.keys() - COLUMN_NAMES.keys():
-        raise EventLogError(f"--event-column takes the fields {', '.join(COLUMN_NAMES)}, got {unknown_fields}")
+        raise EventLogError(
+            f"--event-column takes the fields {', '.join(COLUMN_NAMES)}, got {unknown_fields}"
+        )
     column_names = COLUMN_NAMES | {name: (column,) for name, column in options.columns.items()}
     required_names = [set(map(normalize_name, column_names[name])) for name in ("session_id", "item_id")]
     try:
@@ -71,7 +79,9 @@ def read_taps(path: Path, item_ids: Sequence[str], options: EventLogOptions) -> 
 def _is_tap(event: str, options: EventLogOptions) -> bool:
     name = normalize_name(event)
     is_tap = name in map(normalize_name, options.tap_events or _TAP_EVENTS)
-    if not (is_tap or options.tap_events or name in _OTHER_EVENTS or event.strip().lower() in _MISSING_VALUES):
+    if not (
+        is_tap or options.tap_events or name in _OTHER_EVENTS or event.strip().lower() in _MISSING_VALUES
+    ):
         raise TableError(
             f"event must be impression, tap, cart or purchase, got {event[:40]!r};"
             " name the values that mean a tap with --tap-event"
@@ -114,7 +124,9 @@ def _read_rows(table: Table, columns: list[int], item_ids: Sequence[str], option
             item_indexes.append(index_by_item[item_id])
             timestamps.append(timestamp)
     if not item_indexes:
-        raise TableError(f"no tap has a session_id and an item of the catalog; ignored rows: {dict(ignored_counts)}")
+        raise TableError(
+            f"no tap has a session_id and an item of the catalog; ignored rows: {dict(ignored_counts)}"
+        )
     times = parse_timestamps(first_lines, options.timestamp_format) | {"": -np.inf}
     order = np.argsort([times[text] for text in timestamps], kind="stable")
     return TapLog(

@@ -67,7 +67,9 @@ def _score_baselines(
     category_scores = np.zeros(slates.shape, np.int64)
     for items, points in zip(latest_items.T, (3, 2, 1), strict=False):
         categories = np.where(items >= 0, dataset.category_indexes[items], -1)[:, None]
-        category_scores = np.maximum(category_scores, points * ((slate_categories == categories) & (categories >= 0)))
+        category_scores = np.maximum(
+            category_scores, points * ((slate_categories == categories) & (categories >= 0))
+        )
     knn_scores = np.zeros(slates.shape)
     for items, decay in zip(latest_items.T, _KNN_DECAYS, strict=False):
         if (has_item := items >= 0).any():
