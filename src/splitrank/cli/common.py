@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 DEFAULT_CLUSTER_DIRECTORY = Path("splitrank-data")
 DEFAULT_CONFIG_PATH = DEFAULT_CLUSTER_DIRECTORY / "node-1" / "node.toml"
+_STORE_TIMEOUT_SECONDS = 5.0
 
 ConfigOption = Annotated[
     Path, typer.Option("--config", envvar="SPLITRANK_CONFIG", help="Configuration file of any node.")
@@ -72,7 +73,7 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
     from splitrank.config.node import load_node_config
 
     async def run_action() -> ResultT:
-        async with open_operator(load_node_config(config_path)) as operator:
+        async with open_operator(load_node_config(config_path), timeout=_STORE_TIMEOUT_SECONDS) as operator:
             return await action(operator)
 
     return asyncio.run(run_action())

@@ -1,6 +1,7 @@
 """Creation of the configuration and secrets of every node of a cluster."""
 
-from collections.abc import Mapping, Sequence
+import tomllib
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,19 @@ SECRETS_DIRECTORY_NAME = "secrets"
 
 def get_node_name(index: int) -> str:
     return f"node-{index + 1}"
+
+
+def has_cluster_files(directory: Path) -> bool:
+    return any(directory.glob(f"*/{CONFIG_FILE_NAME}"))
+
+
+def parse_settings(assignments: Iterable[str]) -> dict[str, Any]:
+    """Parse TOML assignments such as `gateway.worker_count=4`."""
+    text = "\n".join(assignments)
+    try:
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigError(f"settings must be TOML lines, with strings in quotes, got {text!r}: {error}") from error
 
 
 def write_cluster_files(
@@ -47,7 +61,7 @@ def write_cluster_files(
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
     config_paths = [directory / config.name / CONFIG_FILE_NAME for config in configs]
-    if any(path.exists() for path in config_paths):
+    if has_cluster_files(directory):
         raise ConfigError(f"{directory} already holds a cluster and its keys; choose another directory")
     cluster_secrets = generate_cluster_secrets()
     for config, path in zip(configs, config_paths, strict=True):

@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 import socket
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -163,6 +163,27 @@ class LocalCluster:
 
     async def stop(self) -> None:
         await asyncio.gather(*(node.stop() for node in self.nodes))
+
+    @contextlib.asynccontextmanager
+    async def watch_nodes(self) -> AsyncIterator[None]:
+        """Abort the enclosed block with a node's own error as soon as that node exits."""
+
+        async def wait_for_exit() -> None:
+            while all(node.process is None or node.is_running for node in self.nodes):
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            block_timeout.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as block_timeout:
+                watcher = asyncio.create_task(wait_for_exit())
+                try:
+                    yield
+                finally:
+                    watcher.cancel()
+        except TimeoutError:
+            for node in self.nodes:
+                node.check_running()
+            raise
 
     async def wait_until_ready(self, timeout: float = 120.0) -> None:
         """Wait until every started node serves slates, which requires an imported catalog."""

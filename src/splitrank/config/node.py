@@ -1,5 +1,6 @@
 """One node's configuration, and the addresses and paths that follow from it."""
 
+import ipaddress
 from pathlib import Path
 from typing import Annotated
 
@@ -24,9 +25,9 @@ class NodeAddress(Section, frozen=True):
     """A cluster member. It listens on ports from `base_port` up to `base_port + PORTS_PER_NODE`."""
 
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$")]
-    host: str = "127.0.0.1"  # How other nodes reach it.
+    host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]+$")] = "127.0.0.1"  # How other nodes reach it.
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
-    public_host: str = ""  # How devices reach it, if not by `host`.
+    public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = ""  # How devices reach it, if not by `host`.
 
     @property
     def gateway_port(self) -> int:
@@ -73,6 +74,11 @@ class NodeConfig(Section, frozen=True):
         names = [node.name for node in self.nodes]
         if self.name not in names or len(set(names)) != len(names):
             raise ValueError(f"nodes must have distinct names that include {self.name!r}, got {names}")
+        endpoints = [(node.host, node.base_port) for node in self.nodes]
+        if len(set(endpoints)) != len(endpoints):
+            raise ValueError(f"nodes must differ in host or base_port, got {endpoints}")
+        for host in (self.listen_host, self.admin_listen_host):
+            ipaddress.IPv4Address(host)
         if self.store.backend == "sqlite" and len(names) > 1:
             raise ValueError(f'{len(names)} nodes cannot share SQLite; set store.backend = "etcd"')
 
@@ -83,6 +89,16 @@ class NodeConfig(Section, frozen=True):
     @property
     def gateway_scheme(self) -> str:
         return "https" if self.gateway.tls_enabled else "http"
+
+    @property
+    def is_admin_tls_enabled(self) -> bool:
+        return not ipaddress.ip_address(self.admin_listen_host).is_loopback
+
+    @property
+    def admin_url(self) -> str:
+        if self.is_admin_tls_enabled:
+            return f"https://{self.address.host}:{self.address.admin_port}"
+        return f"http://{self.admin_listen_host}:{self.address.admin_port}"
 
     def get_public_url(self, node: NodeAddress, port: int) -> str:
         return f"{self.gateway_scheme}://{node.public_host or node.host}:{port}"

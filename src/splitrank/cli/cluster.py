@@ -1,0 +1,142 @@
+"""Commands that create and run nodes."""
+
+import asyncio
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from splitrank.cli.common import DEFAULT_CLUSTER_DIRECTORY, console, show_progress
+from splitrank.config.node import DEFAULT_BASE_PORT, NodeAddress, load_node_config
+from splitrank.errors import SplitRankError
+from splitrank.runtime.logs import configure_logging
+from splitrank.runtime.signals import run_until_terminated
+
+if TYPE_CHECKING:
+    from splitrank.catalog.item import CatalogItem
+    from splitrank.cluster.launcher import LocalCluster
+
+app = typer.Typer()
+cluster_app = typer.Typer(no_args_is_help=True)
+app.add_typer(
+    cluster_app,
+    name="cluster",
+    help="Prepare a cluster of separate machines.\n\nExample: splitrank cluster init host-a host-b host-c",
+)
+
+SettingsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--set", metavar="KEY=VALUE", help="A line of the configuration file, such as gateway.worker_count=4."
+    ),
+]
+
+
+async def _run_local_cluster(cluster: "LocalCluster", items: "list[CatalogItem] | None") -> None:
+    from splitrank.cluster.operator import open_operator
+
+    async with cluster:
+        with show_progress() as report_progress:
+            report_progress("Starting nodes", 0)
+            async with cluster.watch_nodes(), open_operator(cluster.config) as operator:
+                if items is not None:
+                    await operator.import_catalog(items, report_progress)
+                has_catalog = await operator.get_latest_version() > 0
+            if has_catalog:
+                report_progress("Waiting for gateways", 1)
+                await cluster.wait_until_ready()
+        for node, url in zip(cluster.nodes, cluster.gateway_urls, strict=True):
+            console.print(f"{node.config.name}  gateway {url}  log {node.log_path}")
+        console.print(f"Dashboard: {cluster.config.admin_url} (any user name)")
+        console.print(f"Password and admin credential: {cluster.secret_files.admin_credential}")
+        if not has_catalog:
+            console.print("There is no catalog yet: run `splitrank catalog import FILE` in another terminal.")
+        console.print("Running. Press Ctrl-C to stop.")
+        while any(node.is_running for node in cluster.nodes):
+            await asyncio.sleep(1)
+        cluster.nodes[0].check_running()
+
+
+@app.command("up")
+def start_local_cluster(
+    nodes: Annotated[
+        int | None, typer.Option(min=1, help="1 uses SQLite; 3 or more use etcd.  [default: 1]")
+    ] = None,
+    catalog: Annotated[Path | None, typer.Option(help="A catalog file to import.")] = None,
+    directory: Annotated[Path, typer.Option(help="Holds each node's files.")] = DEFAULT_CLUSTER_DIRECTORY,
+    base_port: Annotated[
+        int | None, typer.Option(help=f"The first node's first port.  [default: {DEFAULT_BASE_PORT}]")
+    ] = None,
+    settings: SettingsOption = None,
+) -> None:
+    """Run a cluster on this machine until Ctrl-C. A directory that holds one is started again.
+
+    Example: splitrank up --nodes 3 --catalog products.csv
+    """
+    from splitrank.catalog.readers.files import read_catalog
+    from splitrank.cluster.deployment import has_cluster_files, parse_settings
+    from splitrank.cluster.launcher import LocalCluster
+
+    items = None if catalog is None else read_catalog(catalog).items
+    if has_cluster_files(directory):
+        cluster = LocalCluster(directory)
+        first_port = cluster.config.address.base_port
+        if settings or nodes not in (None, len(cluster.nodes)) or base_port not in (None, first_port):
+            raise SplitRankError(
+                f"{directory} holds a cluster of {len(cluster.nodes)} node(s) from port {first_port}; edit "
+                "its node.toml files, or pass another --directory for a new cluster"
+            )
+    else:
+        cluster = LocalCluster.create(
+            directory,
+            node_count=nodes or 1,
+            base_port=DEFAULT_BASE_PORT if base_port is None else base_port,
+            settings=parse_settings(settings or ()),
+        )
+    asyncio.run(run_until_terminated(_run_local_cluster(cluster, items)))
+
+
+@app.command("node")
+def start_node(config_path: Annotated[Path, typer.Argument(help="The node's TOML file.")]) -> None:
+    """Run one machine of a cluster until SIGTERM or Ctrl-C. Logs go to standard error.
+
+    Example: splitrank node /etc/splitrank/node.toml
+    """
+    from splitrank.cluster.supervisor import run_node
+
+    config = load_node_config(config_path)
+    configure_logging(node_name=config.name, role="supervisor")
+    asyncio.run(run_until_terminated(run_node(config, config_path.resolve())))
+
+
+@cluster_app.command("init")
+def initialize_cluster(
+    hosts: Annotated[
+        list[str],
+        typer.Argument(help="Each machine as HOST, or as HOST=PUBLIC_HOST if devices use another name."),
+    ],
+    output_directory: Annotated[Path, typer.Option("--output")] = Path("deployment"),
+    base_port: int = DEFAULT_BASE_PORT,
+    data_directory: Annotated[str, typer.Option(help="On each machine.")] = "/var/lib/splitrank",
+    executable: Annotated[
+        str, typer.Option(help="The splitrank command on each machine.")
+    ] = "/opt/splitrank/bin/splitrank",
+    settings: SettingsOption = None,
+) -> None:
+    """Write the configuration, keys, certificates and systemd unit of each machine.
+
+    Example: splitrank cluster init 10.0.0.1 10.0.0.2 10.0.0.3 --output deployment
+    """
+    from splitrank.cluster.deployment import get_node_name, parse_settings, write_cluster_files
+    from splitrank.cluster.systemd import CONFIG_DIRECTORY, write_unit_file
+
+    addresses = [
+        NodeAddress(name=get_node_name(index), host=host, base_port=base_port, public_host=public_host)
+        for index, (host, _, public_host) in enumerate(entry.partition("=") for entry in hosts)
+    ]
+    defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory}
+    config_paths = write_cluster_files(output_directory, addresses, defaults | parse_settings(settings or ()))
+    for address, config_path in zip(addresses, config_paths, strict=True):
+        write_unit_file(config_path.parent, executable)
+        console.print(f"Copy {config_path.parent} to {address.host}:{CONFIG_DIRECTORY}")
+    console.print(f"Then follow docs/deployment.md. {output_directory} holds private keys: keep it safe.")

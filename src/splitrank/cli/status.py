@@ -1,0 +1,93 @@
+"""Commands that show the cluster's state and set its switches."""
+
+from enum import StrEnum
+from typing import TYPE_CHECKING
+
+import typer
+
+from splitrank.cli.common import (
+    DEFAULT_CONFIG_PATH,
+    ConfigOption,
+    JsonOption,
+    console,
+    print_json,
+    print_table,
+    run_operator,
+)
+
+if TYPE_CHECKING:
+    from splitrank.cluster.status import ClusterStatus
+    from splitrank.store.membership import Controls
+
+app = typer.Typer()
+
+
+class Switch(StrEnum):
+    ON = "on"
+    OFF = "off"
+
+
+def _print_controls(controls: "Controls") -> None:
+    training, reranking = (
+        Switch.ON if is_enabled else Switch.OFF
+        for is_enabled in (controls.is_training_enabled, controls.is_reranking_enabled)
+    )
+    console.print(f"Switches  training {training}, re-ranking {reranking}")
+
+
+def _print_status(status: "ClusterStatus") -> None:
+    if status.catalog is None:
+        console.print("Catalog   none; run `splitrank catalog import FILE`")
+    else:
+        console.print(f"Catalog   {status.catalog.item_count} items, revision {status.catalog.revision}")
+        console.print(f"Model     version {status.latest_version}")
+        console.print(f"Buffer    {status.pending_upload_count} of {status.buffer_size} uploads")
+    if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
+        console.print(f"Shards    unavailable: {unavailable_shards}")
+    usages = ("unavailable" if usage is None else f"{usage:.1%}" for usage in status.store_usage_fractions)
+    console.print(f"Store     quota used: {', '.join(usages)}")
+    _print_controls(status.controls)
+    console.print()
+    print_table(
+        ["node", "state", "gateway", "version", "syncs/s", "uploads/s", "refusals/s"],
+        (
+            [node.name, node.state, node.url, node.report.model_version or "-"]
+            + [
+                f"{sum(rates.values()):.1f}"
+                for rates in (node.report.sync_rates, node.report.upload_rates, node.report.refusal_rates)
+            ]
+            for node in status.nodes
+        ),
+    )
+
+
+@app.command("status")
+def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Show the nodes, the catalog, the latest version and the upload buffer.
+
+    Example: splitrank status --json
+    """
+    status = run_operator(config, lambda operator: operator.get_status())
+    (print_json if as_json else _print_status)(status)
+
+
+@app.command("training")
+def set_training(switch: Switch, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Pause or resume training on devices. Acknowledged uploads are still folded.
+
+    Example: splitrank training off
+    """
+    is_enabled = switch is Switch.ON
+    _print_controls(run_operator(config, lambda operator: operator.set_controls(is_training_enabled=is_enabled)))
+
+
+@app.command("reranking")
+def set_reranking(switch: Switch, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Switch re-ranking on devices. While it is off, they show server order.
+
+    Example: splitrank reranking off
+    """
+    is_enabled = switch is Switch.ON
+    _print_controls(
+        run_operator(config, lambda operator: operator.set_controls(is_reranking_enabled=is_enabled))
+    )

@@ -1,0 +1,78 @@
+"""A node's control process: publisher, catalog and store maintenance, heartbeats and the admin listener."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from prometheus_client import CollectorRegistry, Gauge
+from prometheus_client.multiprocess import MultiProcessCollector
+
+from splitrank.aggregation.publisher import run_publisher
+from splitrank.aggregation.versions import VersionFollower
+from splitrank.catalog.maintenance import run_catalog_maintenance
+from splitrank.cluster.admin import run_admin_listener
+from splitrank.cluster.operator import Operator
+from splitrank.cluster.probes import is_gateway_ready
+from splitrank.cluster.reports import ReportBuilder, write_report
+from splitrank.config.node import NodeConfig
+from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.store.membership import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
+from splitrank.store.stores import Stores
+
+_REPORT_INTERVAL_SECONDS = 2.0
+_RECLAIM_INTERVAL_SECONDS = 10.0
+
+STORE_AVAILABLE = Gauge(
+    "splitrank_store_available", "1 if the node's last heartbeat was committed.", multiprocess_mode="livemin"
+)
+STORE_USAGE = Gauge(
+    "splitrank_store_usage_fraction",
+    "Share of a store group's quota in use.",
+    ["group"],
+    multiprocess_mode="livemax",
+)
+
+
+async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
+    while True:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(asyncio.sleep(interval_seconds))
+            with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
+                await action()
+
+
+async def run_control(config: NodeConfig, stores: Stores) -> None:
+    registry = CollectorRegistry()
+    MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
+    report_builder = ReportBuilder()
+    versions = VersionFollower(stores)
+
+    async def announce_node() -> None:
+        try:
+            await send_heartbeat(stores.control, config.name, is_ready=await is_gateway_ready(config))
+        except StoreUnavailableError:
+            STORE_AVAILABLE.set(0)
+        else:
+            STORE_AVAILABLE.set(1)
+
+    async def share_report() -> None:
+        await write_report(stores.control, config.name, report_builder.build_report(registry.collect()))
+
+    async def maintain_stores() -> None:
+        for group_index, store in enumerate(stores.groups):
+            with contextlib.suppress(StoreUnavailableError):
+                await store.reclaim_space()
+                STORE_USAGE.labels(group_index).set(await store.get_usage_fraction())
+
+    async with asyncio.TaskGroup() as group:
+        for service in (
+            versions.run(),
+            run_publisher(config, stores),
+            run_catalog_maintenance(config, stores, lambda: versions.latest.model if versions.latest else None),
+            run_admin_listener(Operator(config, stores), registry),
+            _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
+            _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
+            # Every node does this, so each waits longer in a larger cluster.
+            _repeat_action(maintain_stores, _RECLAIM_INTERVAL_SECONDS * len(config.nodes) ** 0.5),
+        ):
+            group.create_task(service)

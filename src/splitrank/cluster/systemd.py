@@ -1,0 +1,42 @@
+"""The systemd unit of a node."""
+
+import shlex
+from pathlib import Path
+
+from splitrank.cluster.deployment import CONFIG_FILE_NAME
+
+CONFIG_DIRECTORY = "/etc/splitrank"
+
+_UNIT_TEMPLATE = """\
+[Unit]
+Description=SplitRank node
+Wants=network-online.target
+After=network-online.target
+
+[Service]
+User=splitrank
+ExecStart={executable} node {config_path}
+Restart=always
+RestartSec=2
+# SIGTERM goes to the supervisor alone, which drains the gateways before it stops etcd.
+KillMode=mixed
+TimeoutStopSec=45
+LimitNOFILE=1048576
+StateDirectory=splitrank
+StateDirectoryMode=0700
+AmbientCapabilities=CAP_NET_BIND_SERVICE
+NoNewPrivileges=yes
+ProtectSystem=full
+PrivateTmp=yes
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def write_unit_file(node_directory: Path, executable: str) -> None:
+    unit = _UNIT_TEMPLATE.format(
+        executable=shlex.quote(executable).replace("%", "%%"),
+        config_path=f"{CONFIG_DIRECTORY}/{CONFIG_FILE_NAME}",
+    )
+    (node_directory / "splitrank.service").write_text(unit)
