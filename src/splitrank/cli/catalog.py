@@ -49,7 +49,7 @@ def import_catalog(
 
         summary = run_operator(config, import_items)
     console.print(
-        f"Imported {summary.item_count} items as revision {summary.revision}; {catalog.excluded_count} left out."
+        f"Imported {summary.item_count} items (revision {summary.revision}); left out {catalog.excluded_count}"
     )
 
 
@@ -72,7 +72,9 @@ def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
 
     Example: splitrank catalog remove sku-1 sku-2
     """
-    revision = run_operator(config, lambda operator: operator.apply_catalog_changes(removed_item_ids=item_ids))
+    revision = run_operator(
+        config, lambda operator: operator.apply_catalog_changes(removed_item_ids=item_ids)
+    )
     console.print(f"Revision {revision} lists none of these items.")
 
 

@@ -78,7 +78,9 @@ def set_training(switch: Switch, config: ConfigOption = DEFAULT_CONFIG_PATH) -> 
     Example: splitrank training off
     """
     is_enabled = switch is Switch.ON
-    _print_controls(run_operator(config, lambda operator: operator.set_controls(is_training_enabled=is_enabled)))
+    _print_controls(
+        run_operator(config, lambda operator: operator.set_controls(is_training_enabled=is_enabled))
+    )
 
 
 @app.command("reranking")

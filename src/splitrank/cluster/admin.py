@@ -79,7 +79,9 @@ def _create_middleware(credential: bytes) -> Middleware:
     return authorize_and_report_errors
 
 
-def _create_application(operator: Operator, registry: CollectorRegistry, credential: bytes) -> web.Application:
+def _create_application(
+    operator: Operator, registry: CollectorRegistry, credential: bytes
+) -> web.Application:
     routes = web.RouteTableDef()
 
     async def get_dashboard_file(request: web.Request) -> web.Response:
@@ -111,7 +113,9 @@ def _create_application(operator: Operator, registry: CollectorRegistry, credent
         token = operator.issue_token(body.device, region=body.region, recent_orders=body.recent_orders)
         return _create_json_response({"token": token})
 
-    application = web.Application(middlewares=[_create_middleware(credential)], client_max_size=MAX_BODY_BYTES)
+    application = web.Application(
+        middlewares=[_create_middleware(credential)], client_max_size=MAX_BODY_BYTES
+    )
     application.add_routes(routes)
     return application
 

@@ -29,7 +29,9 @@ def parse_settings(assignments: Iterable[str]) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
     except tomllib.TOMLDecodeError as error:
-        raise ConfigError(f"settings must be TOML lines, with strings in quotes, got {text!r}: {error}") from error
+        raise ConfigError(
+            f"settings must be TOML lines, with strings in quotes, got {text!r}: {error}"
+        ) from error
 
 
 def write_cluster_files(

@@ -29,7 +29,9 @@ def add_key(token_keys: TokenKeys) -> TokenKeys:
 def activate_key(token_keys: TokenKeys) -> TokenKeys:
     key_id = _get_next_key_id(token_keys)
     if key_id not in token_keys.keys:
-        raise SplitRankError(f"there is no key after key {token_keys.active_key_id}; run `splitrank keys add`")
+        raise SplitRankError(
+            f"there is no key after key {token_keys.active_key_id}; run `splitrank keys add`"
+        )
     return TokenKeys(key_id, token_keys.keys)
 
 
@@ -39,7 +41,9 @@ def retire_keys(token_keys: TokenKeys) -> TokenKeys:
     return TokenKeys(token_keys.active_key_id, {key_id: token_keys.keys[key_id] for key_id in kept_ids})
 
 
-def update_key_files(directory: Path, update: Callable[[TokenKeys], TokenKeys]) -> tuple[TokenKeys, list[Path]]:
+def update_key_files(
+    directory: Path, update: Callable[[TokenKeys], TokenKeys]
+) -> tuple[TokenKeys, list[Path]]:
     """Apply `update` to the first node's keys in `directory`, and write the result for every node.
 
     The first node is written last, so an interrupted step can be repeated.

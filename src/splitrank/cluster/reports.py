@@ -78,4 +78,6 @@ async def write_report(store: Store, node_name: str, report: NodeReport) -> None
 
 async def read_reports(store: Store) -> dict[str, NodeReport]:
     entries = await store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_REPORT_COUNT)
-    return {key.removeprefix(_PREFIX): msgspec.msgpack.decode(value, type=NodeReport) for key, value in entries}
+    return {
+        key.removeprefix(_PREFIX): msgspec.msgpack.decode(value, type=NodeReport) for key, value in entries
+    }

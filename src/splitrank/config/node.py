@@ -25,9 +25,13 @@ class NodeAddress(Section, frozen=True):
     """A cluster member. It listens on ports from `base_port` up to `base_port + PORTS_PER_NODE`."""
 
     name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$")]
-    host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]+$")] = "127.0.0.1"  # How other nodes reach it.
+    host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]+$")] = (
+        "127.0.0.1"  # How other nodes reach it.
+    )
     base_port: Annotated[int, msgspec.Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
-    public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = ""  # How devices reach it, if not by `host`.
+    public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = (
+        ""  # How devices reach it, if not by `host`.
+    )
 
     @property
     def gateway_port(self) -> int:
