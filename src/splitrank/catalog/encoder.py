@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
@@ -86,6 +87,28 @@ class ItemEncoder:
         )
         vectors[undescribed] = np.frombuffer(noise, np.int8).reshape(-1, VECTOR_DIMENSION) + 0.5
         return _normalize_rows(vectors)
+
+
+def serialize_encoder(encoder: ItemEncoder) -> bytes:
+    matrices = encoder.token_vectors, encoder.shop_projection, encoder.category_means
+    fields = encoder.seed, list(encoder.vocabulary), [matrix.astype("<f4").tobytes() for matrix in matrices]
+    return zlib.compress(msgspec.msgpack.encode(fields), 1)
+
+
+def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
+    seed, tokens, matrices = msgspec.msgpack.decode(
+        zlib.decompress(serialized), type=tuple[bytes, list[str], list[bytes]]
+    )
+    token_vectors, shop_projection, category_means = (
+        np.frombuffer(matrix, "<f4").reshape(-1, VECTOR_DIMENSION) for matrix in matrices
+    )
+    return ItemEncoder(
+        seed=seed,
+        vocabulary={token: index for index, token in enumerate(tokens)},
+        token_vectors=token_vectors,
+        shop_projection=shop_projection,
+        category_means=category_means.reshape(2, -1, VECTOR_DIMENSION),
+    )
 
 
 def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray:

@@ -1,0 +1,170 @@
+"""Immutable blobs: chunks in the store, addressed by digest, and verified memory-mapped copies on disk.
+
+Each blob has a marker key, written before its chunks and deleted with them. A head is committed only if the
+markers of its new blobs still exist, so garbage collection can never leave a head with a missing blob.
+"""
+
+import asyncio
+import fcntl
+import hashlib
+import logging
+import mmap
+import os
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import IO
+
+import msgspec
+
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.store.interface import MAX_COMMIT_BYTES, CorruptRecordError, Store, get_prefix_range
+
+MARKER_PREFIX = "catalog/blobs/"
+PENDING = b"pending"
+COMMITTED = b"committed"
+
+_CHUNK_BYTES = MAX_COMMIT_BYTES // 4
+_CHUNKS_PER_COMMIT = 3
+_MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
+_DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
+
+logger = logging.getLogger(__name__)
+
+
+class MissingBlobError(SplitRankError):
+    """A blob was garbage-collected after the head that refers to it was replaced."""
+
+
+class BlobReference(msgspec.Struct, frozen=True, array_like=True):
+    digest: str
+    nonce: str  # Distinguishes uploads of equal content, so that a deleted marker is never recreated.
+    size: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.digest}-{self.nonce}"
+
+    @property
+    def marker_key(self) -> str:
+        return MARKER_PREFIX + self.name
+
+
+def get_cache_directory(config: NodeConfig) -> Path:
+    return config.data_directory / "catalog"
+
+
+def get_chunk_range(blob_name: str) -> tuple[str, str]:
+    return get_prefix_range(f"catalog/chunks/{blob_name}/")
+
+
+def _get_chunk_key(reference: BlobReference, offset: int) -> str:
+    return f"{get_chunk_range(reference.name)[0]}{offset:012x}"
+
+
+def _compute_digest(content: bytes | mmap.mmap) -> str:
+    return hashlib.sha256(content).hexdigest()[:32]
+
+
+class BlobStore:
+    def __init__(self, store: Store, cache_directory: Path) -> None:
+        self._store = store
+        self._cache_directory = cache_directory
+
+    async def put_blob(self, content: bytes) -> BlobReference:
+        """Upload `content` as a pending blob."""
+        digest = await asyncio.to_thread(_compute_digest, content)
+        reference = BlobReference(digest, os.urandom(4).hex(), len(content))
+        offsets = range(0, len(content), _CHUNK_BYTES)
+        for index in range(0, len(offsets), _CHUNKS_PER_COMMIT):
+            chunks = {
+                _get_chunk_key(reference, offset): content[offset : offset + _CHUNK_BYTES]
+                for offset in offsets[index : index + _CHUNKS_PER_COMMIT]
+            }
+            if not await self._store.commit(
+                expected={reference.marker_key: PENDING if index else None},
+                puts={reference.marker_key: PENDING, **chunks},
+            ):
+                raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
+        if len(content) >= _MIN_CACHED_BYTES:
+            await asyncio.to_thread(self._write_cached_file, reference, content)
+        return reference
+
+    async def get_blob(self, reference: BlobReference) -> memoryview:
+        """Return the verified content. One process of a node downloads it, and the others map its file."""
+        if reference.size < _MIN_CACHED_BYTES:
+            return memoryview(bytes(await self._download_blob(reference)))
+        lock_file = await self._lock_download(reference)
+        try:
+            content = await asyncio.to_thread(self._map_cached_file, reference)
+            if content is None:
+                downloaded = await self._download_blob(reference)
+                await asyncio.to_thread(self._write_cached_file, reference, downloaded)
+                content = downloaded
+                if cached := await asyncio.to_thread(self._map_cached_file, reference):
+                    content = cached
+                    await asyncio.to_thread(downloaded.close)
+            return memoryview(content)
+        finally:
+            if lock_file:
+                lock_file.close()
+
+    def prune_cache(self, references: Collection[BlobReference], min_age_seconds: float) -> None:
+        """Delete the cached files of all other blobs. Processes that have mapped one are unaffected."""
+        digests = {reference.digest for reference in references}
+        for path in self._cache_directory.glob("*.*"):
+            with suppress(FileNotFoundError):
+                age_seconds = abs(time.time() - path.stat().st_mtime)
+                if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
+                    path.unlink()
+
+    async def _download_blob(self, reference: BlobReference) -> mmap.mmap:
+        content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
+        end_key = get_chunk_range(reference.name)[1]
+        while content.tell() < reference.size:
+            chunks = await self._store.get_range(_get_chunk_key(reference, content.tell()), end_key, limit=2)
+            if not chunks:
+                raise MissingBlobError(f"catalog blob {reference.name} was replaced while it was being read")
+            for _, chunk in chunks:
+                content.write(chunk)
+        if await asyncio.to_thread(_compute_digest, content) != reference.digest:
+            raise CorruptRecordError(f"catalog blob {reference.name} does not match its digest")
+        return content
+
+    async def _lock_download(self, reference: BlobReference) -> IO[bytes] | None:
+        """The lock only saves duplicate downloads, so a paused holder or a full disk is not waited for."""
+        try:
+            self._cache_directory.mkdir(parents=True, exist_ok=True)
+            lock_file = (self._cache_directory / f"{reference.digest}.lock").open("ab")
+        except OSError:
+            return None
+        deadline = time.monotonic() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(0.02)
+        return lock_file
+
+    def _map_cached_file(self, reference: BlobReference) -> mmap.mmap | None:
+        try:
+            with (self._cache_directory / f"{reference.digest}.blob").open("rb") as file:
+                content = mmap.mmap(file.fileno(), reference.size, access=mmap.ACCESS_READ)
+        except (OSError, ValueError):  # Absent or truncated.
+            return None
+        return content if _compute_digest(content) == reference.digest else None
+
+    def _write_cached_file(self, reference: BlobReference, content: bytes | mmap.mmap) -> None:
+        """No fsync: every load verifies the file, and a large one would delay the store's own fsync."""
+        temporary_path = self._cache_directory / f"{reference.digest}.{os.urandom(4).hex()}"
+        try:
+            self._cache_directory.mkdir(parents=True, exist_ok=True)
+            temporary_path.write_bytes(content)
+            temporary_path.replace(temporary_path.with_suffix(".blob"))
+        except OSError as error:
+            logger.warning("cannot cache a catalog blob in %s: %s", self._cache_directory, error.strerror)
+            with suppress(OSError):
+                temporary_path.unlink()

@@ -1,0 +1,102 @@
+"""The head record: the one key whose compare-and-set commits a change of the catalog."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
+from splitrank.catalog.item import CatalogError
+from splitrank.protocol.messages import PriceChange
+from splitrank.store.interface import Store
+
+HEAD_KEY = "catalog/head"
+FORMAT_VERSION = 1  # Covers the head and every blob that it refers to.
+EPOCH_SHIFT = 32
+MAX_CHANGE_LOG_BYTES = 2048
+
+
+class Space(msgspec.Struct, frozen=True, kw_only=True):
+    feature_space: bytes
+    encoder: BlobReference
+    segments: tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
+    weights: bytes  # The model for which the pages were planned.
+    planned_revision: int
+
+
+class ChangeEntry(msgspec.Struct, frozen=True, array_like=True):
+    """What one revision requires of a device's pool."""
+
+    revision: int
+    evicted_item_numbers: tuple[int, ...]
+    price_changes: tuple[PriceChange, ...]
+
+    @property
+    def wire_size(self) -> int:
+        return 4 * len(self.evicted_item_numbers) + sum(
+            9 + len(change.price) for change in self.price_changes
+        )
+
+
+class ChangeLog(msgspec.Struct, frozen=True):
+    """Complete for revisions from `oldest_revision` on. A device that is further behind replaces its pool."""
+
+    oldest_revision: int
+    entries: tuple[ChangeEntry, ...] = ()
+
+    def append_entry(self, entry: ChangeEntry) -> "ChangeLog":
+        entries = [*self.entries, entry] if entry.wire_size else list(self.entries)
+        oldest_revision = self.oldest_revision
+        excess_bytes = sum(entry.wire_size for entry in entries) - MAX_CHANGE_LOG_BYTES
+        while excess_bytes > 0:
+            dropped = entries.pop(0)
+            oldest_revision, excess_bytes = dropped.revision, excess_bytes - dropped.wire_size
+        return ChangeLog(oldest_revision, tuple(entries))
+
+
+class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
+    revision: int
+    item_count: int
+    next_item_number: int
+    snapshot_item_number: int  # `next_item_number` at the last compaction; later items count as new.
+    changed_item_count: int = 0  # Since the last compaction.
+    source: tuple[BlobReference, ...]  # The items as imported: a snapshot, then deltas.
+    spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
+    served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
+    change_log: ChangeLog
+
+    def find_space(self, feature_space: bytes) -> Space | None:
+        return next((space for space in self.spaces if space.feature_space == feature_space), None)
+
+    def list_blobs(self) -> list[BlobReference]:
+        return [*self.source, *(blob for space in self.spaces for blob in (space.encoder, *space.segments))]
+
+
+def encode_head(head: CatalogHead) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(head)
+
+
+def decode_head(encoded: bytes) -> CatalogHead:
+    if encoded[0] != FORMAT_VERSION:
+        raise CatalogError(
+            f"the stored catalog has format {encoded[0]}, but this release reads format {FORMAT_VERSION}; "
+            "run the same SplitRank release on every node"
+        )
+    return msgspec.msgpack.decode(encoded[1:], type=CatalogHead)
+
+
+async def read_head(store: Store) -> CatalogHead | None:
+    encoded = await store.get_value(HEAD_KEY)
+    return decode_head(encoded) if encoded else None
+
+
+async def commit_head(store: Store, old_head: CatalogHead | None, new_head: CatalogHead) -> bool:
+    """Replace `old_head`. Return False if another writer did first, or a new blob was collected."""
+    old_blobs: Sequence[BlobReference] = old_head.list_blobs() if old_head else ()
+    marker_keys = [blob.marker_key for blob in new_head.list_blobs() if blob not in old_blobs]
+    return await store.commit(
+        expected={
+            HEAD_KEY: encode_head(old_head) if old_head else None,
+            **dict.fromkeys(marker_keys, PENDING),
+        },
+        puts={HEAD_KEY: encode_head(new_head), **dict.fromkeys(marker_keys, COMMITTED)},
+    )

@@ -1,0 +1,46 @@
+"""Advisory mutual exclusion between processes. It prevents starvation; safety never depends on it."""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from splitrank.store.interface import Store, StoreUnavailableError
+
+LEASE_TIMEOUT_SECONDS = 10.0
+
+
+@asynccontextmanager
+async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]]:
+    """Wait until `key` is released or stops being renewed. The yielded task ends if the lease is lost."""
+    holder = os.urandom(8)
+    value = await store.get_value(key)
+    deadline = time.monotonic() + LEASE_TIMEOUT_SECONDS
+    while True:
+        timeout = deadline - time.monotonic() if value else 0
+        if timeout <= 0 and await store.commit(expected={key: value}, puts={key: holder}):
+            break
+        new_value = await store.wait_for_change(key, value, max(timeout, 0.05))
+        if new_value != value:
+            value, deadline = new_value, time.monotonic() + LEASE_TIMEOUT_SECONDS
+
+    async def replace_value(new_value: bytes) -> bool:
+        value = await store.get_value(key)
+        is_held = value is not None and value.startswith(holder)
+        return is_held and await store.commit(expected={key: value}, puts={key: new_value})
+
+    async def renew_lease() -> None:
+        while True:
+            await asyncio.sleep(LEASE_TIMEOUT_SECONDS / 4)
+            with suppress(StoreUnavailableError):
+                if not await replace_value(holder + os.urandom(8)):
+                    return
+
+    renewal = asyncio.create_task(renew_lease())
+    try:
+        yield renewal
+    finally:
+        renewal.cancel()
+        with suppress(StoreUnavailableError):
+            await replace_value(b"")

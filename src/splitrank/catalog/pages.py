@@ -1,0 +1,197 @@
+"""Pages: the best sellers of one region, dealt into consecutive ready-made slates.
+
+A page gives each category a share that follows its demand, and a few items to as many other categories as
+fit, so that the device holds relatives of whatever its shopper turns to. The shared model's learned priors
+choose the items within a category and set their server scores.
+"""
+
+from collections.abc import Callable, Collection
+from functools import lru_cache
+from itertools import accumulate, pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.catalog.encoder import POPULARITY_PER_DOUBLING
+from splitrank.catalog.grouping import Indexes, count_earlier_occurrences, encode_scored_group
+from splitrank.catalog.item import CatalogError
+from splitrank.catalog.segments import OTHER_REGION, Page
+from splitrank.catalog.view import SpaceView
+from splitrank.model.ranking import compute_item_priors
+from splitrank.model.weights import Weights
+from splitrank.protocol.groups import DisplayFields, get_record_bytes
+from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+
+SLATE_SIZE = 300
+# The core is in every slate. The others fill what personal groups leave, or replace removed items.
+PAGE_GROUP_SIZES = (172, 64, 32, 16, 8, 8, 16)
+PAGE_SIZE = sum(PAGE_GROUP_SIZES)
+MAX_PAGE_COUNT = 16
+MAX_REGION_COUNT = 256
+COVERAGE_FRACTION = 0.4  # Of a page; spread evenly over the most demanded categories.
+COVERAGE_RATE = 0.5  # Items a page for each covered category; a device's pool holds three slates.
+SHORTLIST_FACTOR = 8  # Best sellers that the model scores for each item that it selects.
+_MAX_TOTAL_PAGE_COUNT = 1024
+_DEMAND_RANK_OFFSET = 200  # Keeps a few top ranks from deciding a category's demand.
+_DEMAND_EXPONENT = 1.3
+_SCORES_PER_LOG_ODDS = 128
+_GOLDEN_RATIO_32 = 0x9E3779B1
+
+RegionPages = dict[str, list[Page | None]]
+
+
+def plan_pages(view: SpaceView, weights: Weights, regions: Collection[str] | None = None) -> RegionPages:
+    """Return new pages for `regions`, by default for all."""
+    all_regions = list_regions(view)
+    groups = [view.get_group(group_id) for group_id in range(view.group_count)]
+    records = np.frombuffer(b"".join(get_record_bytes(group[0]) for group in groups if group[2]), ITEM_DTYPE)
+    item_counts = [group[2] for group in groups]
+    group_ids = np.repeat(np.arange(len(groups), dtype=np.uint32), item_counts)
+    region_set_ids = np.array([group[1] for group in groups], np.intp)[group_ids]
+    # Ties are broken by a hash, so that planning again leaves an unchanged catalog's pages as they are.
+    sort_keys = (255 - records["popularity"]).astype(np.uint64) << 32 | _hash_values(records["item_number"])
+    popularity_order = np.argsort(sort_keys)
+    max_page_count = min(MAX_PAGE_COUNT, _MAX_TOTAL_PAGE_COUNT // len(all_regions))
+    encode_page = _create_page_encoder(view, weights)
+    pages: RegionPages = {}
+    for region in all_regions if regions is None else regions:
+        is_visible = np.array([not codes or region in codes for codes in view.region_sets], np.bool_)
+        visible = popularity_order[is_visible[region_set_ids[popularity_order]]]
+        pages[region] = [
+            encode_page(records["item_number"][indexes], group_ids[indexes])
+            for indexes in _deal_items(records, visible, weights, max_page_count)
+        ]
+    return pages
+
+
+def repair_pages(view: SpaceView, weights: Weights, changed_item_numbers: Collection[int]) -> RegionPages:
+    """Return the pages that must change after `changed_item_numbers` changed in `view`.
+
+    A region is planned again if it is new or one of its pages has less than a full slate.
+    """
+    changed = np.array(list(changed_item_numbers), np.uint32)
+    is_changed = np.zeros(int(changed.max(initial=0)) + 2, np.bool_)
+    is_changed[changed] = True
+    encode_page = _create_page_encoder(view, weights)
+    pages: RegionPages = {}
+    incomplete_regions = []
+    for region in list_regions(view):
+        old_pages = view.pages.get(region, [])
+        repaired: list[Page | None] = []
+        for page in old_pages:
+            item_numbers = np.frombuffer(page.item_numbers, "<u4")
+            is_affected = is_changed.take(item_numbers, mode="clip").any()
+            group_ids = np.frombuffer(page.source_group_ids, "<u4")
+            repaired.append(encode_page(item_numbers, group_ids) if is_affected else None)
+        sizes = [sum((new or old).item_counts) for new, old in zip(repaired, old_pages, strict=True)]
+        if min(sizes, default=0) < SLATE_SIZE:
+            incomplete_regions.append(region)
+        elif any(repaired):
+            pages[region] = repaired
+    return pages | plan_pages(view, weights, incomplete_regions) if incomplete_regions else pages
+
+
+def list_regions(view: SpaceView) -> list[str]:
+    regions = sorted({code for codes in view.region_sets for code in codes})
+    if len(regions) > MAX_REGION_COUNT:
+        raise CatalogError(f"a catalog names at most {MAX_REGION_COUNT} regions, got {len(regions)}")
+    return [OTHER_REGION, *regions]
+
+
+def _hash_values(values: NDArray[np.integer]) -> NDArray[np.uint32]:
+    return values.astype(np.uint32) * np.uint32(_GOLDEN_RATIO_32)
+
+
+def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max_count: int) -> list[Indexes]:
+    """Return each page's indexes into `records`, in order of priority."""
+    page_count = min(max_count, -(-len(best_sellers) // PAGE_SIZE))
+    if page_count <= 1:
+        return [best_sellers]
+    selected = _select_items(records, best_sellers, weights, page_count * PAGE_SIZE)
+    # Each category's items are spaced evenly around the cycle of pages, from a starting point of its own.
+    categories = records["category"][selected]
+    spacings = (count_earlier_occurrences(categories) + 0.5) / np.bincount(categories)[categories]
+    cycle = selected[np.argsort((spacings + _hash_values(categories) / 2**32) % 1)]
+    pages = []
+    for page_index in range(page_count):
+        page = cycle.take(np.arange(PAGE_SIZE) + page_index * len(cycle) // page_count, mode="wrap")
+        # The core takes one item of every category before a second of any.
+        pages.append(page[np.argsort(count_earlier_occurrences(records["category"][page]), kind="stable")])
+    return pages
+
+
+def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, count: int) -> Indexes:
+    """Return `count` of `best_sellers`, the best of each category first."""
+    categories = records["category"][best_sellers]
+    sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
+    rank_demands = (sales_ranks + _DEMAND_RANK_OFFSET) ** -_DEMAND_EXPONENT
+    demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]])
+    shares = (1 - COVERAGE_FRACTION) * demands / demands.sum()
+    covered_count = min(int(np.count_nonzero(demands)), int(COVERAGE_FRACTION * PAGE_SIZE / COVERAGE_RATE))
+    shares[np.argsort(-demands, kind="stable")[:covered_count]] += COVERAGE_FRACTION / covered_count
+
+    def apportion(indexes: Indexes, total: int) -> Indexes:
+        """Sainte-Laguë apportionment, which passes the share of an exhausted category to the others."""
+        categories = records["category"][indexes]
+        divisors = (count_earlier_occurrences(categories) + 0.5) / shares[categories]
+        return indexes[np.sort(np.argpartition(divisors, min(total, len(indexes)) - 1)[:total])]
+
+    shortlist = apportion(best_sellers, SHORTLIST_FACTOR * count)
+    priors = compute_item_priors(weights, records[shortlist])
+    return apportion(shortlist[np.argsort(-priors, kind="stable")], count)
+
+
+def _create_page_encoder(
+    view: SpaceView, weights: Weights
+) -> Callable[[NDArray[np.uint32], NDArray[np.uint32]], Page]:
+    @lru_cache(maxsize=8192)
+    def get_group_items(group_id: int) -> dict[int, tuple[bytes, DisplayFields]]:
+        records, displays = view.decode_group(group_id)
+        rows = zip(
+            records["item_number"].tolist(),
+            records.view(f"V{ITEM_DTYPE.itemsize}").tolist(),
+            displays,
+            strict=True,
+        )
+        return {item_number: (record, display) for item_number, record, display in rows}
+
+    def encode_page(item_numbers: NDArray[np.uint32], group_ids: NDArray[np.uint32]) -> Page:
+        """Items that are no longer in their group are left out."""
+        found = [
+            get_group_items(group).get(number)
+            for number, group in zip(item_numbers.tolist(), group_ids.tolist(), strict=True)
+        ]
+        is_listed = np.array([item is not None for item in found], np.bool_)
+        records = np.frombuffer(b"".join(item[0] for item in found if item), ITEM_DTYPE)
+        displays = [item[1] for item in found if item]
+        scores = _compute_learned_scores(weights, records)
+        groups, item_counts = [], []
+        for start, end in pairwise(accumulate(PAGE_GROUP_SIZES, initial=0)):
+            # Neighbours with equal categories and brands compress better.
+            order = sorted(range(len(records))[start:end], key=lambda index: displays[index][2:4])
+            if order:
+                group_displays = [displays[index] for index in order]
+                groups.append(
+                    memoryview(
+                        encode_scored_group(view.layout, records[order], group_displays, scores[order])
+                    )
+                )
+                item_counts.append(len(order))
+        return Page(
+            groups=tuple(groups),
+            item_counts=tuple(item_counts),
+            item_numbers=item_numbers[is_listed].tobytes(),
+            source_group_ids=group_ids[is_listed].tobytes(),
+        )
+
+    return encode_page
+
+
+def _compute_learned_scores(weights: Weights, records: ItemArray) -> NDArray[np.float32]:
+    """Return the model's priors on the scale of popularity, with the same mean."""
+    if not len(records):
+        return np.zeros(0, np.float32)
+    priors = compute_item_priors(weights, records)
+    return np.asarray(
+        records["popularity"].mean() + _SCORES_PER_LOG_ODDS * (priors - priors.mean()), np.float32
+    )
