@@ -36,14 +36,17 @@ def _print_controls(controls: "Controls") -> None:
 
 
 def _print_status(status: "ClusterStatus") -> None:
-    if status.catalog is None:
-        console.print("Catalog   none; run `splitrank catalog import FILE`")
-    else:
+    for warning in status.warnings:
+        console.print(f"Warning   {warning}", style="bold red")
+    if status.catalog is not None:
         console.print(f"Catalog   {status.catalog.item_count} items, revision {status.catalog.revision}")
         console.print(f"Model     version {status.latest_version}")
         console.print(f"Buffer    {status.pending_upload_count} of {status.buffer_size} uploads")
-    if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
-        console.print(f"Shards    unavailable: {unavailable_shards}")
+    if status.quality is not None and status.quality.report_count:
+        console.print(
+            f"Quality   {status.quality.win_count} wins in {status.quality.report_count} randomized "
+            f"comparisons with version {status.quality.reference_version}"
+        )
     usages = ("unavailable" if usage is None else f"{usage:.1%}" for usage in status.store_usage_fractions)
     console.print(f"Store     quota used: {', '.join(usages)}")
     _print_controls(status.controls)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable
 
 from prometheus_client import CollectorRegistry, Gauge
@@ -14,13 +15,15 @@ from splitrank.cluster.admin import run_admin_listener
 from splitrank.cluster.operator import Operator
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.cluster.reports import ReportBuilder, write_report
+from splitrank.cluster.status import read_recent_manifests
 from splitrank.config.node import NodeConfig
+from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 from splitrank.store.membership import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
 from splitrank.store.stores import Stores
 
 _REPORT_INTERVAL_SECONDS = 2.0
-_RECLAIM_INTERVAL_SECONDS = 10.0
+_MAINTENANCE_INTERVAL_SECONDS = 15.0
 
 STORE_AVAILABLE = Gauge(
     "splitrank_store_available", "1 if the node's last heartbeat was committed.", multiprocess_mode="livemin"
@@ -31,6 +34,16 @@ STORE_USAGE = Gauge(
     ["group"],
     multiprocess_mode="livemax",
 )
+QUALITY_ROLLBACK_VERSION = Gauge(
+    "splitrank_quality_rollback_version",
+    "The version to roll back to while the private quality signal alerts; otherwise 0.",
+    multiprocess_mode="livemax",
+)
+LAST_PUBLICATION_TIME = Gauge(
+    "splitrank_last_publication_time_seconds", "Unix time of the latest version.", multiprocess_mode="livemax"
+)
+
+logger = logging.getLogger(__name__)
 
 
 async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds: float) -> None:
@@ -46,6 +59,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
     report_builder = ReportBuilder()
     versions = VersionFollower(stores)
+    assessed_version = 0
 
     async def announce_node() -> None:
         try:
@@ -61,11 +75,23 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     async def maintain_stores() -> None:
         for group_index, store in enumerate(stores.groups):
             with contextlib.suppress(StoreUnavailableError):
-                await store.reclaim_space()
+                if config.store.backend == "sqlite" or config.store.external_endpoints:
+                    await store.reclaim_space()  # The node supervisor does this for its own etcd members.
                 STORE_USAGE.labels(group_index).set(await store.get_usage_fraction())
+
+    async def watch_quality() -> None:
+        nonlocal assessed_version
+        latest = await versions.wait_for_version(assessed_version + 1)
+        LAST_PUBLICATION_TIME.set(latest.published_at)
+        alert = assess_quality(await read_recent_manifests(stores.control, QUALITY_WINDOW)).alert
+        assessed_version = latest.model.version
+        QUALITY_ROLLBACK_VERSION.set(alert.rollback_version if alert else 0)
+        if alert:
+            logger.error("quality has fallen; run `splitrank rollback %d`", alert.rollback_version)
 
     async with asyncio.TaskGroup() as group:
         for service in (
+            _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),
             run_publisher(config, stores),
             run_catalog_maintenance(
@@ -74,7 +100,6 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             run_admin_listener(Operator(config, stores), registry),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
-            # Every node does this, so each waits longer in a larger cluster.
-            _repeat_action(maintain_stores, _RECLAIM_INTERVAL_SECONDS * len(config.nodes) ** 0.5),
+            _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
         ):
             group.create_task(service)

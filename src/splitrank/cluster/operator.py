@@ -48,6 +48,7 @@ class Operator:
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it."""
         feature_space = await self.catalog.reencode(report_progress)
+        await self.publish()  # Counts the buffered uploads, which the new space would make stale.
         return await releases.publish_feature_space(self.config, self.stores, feature_space)
 
     async def get_latest_version(self) -> int:

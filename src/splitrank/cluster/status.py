@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Iterator
 
 import msgspec
 
@@ -10,6 +11,7 @@ from splitrank.aggregation.status import ShardStatus, get_shard_statuses
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.cluster.reports import NodeReport, read_reports
 from splitrank.config.node import NodeConfig
+from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.membership import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
@@ -54,6 +56,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     shards: list[ShardStatus]
     store_usage_fractions: list[float | None]  # One for each group; None if it is unavailable.
     recent_versions: list[VersionSummary]
+    quality: QualitySignal | None
+    warnings: tuple[str, ...] = ()
 
 
 def summarize_version(manifest: Manifest) -> VersionSummary:
@@ -85,6 +89,24 @@ async def read_recent_manifests(store: Store, limit: int) -> list[Manifest]:
     return [] if record is None else await read_manifests(store, max(1, record.version - limit + 1), limit)
 
 
+def _list_warnings(status: ClusterStatus) -> Iterator[str]:
+    if status.catalog is None:
+        yield "There is no catalog: run `splitrank catalog import FILE`."
+    if status.quality is not None and (alert := status.quality.alert):
+        yield (
+            f"Quality has fallen since version {alert.first_degraded_version}: "
+            f"run `splitrank rollback {alert.rollback_version}`."
+        )
+    if down_nodes := [node.name for node in status.nodes if node.state == "down"]:
+        yield f"Down, or cut off from the store: {', '.join(down_nodes)}."
+    if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
+        yield f"Shards {unavailable_shards} are unavailable, so their devices' uploads wait."
+    if not status.controls.is_training_enabled:
+        yield "Training is paused: `splitrank training on` resumes it."
+    if not status.controls.is_reranking_enabled:
+        yield "Devices show server order: `splitrank reranking on` restores re-ranking."
+
+
 async def _get_usage_fraction(store: Store) -> float | None:
     try:
         return await store.get_usage_fraction()
@@ -111,7 +133,7 @@ class StatusReader:
         config, store = self._config, self._stores.control
         membership = await self._read_membership()
         reports = await read_reports(store)
-        manifests = await read_recent_manifests(store, _RECENT_VERSION_COUNT)
+        manifests = await read_recent_manifests(store, QUALITY_WINDOW)
         shards = await get_shard_statuses(self._stores)
         summary = await self._catalog.get_summary()
         nodes = []
@@ -125,7 +147,7 @@ class StatusReader:
                     report=reports.get(node.name, NodeReport()) if is_alive else NodeReport(),
                 )
             )
-        return ClusterStatus(
+        status = ClusterStatus(
             latest_version=manifests[-1].model.version if manifests else 0,
             nodes=nodes,
             catalog=None
@@ -140,5 +162,7 @@ class StatusReader:
             pending_upload_count=sum(shard.pending_upload_count for shard in shards),
             shards=shards,
             store_usage_fractions=await asyncio.gather(*map(_get_usage_fraction, self._stores.groups)),
-            recent_versions=[summarize_version(manifest) for manifest in manifests],
+            recent_versions=[summarize_version(manifest) for manifest in manifests[-_RECENT_VERSION_COUNT:]],
+            quality=assess_quality(manifests) if manifests else None,
         )
+        return msgspec.structs.replace(status, warnings=tuple(_list_warnings(status)))

@@ -1,0 +1,56 @@
+# Alert rules for a Prometheus job named "splitrank" that scrapes every node's admin listener.
+groups:
+  - name: splitrank
+    rules:
+      - alert: SplitRankNodeDown
+        expr: up{job="splitrank"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Restart or replace it before a second node fails."
+      - alert: SplitRankGatewayNotReady
+        expr: splitrank_gateway_model_version == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} serves no slates. Its log says what it waits for."
+      - alert: SplitRankStoreUnavailable
+        expr: splitrank_store_available == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the store. Run `splitrank store status`."
+      - alert: SplitRankStoreFilling
+        expr: max by (group) (splitrank_store_usage_fraction) > 0.6
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Store group {{ $labels.group }} is over 60% of its quota. Uploads are refused at 70%."
+      - alert: SplitRankShedding
+        expr: avg_over_time(splitrank_gateway_shed_level[5m]) > 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sheds load. Add cores."
+      - alert: SplitRankSlowRequests
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(splitrank_gateway_request_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Request p99 on {{ $labels.instance }} is above 100 ms."
+      - alert: SplitRankTokensRefused
+        expr: sum(rate(splitrank_gateway_refusals_total{code="invalid_token"}[5m])) > 0.01 * sum(rate(splitrank_gateway_syncs_total[5m]))
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 1% of requests carry an invalid token. Compare token-keys.json on the nodes and the backend, and check the clocks."
+      - alert: SplitRankPublicationStalled
+        expr: (time() - max(splitrank_last_publication_time_seconds) > 3600) and (max(splitrank_pending_uploads) > 0)
+        for: 35m
+        labels: { severity: critical }
+        annotations:
+          summary: "Uploads are waiting, and no version was published for an hour."
+      - alert: SplitRankQualityDegraded
+        expr: max(splitrank_quality_rollback_version) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: 'The model ranks worse than before. Run `splitrank rollback {{ $value | printf "%.0f" }}`.'
