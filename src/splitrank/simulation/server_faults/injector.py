@@ -1,0 +1,209 @@
+"""Starts a local cluster on which a workload's server faults can be applied, and applies them."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, get_args
+
+import psutil
+
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.probes import is_gateway_ready
+from splitrank.simulation.server_faults.disks import MachineDisks
+from splitrank.simulation.server_faults.machine import Machine
+from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError, Namespace
+from splitrank.simulation.server_faults.network import PrivateNetwork
+from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
+from splitrank.store.status import is_node_voting
+
+__all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
+
+SERVER_FAULT_KINDS = frozenset(get_args(ServerFaultKind))
+_NETWORK_KINDS = {"partition", "partition_one_way", "power_loss"}
+_DISK_KINDS = {"power_loss", "disk_full", "disk_slow"}
+_REPLICA_KINDS = {"partition", "partition_one_way", "empty_disk", "old_disk"}
+_NOMINAL_WRITE_SECONDS = 0.001  # `disk_slow` multiplies this latency.
+_DEFAULT_FACTORS = {"disk_slow": 50.0, "server_clock_step": 3600.0}
+_REJOIN_TIMEOUT_SECONDS = 60.0
+
+
+@dataclass(slots=True)
+class FaultRecord:
+    kind: str
+    node_names: list[str]
+    start_time: float  # Unix time.
+    end_time: float | None = None  # None until the repair, so forever for a lost machine.
+
+
+def _measure_cpu_seconds(machine: Machine) -> float:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return sum(sum(process.cpu_times()[:2]) for process in machine.node.list_processes())
+    return 0.0
+
+
+class ServerFaults:
+    """A context manager that owns `cluster`. It isolates networks and disks only as far as `kinds` need."""
+
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        node_count: int,
+        kinds: Collection[str],
+        seed: int = 0,
+        settings: Mapping[str, Any] | None = None,
+        cores: Sequence[Sequence[int]] = (),
+    ) -> None:
+        self.records: list[FaultRecord] = []
+        self.machines: list[Machine] = []
+        self._directory, self._node_count, self._kinds = directory, node_count, set(kinds)
+        self._settings, self._cores = dict(settings or {}), cores
+        self._rng = random.Random(seed)
+        self._network: PrivateNetwork | None = None
+        self._obstacles = dict.fromkeys(_REPLICA_KINDS if node_count == 1 else (), "the cluster has one node")
+        self._is_draining = asyncio.Event()
+        self._fault_tasks: set[asyncio.Task[None]] = set()
+        self._stack = contextlib.AsyncExitStack()
+
+    async def __aenter__(self) -> Self:
+        async with contextlib.AsyncExitStack() as stack:
+            if self._kinds & {*_NETWORK_KINDS, "machine_loss"}:
+                await self._create_network(stack)
+            hosts = [self._network.get_host(index) for index in range(self._node_count)] if self._network else []
+            self.cluster = LocalCluster.create(
+                self._directory, node_count=self._node_count, hosts=hosts, settings=self._settings
+            )
+            for index, node in enumerate(self.cluster.nodes):
+                node.cores = self._cores[index] if self._cores else ()
+                self.machines.append(machine := Machine(index, node, self._network))
+                if self._kinds & _DISK_KINDS:
+                    await self._create_disks(machine, stack)
+                if "server_clock_step" in self._kinds:
+                    machine.install_clock_hook()
+                machine.update_command_prefix()
+            await stack.enter_async_context(self.cluster)
+            stack.push_async_callback(self.repair_all)
+            self._stack = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._stack.aclose()
+
+    async def _create_network(self, stack: contextlib.AsyncExitStack) -> None:
+        network = PrivateNetwork(self._node_count)
+        try:
+            await network.create()
+        except FaultNotExercisedError as error:
+            self._obstacles |= dict.fromkeys(_NETWORK_KINDS, str(error))
+            with contextlib.suppress(FaultNotExercisedError):
+                await network.close()
+        else:
+            stack.push_async_callback(network.close)
+            self._network = network
+            self._settings |= {"listen_host": "0.0.0.0", "admin_listen_host": "0.0.0.0"}
+
+    async def _create_disks(self, machine: Machine, stack: contextlib.AsyncExitStack) -> None:
+        try:
+            disks = MachineDisks(await Namespace.create("mount"), machine.node.config.data_directory)
+            stack.push_async_callback(disks.close)
+            await disks.create()
+            machine.disks = disks
+        except FaultNotExercisedError as error:
+            self._obstacles |= dict.fromkeys(_DISK_KINDS, str(error))
+
+    def _select_machines(self, target: str) -> list[Machine]:
+        """Every node receives uploads, aggregates and can publish, so those targets are random too."""
+        machines = [machine for machine in self.machines if not machine.is_lost]
+        if not machines:
+            raise FaultNotExercisedError("every machine is lost")
+        if target == "all":
+            return machines
+        machines = [machine for machine in machines if not machine.fault_count] or machines
+        return [max(machines, key=_measure_cpu_seconds) if target == "busiest" else self._rng.choice(machines)]
+
+    async def inject(self, event: TimelineEvent) -> None:
+        """Apply `event` now, and return once it is repaired. Without `duration_s`, it lasts until the drain.
+
+        Cancelling the call leaves the fault to its own timer, or to `repair_all`.
+        """
+        if event.kind in self._obstacles:
+            raise FaultNotExercisedError(self._obstacles[event.kind])
+        task = asyncio.create_task(self._run_fault(event, self._select_machines(event.target)))
+        self._fault_tasks.add(task)
+        task.add_done_callback(self._fault_tasks.discard)
+        await asyncio.shield(task)
+
+    async def repair_all(self) -> None:
+        self._is_draining.set()
+        if self._fault_tasks:
+            await asyncio.wait(self._fault_tasks)
+        self._is_draining.clear()
+
+    async def _sleep_until_repair(self, duration_seconds: float | None) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._is_draining.wait(), duration_seconds)
+
+    async def _run_fault(self, event: TimelineEvent, machines: list[Machine]) -> None:
+        record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
+        self.records.append(record)
+
+        async def run_on_machine(machine: Machine) -> None:
+            machine.fault_count += 1
+            async with self._apply_fault(event, machine):
+                await self._sleep_until_repair(0 if machine.is_lost else event.duration_s)
+            machine.fault_count -= 1
+            await machine.start_if_due()
+
+        if event.kind == "rolling_restart":
+            for machine in machines:
+                slot = asyncio.create_task(self._sleep_until_repair((event.duration_s or 0) / len(machines)))
+                await self._restart_gracefully(machine)
+                await slot
+        else:
+            await asyncio.gather(*map(run_on_machine, machines))
+        if not (event.kind == "machine_loss" and event.duration_s is None):
+            record.end_time = time.time()
+
+    async def _restart_gracefully(self, machine: Machine) -> None:
+        async with machine.keep_stopped(is_graceful=True):
+            deadline, config = time.monotonic() + _REJOIN_TIMEOUT_SECONDS, machine.node.config
+        while not self._is_draining.is_set() and time.monotonic() < deadline:
+            if await is_gateway_ready(config) and await is_node_voting(config):
+                return
+            await asyncio.sleep(0.2)
+
+    @contextlib.asynccontextmanager
+    async def _apply_fault(self, event: TimelineEvent, machine: Machine) -> AsyncIterator[None]:
+        factor = _DEFAULT_FACTORS.get(event.kind, 0.0) if event.factor is None else event.factor
+        async with contextlib.AsyncExitStack() as stack:
+            match event.kind:
+                case "process_kill":
+                    await stack.enter_async_context(machine.keep_stopped())
+                case "process_pause":
+                    await stack.enter_async_context(machine.keep_paused())
+                case "power_loss":
+                    await stack.enter_async_context(machine.keep_stopped(is_silent=True, drop_unsynchronized=True))
+                case "machine_loss" | "empty_disk":
+                    await stack.enter_async_context(machine.keep_stopped(is_silent=event.kind == "machine_loss"))
+                    await asyncio.to_thread(machine.erase_disk)
+                    machine.is_lost |= event.kind == "machine_loss" and event.duration_s is None
+                case "old_disk":
+                    await stack.enter_async_context(machine.roll_back_disk())
+                case "partition" | "partition_one_way" if self._network:
+                    links = [(machine.index, other.index) for other in self.machines if other is not machine]
+                    links += [link[::-1] for link in links if event.kind == "partition"]
+                    await self._network.change_blocks(links, 1)
+                    stack.push_async_callback(self._network.change_blocks, links, -1)
+                case "disk_full" if machine.disks:
+                    await stack.enter_async_context(machine.keep_disks_full())
+                case "disk_slow" if machine.disks:
+                    await stack.enter_async_context(machine.disks.delay_writes(factor * _NOMINAL_WRITE_SECONDS))
+                case "server_clock_step" if event.kind in self._kinds:
+                    await stack.enter_async_context(machine.offset_clock(factor))
+                case _:
+                    raise ValueError(f"{event.kind} is not a server fault among kinds={sorted(self._kinds)}")
+            yield
