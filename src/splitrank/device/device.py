@@ -118,7 +118,7 @@ class Device:
 
     def get_prefetch_urls(self) -> list[str]:
         """Return the pool's image URLs in server order. Fetching one on display reveals behaviour."""
-        return self._feed.pool.list_image_urls()
+        return list(dict.fromkeys(display.image for display in self._feed.pool.displays if display.image))
 
     def set_consent(self, has_consent: bool) -> None:
         """Withdrawal deletes queued uploads. Events from before a grant are never trained on."""

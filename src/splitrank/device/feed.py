@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
-from splitrank.device.candidates import CandidateList
+from splitrank.device.candidates import build_candidate_list
 from splitrank.device.observer import Observer, Ranking
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
 from splitrank.model.ranking import DIVERSITY_WINDOW, score_candidates, select_tiles
@@ -17,7 +17,7 @@ from splitrank.model.weights import WEIGHT_COUNT, Weights
 
 MAX_DISPLAYED_COUNT = 20_000  # A longer session may repeat its oldest tiles.
 
-_NO_CANDIDATES = CandidateList(Cache())
+_NO_CANDIDATES = build_candidate_list(Cache())
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -80,7 +80,7 @@ class Feed:
         self.pool = _NO_CANDIDATES
 
     def install_cache(self, cache: Cache) -> None:
-        pool = CandidateList(cache)
+        pool = build_candidate_list(cache)
         with self._lock:
             if cache.feature_space != self._examples.feature_space:
                 self._history = self._history.drop_vectors()
@@ -119,27 +119,22 @@ class Feed:
             self._history = self._history.add_events(event)
 
     def get_next_tiles(self, count: int) -> list[Tile]:
-        tiles: list[Tile] = []
-        while len(tiles) < count:  # More than one pass only after a group with an invalid display block.
-            with self._lock:
-                pool, ranking = self.pool, self._rank(count - len(tiles))
-            if not ranking.selected_indexes:
-                break
+        with self._lock:
+            pool, ranking = self.pool, self._rank(count)
+        if ranking.selected_indexes:
             self._observer.on_rank(ranking)
-            for index in ranking.selected_indexes:
-                if display := pool.get_display_fields(index):
-                    tiles.append(
-                        Tile(
-                            **display._asdict(),
-                            is_reranked=ranking.is_reranked,
-                            model_version=pool.cache.model_version,
-                            position=len(tiles),
-                            item=pool.candidates.items[index].copy(),
-                            server_score=int(pool.candidates.server_scores[index]),
-                            feature_space=pool.cache.feature_space,
-                        )
-                    )
-        return tiles
+        return [
+            Tile(
+                **pool.displays[index]._asdict(),
+                is_reranked=ranking.is_reranked,
+                model_version=pool.cache.model_version,
+                position=position,
+                item=pool.candidates.items[index].copy(),
+                server_score=int(pool.candidates.server_scores[index]),
+                feature_space=pool.cache.feature_space,
+            )
+            for position, index in enumerate(ranking.selected_indexes)
+        ]
 
     def _rank(self, count: int) -> Ranking:
         cache, candidates, is_available = self.pool.cache, self.pool.candidates, self._is_available

@@ -11,6 +11,7 @@ from splitrank.protocol.groups import DecodedGroups, decode_groups
 from splitrank.protocol.messages import CatalogChanges, PriceChange, SyncResponse
 
 MAX_SLATE_COUNT = 3
+MAX_SLATE_GROUP_COUNT = 64
 MAX_SLATE_ITEM_COUNT = 2048
 
 
@@ -30,6 +31,10 @@ def decode_sync_response(body: bytes) -> tuple[SyncResponse, DecodedGroups]:
     response, encoded_groups = split_frame(body, SyncResponse)
     if len(response.changes.evicted_item_numbers) % 4:
         raise ProtocolError("the length of evicted_item_numbers must be a multiple of 4")
+    if len(response.group_scores) > MAX_SLATE_GROUP_COUNT:
+        raise ProtocolError(
+            f"a slate has at most {MAX_SLATE_GROUP_COUNT} groups, got {len(response.group_scores)}"
+        )
     groups = decode_groups(response.feature_space, encoded_groups, len(response.group_scores))
     if len(groups.items) > MAX_SLATE_ITEM_COUNT:
         raise ProtocolError(f"a slate has at most {MAX_SLATE_ITEM_COUNT} items, got {len(groups.items)}")

@@ -1,0 +1,96 @@
+"""Devices with equal presence and different behaviour send equal traffic outside the random fields."""
+
+from random import Random
+
+import msgspec
+import pytest
+
+from splitrank.device import PrivacyLimits
+from splitrank.device.connection import format_request
+from splitrank.device.gateways import parse_endpoint
+from splitrank.model.weights import create_initial_weights, encode_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.protocol.framing import decode_frame, encode_frame
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
+from splitrank.protocol.versions import Mechanism
+from tests.support.scripted_gateway import VirtualPhone
+
+
+def look_away(device, random):
+    pass
+
+
+def exhaust_the_pool(device, random):
+    for tile in device.get_next_tiles(400):
+        device.record_skip(tile)
+
+
+def shop_eagerly(device, random):
+    for tile in device.get_next_tiles(random.randrange(5)):
+        device.record_dwell(tile, random.uniform(0, 20_000))
+        if random.random() < 0.5:
+            device.record_tap(tile)
+
+
+def mask_random_fields(request):
+    """Zero the payload, the upload identifier and the scripted receipts, which echo the identifier."""
+    if request.path == SYNC_PATH:
+        sync = decode_frame(request.body, SyncRequest)
+        return encode_frame(
+            msgspec.structs.replace(sync, receipts=tuple(bytes(len(each)) for each in sync.receipts))
+        )
+    upload = decode_frame(request.body, UploadRequest)
+    return encode_frame(
+        msgspec.structs.replace(upload, upload_id=bytes(16), payload=bytes(len(upload.payload)))
+    )
+
+
+def record_traffic(behave, seed, mechanism, training_seconds):
+    presence, behaviour = Random(seed), Random(seed + 1000)
+    phone = VirtualPhone(seed=seed, privacy_limits=PrivacyLimits(daily_epsilon=24))
+    phone.gateway.group_count = 6
+    record_training = phone.observer.on_train
+
+    def delay_training(*arguments):
+        phone.clock.now += training_seconds
+        record_training(*arguments)
+
+    phone.observer.on_train = delay_training
+    prefetch_lists = []
+    for session_index in range(8):
+        phone.gateway.publish(
+            feature_space=bytes([65 + session_index // 3]) * 16,
+            privacy=msgspec.structs.replace(DEFAULT_PRIVACY, mechanism=mechanism),
+            reference_version=1,
+            reference_weights=encode_weights(create_initial_weights() / 2),
+            comparison_fraction=0.3,
+        )
+        phone.device.start_session()
+        for _ in range(presence.randrange(1, 12)):
+            phone.go_offline() if presence.random() < 0.2 else phone.go_online()
+            phone.run_for(presence.uniform(1, 40))
+            behave(phone.device, behaviour)
+            prefetch_lists.append(phone.device.get_prefetch_urls())
+        next_session_time = phone.clock.now + presence.choice([0.25, 30, 3000])
+        phone.device.end_session()
+        if presence.random() < 0.5:
+            phone.device.allow_background_upload()
+        phone.run_for(next_session_time - phone.clock.now)
+    traffic = []
+    for time, request in phone.sent:
+        url = request.get_url(request.gateways[0])
+        wire = format_request(parse_endpoint(url), request.path, mask_random_fields(request))
+        traffic.append((round(time, 6), url, len(request.body), wire))
+    return traffic, prefetch_lists, phone.observer.trained
+
+
+@pytest.mark.parametrize("mechanism", Mechanism)
+@pytest.mark.parametrize("seed", range(4))
+def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
+    expected_traffic, expected_prefetch_lists, _ = record_traffic(look_away, seed, mechanism, 0.0)
+    assert sum(b"/v1/uploads" in wire for *_, wire in expected_traffic) >= 5
+    for behave, training_seconds in [(exhaust_the_pool, 0.05), (shop_eagerly, 0.2)]:
+        traffic, prefetch_lists, trained = record_traffic(behave, seed, mechanism, training_seconds)
+        assert traffic == expected_traffic
+        assert prefetch_lists == expected_prefetch_lists
+    assert any(delta is not None and delta.any() for _, delta in trained)

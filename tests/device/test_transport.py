@@ -1,0 +1,219 @@
+import asyncio
+import contextlib
+import socket
+import ssl
+
+import pytest
+
+from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.config.node import NodeAddress
+from splitrank.device.connection import Connection
+from splitrank.device.exchange import Request
+from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
+from splitrank.gateway.tls import create_gateway_tls_context
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress
+from splitrank.runtime.secrets import SecretFiles
+from tests.support.waiting import wait_until
+
+BODY = bytes(range(256)) * 200
+OK_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(BODY), BODY)
+NO_HEDGING = TransportConfig(timeout_seconds=120, hedge_margin_seconds=120)
+HEDGING = TransportConfig(timeout_seconds=120)
+
+
+class StubServer:
+    """Answers each request with `response` once `is_answering` is set."""
+
+    def __init__(self):
+        self.response = OK_RESPONSE
+        self.is_answering = asyncio.Event()
+        self.is_answering.set()
+        self.should_close = False
+        self.connection_count = 0
+        self.requests = []
+
+    async def serve_connection(self, reader, writer):
+        self.connection_count += 1
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            while True:
+                self.requests.append(await reader.readuntil(b"\r\n\r\nbody"))
+                await self.is_answering.wait()
+                writer.write(self.response)
+                await writer.drain()
+                if self.should_close:
+                    return
+
+
+@pytest.fixture
+async def start_server():
+    listeners = []
+
+    async def start(tls_context=None):
+        server = StubServer()
+        listener = await asyncio.start_server(server.serve_connection, "127.0.0.1", ssl=tls_context)
+        listeners.append((server, listener))
+        url = f"{'https' if tls_context else 'http'}://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
+        server.address = GatewayAddress(url, url)
+        return server
+
+    yield start
+    for server, listener in listeners:
+        server.is_answering.set()
+        listener.close()
+
+
+@pytest.fixture
+def unserved_socket():
+    """A bound port. It refuses connections, or after `listen` accepts them and never answers."""
+    with socket.socket() as unserved:
+        unserved.bind(("127.0.0.1", 0))
+        yield unserved
+
+
+@pytest.fixture
+def secret_files(tmp_path):
+    write_node_secrets(generate_cluster_secrets(), NodeAddress(name="test"), tmp_path)
+    return SecretFiles(tmp_path)
+
+
+def get_address(bound_socket, scheme="http"):
+    url = f"{scheme}://127.0.0.1:{bound_socket.getsockname()[1]}"
+    return GatewayAddress(url, url)
+
+
+def create_request(*gateways, is_first_slate=False):
+    return Request(
+        path=SYNC_PATH,
+        body=b"body",
+        gateways=gateways,
+        is_first_slate=is_first_slate,
+        due_time=0,
+        failure_count=0,
+    )
+
+
+@pytest.mark.parametrize("is_tls", [False, True])
+async def test_requests_share_one_connection_and_have_constant_headers(start_server, secret_files, is_tls):
+    server = await start_server(create_gateway_tls_context(secret_files) if is_tls else None)
+    transport = Transport(create_tls_context(secret_files.ca_certificate), config=NO_HEDGING)
+    for _ in range(3):
+        assert await transport.send(create_request(server.address)) == (200, BODY, server.address)
+    transport.close_idle_connection()
+    authority = server.address.url.partition("//")[2]
+    expected_request = (
+        f"POST /v1/sync HTTP/1.1\r\nHost: {authority}\r\nContent-Type: application/x-splitrank\r\n"
+        "Content-Length: 4\r\n\r\nbody"
+    )
+    assert server.connection_count == 1 and server.requests == [expected_request.encode()] * 3
+
+
+async def test_untrusted_certificate_gets_no_request(start_server, secret_files):
+    server = await start_server(create_gateway_tls_context(secret_files))
+    with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"):
+        await Transport(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), config=NO_HEDGING).send(
+            create_request(server.address)
+        )
+    assert server.requests == []
+
+
+async def test_first_slate_uses_its_own_port_and_honours_connection_close(start_server):
+    regular, first = await start_server(), await start_server()
+    first.response = OK_RESPONSE.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+    gateway = GatewayAddress(regular.address.url, first.address.url)
+    transport = Transport(config=NO_HEDGING)
+    await transport.send(create_request(gateway, is_first_slate=True))
+    await transport.send(create_request(gateway))
+    assert (len(first.requests), len(regular.requests)) == (1, 1)
+
+
+async def test_refused_connection_moves_to_the_next_gateway(start_server, unserved_socket):
+    server = await start_server()
+    request = create_request(get_address(unserved_socket), server.address)
+    assert (await Transport(config=NO_HEDGING).send(request)).gateway == server.address
+    with pytest.raises(TransportError, match="ConnectionRefusedError"):
+        await Transport(config=NO_HEDGING).send(create_request(get_address(unserved_socket)))
+
+
+async def test_silent_connect_is_hedged_without_credit(start_server):
+    silent, healthy = await start_server(), await start_server()
+
+    class DroppedConnection(Connection):
+        async def connect(self):
+            if silent.address.url.endswith(self.endpoint.authority):
+                await asyncio.Future()
+            await super().connect()
+
+    transport = Transport(config=HEDGING, create_connection=DroppedConnection)
+    transport.hedge_credit = 0
+    assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
+
+
+async def test_paused_gateway_is_hedged_during_the_handshake(start_server, secret_files, unserved_socket):
+    unserved_socket.listen()
+    healthy = await start_server(create_gateway_tls_context(secret_files))
+    transport = Transport(create_tls_context(secret_files.ca_certificate), config=HEDGING)
+    response = await transport.send(create_request(get_address(unserved_socket, "https"), healthy.address))
+    assert response.gateway == healthy.address
+
+
+async def test_silent_kept_alive_connection_is_hedged(start_server):
+    first, second = await start_server(), await start_server()
+    transport = Transport(config=NO_HEDGING)
+    await transport.send(create_request(first.address, second.address))
+    first.is_answering.clear()
+    transport.config = HEDGING
+    assert (await transport.send(create_request(first.address, second.address))).gateway == second.address
+    assert first.connection_count == 1
+
+
+async def test_hedging_stops_when_every_gateway_is_slow(start_server):
+    servers = [await start_server(), await start_server()]
+    for server in servers:
+        server.is_answering.clear()
+    config = TransportConfig(timeout_seconds=0.2, hedge_margin_seconds=0.001)
+    sent_requests = []
+
+    class CountingConnection(Connection):
+        async def exchange(self, request):
+            sent_requests.append(request)
+            return await super().exchange(request)
+
+    transport = Transport(config=config, create_connection=CountingConnection)
+    for _ in range(6):
+        with pytest.raises(TransportError, match="no response within"):
+            await transport.send(create_request(*(server.address for server in servers)))
+    assert len(sent_requests) <= 6 + 1
+
+
+async def test_connection_that_the_server_closed_is_replaced(start_server):
+    server = await start_server()
+    server.should_close = True
+    connections = []
+
+    def create_connection(endpoint):
+        connections.append(Connection(endpoint))
+        return connections[-1]
+
+    transport = Transport(config=NO_HEDGING, create_connection=create_connection)
+    await transport.send(create_request(server.address))
+    await wait_until(lambda: not connections[0].is_open)
+    assert (await transport.send(create_request(server.address))).body == BODY
+
+
+@pytest.mark.parametrize(
+    ("response", "expected_message"),
+    [
+        (OK_RESPONSE[:-1], "closed the connection"),
+        (b"\x00\x01 not HTTP\r\n\r\n", "invalid HTTP response"),
+        (
+            b"HTTP/1.1 200 OK\r\nContent-Length: 99999999\r\n\r\n" + bytes(2 * MAX_RESPONSE_BYTES),
+            "exceeds|closed",
+        ),
+    ],
+    ids=["truncated", "malformed", "oversized"],
+)
+async def test_invalid_response_is_a_transport_error(start_server, response, expected_message):
+    server = await start_server()
+    server.response, server.should_close = response, True
+    with pytest.raises(TransportError, match=expected_message):
+        await Transport(config=NO_HEDGING).send(create_request(server.address))
