@@ -29,6 +29,10 @@ class Histogram(msgspec.Struct, array_like=True):
         for bucket, count in other.counts.items():
             self.counts[bucket] = self.counts.get(bucket, 0) + count
 
+    def count_above(self, value: float) -> int:
+        limit = math.log(value) * _BUCKETS_PER_E_FOLD
+        return sum(count for bucket, count in self.counts.items() if bucket > limit)
+
     def get_quantile(self, fraction: float) -> float | None:
         """Return the smallest bucket bound with `fraction` of the values at or below it; None if empty."""
         remaining_count = fraction * self.count

@@ -23,6 +23,8 @@ class RunSettings(Record):
     time_scale: float = 1.0
     window_seconds: float = 1.0
     adoption_bound_seconds: float = 120.0  # Releases later than `end_time` minus this are excluded.
+    staleness_limit_seconds: float = 86400.0  # Simulated time after which a superseded base may be refused.
+    max_uploads_per_device_version: int = 4
 
 
 class Registration(Record):
@@ -56,15 +58,17 @@ class StateChange(Record):
 
 class Origin(IntEnum):
     DEVICE = 0  # The device's own request.
-    REPLAY = 1  # A well-formed request that the harness sent: a duplicate, a replay or an outcome query.
+    REPLAY = 1  # A duplicate or a later replay of the device's request, sent by the harness.
     DEFECT = 2  # Deliberately malformed, conflicting or flooding.
+    PROBE = 3  # Sent by the checker during the drain.
 
 
 class Exchange(Record):
     """One attempt, recorded when it ends: the `send` and its `receive`, if any.
 
     `response` holds the bytes as the server sent them, before any injected corruption. If the access network
-    lost the response, `status` is 0 and `response` is empty, as they are after a timeout.
+    lost the response, `status` is 0 and `response` is empty, as they are after a timeout. An attempt
+    that the device abandons is recorded too, with `is_network_fault` set.
     """
 
     device: int
@@ -110,9 +114,10 @@ class Install(Record):
 class RankSample(Record):
     """Everything needed to recompute one order."""
 
-    items: bytes  # ITEM_DTYPE records of the eligible candidates.
+    items: bytes  # ITEM_DTYPE records of the pool's undisplayed items, in the pool's order.
     server_scores: bytes  # Little-endian int32, one for each item.
     history: bytes  # The serialized history.
+    displayed_categories: tuple[int, ...]
     selected_indexes: tuple[int, ...]  # Indexes into `items` of the tiles returned, in order.
 
 
@@ -130,6 +135,14 @@ class Rank(Record):
     sample: RankSample | None = None
 
 
+class QueueSnapshot(Record):
+    """The identifiers in the device's upload queue, as loaded from storage after a restart."""
+
+    device: int
+    time: float
+    upload_ids: tuple[bytes, ...]
+
+
 class ItemRemoval(Record):
     """An acknowledged removal from the catalog. Recorded in every part."""
 
@@ -137,7 +150,7 @@ class ItemRemoval(Record):
     item_ids: tuple[str, ...]
 
 
-AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | ItemRemoval
+AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | QueueSnapshot | ItemRemoval
 
 
 class Disturbance(Record):

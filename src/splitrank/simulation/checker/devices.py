@@ -1,0 +1,55 @@
+"""What the checker remembers about each device."""
+
+import math
+from dataclasses import dataclass
+
+from splitrank.simulation.checker.records import Exchange, Registration
+
+
+@dataclass(slots=True)
+class RequestTimer:
+    """Times a logical request across attempts, without the time that the access network cost it."""
+
+    start_time: float
+    excluded_seconds: float = 0.0
+    network_fault_time: float | None = None  # Everything from here to the next attempt is excluded.
+    has_server_failure: bool = False
+
+    def add_attempt(self, exchange: Exchange) -> float:
+        """Return the latency of the request, should `exchange` have completed it."""
+        if self.network_fault_time is not None:
+            self.excluded_seconds += max(exchange.intended_time - self.network_fault_time, 0.0)
+        self.network_fault_time = exchange.intended_time if exchange.is_network_fault else None
+        if not exchange.is_network_fault:
+            self.excluded_seconds += exchange.network_seconds
+            self.has_server_failure |= exchange.status != 200
+        return exchange.end_time - self.start_time - self.excluded_seconds
+
+    def exclude_from(self, time: float) -> None:
+        if self.network_fault_time is None:
+            self.network_fault_time = time
+
+
+@dataclass(slots=True, eq=False)
+class DeviceState:
+    registration: Registration
+    withdrawal_time: float  # Infinite while the device has consent.
+    version: int = 0  # The highest version installed in the current version sequence.
+    paired_version: int = 0  # The version of the latest compatible pair.
+    session_start_time: float | None = None
+    offline_time: float | None = None
+    past_offline_seconds: float = 0.0
+    active_time: float | None = None  # Since when it has been continuously online and in a session.
+    sync_timer: RequestTimer | None = None
+    sync_fields: tuple[tuple[int, bytes, int, int], ...] = ()  # Of the last request, then of its response.
+    token: bytes = b""
+    queued_upload_ids: tuple[bytes, ...] = ()  # Trained, and not yet acknowledged, refused or discarded.
+
+    @classmethod
+    def register(cls, registration: Registration) -> "DeviceState":
+        return cls(registration, math.inf if registration.has_consent else -math.inf)
+
+    def get_offline_seconds(self, time: float) -> float:
+        """Return the total time offline up to `time`."""
+        current_seconds = 0.0 if self.offline_time is None else max(time - self.offline_time, 0.0)
+        return self.past_offline_seconds + current_seconds

@@ -1,0 +1,128 @@
+"""What requests reveal: the closed schema, fields that follow from responses, and privacy pairs."""
+
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+from scipy import stats
+
+from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.messages import (
+    CONTENT_TYPE,
+    SYNC_PATH,
+    UPLOADS_PATH,
+    SyncRequest,
+    SyncResponse,
+    UploadRequest,
+)
+from splitrank.protocol.token_format import TOKEN_SIZE
+from splitrank.simulation.checker.devices import DeviceState
+from splitrank.simulation.checker.findings import Check, Findings
+from splitrank.simulation.checker.records import Exchange, Origin
+
+MIN_PAIR_COUNT = 5
+
+_REQUEST_TYPES: dict[str, type[SyncRequest | UploadRequest]] = {
+    SYNC_PATH: SyncRequest,
+    UPLOADS_PATH: UploadRequest,
+}
+_REQUEST_HEAD = re.compile(
+    rf"POST (?:{SYNC_PATH}|{UPLOADS_PATH}) HTTP/1\.1\r\nHost: [\w.:\[\]-]+\r\n"
+    rf"Content-Type: {CONTENT_TYPE}\r\nContent-Length: [0-9]+(?:\r\n\r\n)?".encode()
+)
+_RIDGE = 0.1
+
+
+def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | UploadRequest | None:
+    """Decode the request, and check that a device's own has no byte outside the schema."""
+    try:
+        request = decode_frame(exchange.request, _REQUEST_TYPES[exchange.path])
+    except (KeyError, ProtocolError):
+        request = None
+    if exchange.origin == Origin.DEVICE:
+        findings.expect(
+            Check.P1,
+            request is not None
+            and len(request.token) == TOKEN_SIZE
+            and encode_frame(request) == exchange.request
+            and (not exchange.request_head or _REQUEST_HEAD.fullmatch(exchange.request_head)),
+            "device %d sent bytes outside the schema to %s",
+            *(exchange.device, exchange.path),
+        )
+    return request
+
+
+def check_sync_fields(
+    device: DeviceState, request: SyncRequest, response: SyncResponse | None, findings: Findings
+) -> None:
+    """Check that the request's fields are those of the previous request, or of a response to it."""
+    fields = (request.model_version, request.feature_space, request.catalog_revision, request.slate_counter)
+    if device.sync_fields:
+        is_explained = fields in device.sync_fields or (
+            not request.feature_space  # The stored model or slate was unreadable.
+            and all(fields[i] in (0, *(known[i] for known in device.sync_fields)) for i in (0, 2, 3))
+        )
+        findings.expect(
+            Check.P2,
+            is_explained,
+            "device %d sent %s, which follows from no earlier response",
+            *(device.registration.device, fields),
+        )
+    if device.sync_fields[:1] != (fields,):
+        device.sync_fields = (fields,)
+    if response is not None:
+        counter = request.slate_counter + bool(response.group_scores)
+        next_fields = (response.model_version, response.feature_space, response.catalog_revision, counter)
+        device.sync_fields = (fields, *device.sync_fields[1:][-2:], next_fields)
+
+
+class PairTraffic:
+    """The count, size and timing of the requests of each privacy pair member."""
+
+    def __init__(self) -> None:
+        self._attempts: dict[int, list[tuple[bool, float, float, int]]] = defaultdict(list)
+
+    def add_attempt(self, member: int, device: DeviceState, exchange: Exchange) -> None:
+        session_seconds = exchange.intended_time - (device.session_start_time or exchange.intended_time)
+        attempt = (
+            exchange.path == UPLOADS_PATH,
+            exchange.intended_time,
+            session_seconds,
+            len(exchange.request),
+        )
+        self._attempts[member].append(attempt)
+
+    def compute_features(self) -> list[tuple[int, list[float]]]:
+        members = []
+        for member, attempts in self._attempts.items():
+            features = []
+            for is_upload in (False, True):
+                rows = np.array([attempt[1:] for attempt in attempts if attempt[0] == is_upload]).reshape(
+                    -1, 3
+                )
+                times, session_seconds, sizes = rows.T
+                features.append(float(len(rows)))
+                for values in (np.diff(times), session_seconds, sizes):
+                    features += [float(values.mean()), float(values.std())] if len(values) else [0.0, 0.0]
+            members.append((member, features))
+        return members
+
+
+def compute_pair_auc(pair_features: Sequence[tuple[int, list[float]]]) -> float | None:
+    """Return the AUC with which a ridge classifier, trained on the other pairs, tells the members apart."""
+    features = dict(pair_features)
+    pairs = sorted({member // 2 for member in features})
+    if len(pairs) < MIN_PAIR_COUNT:
+        return None
+    silence = [0.0] * len(pair_features[0][1])
+    table = np.array([[features.get(2 * pair + side, silence) for side in (0, 1)] for pair in pairs])
+    table = (table - table.mean(axis=(0, 1))) / (table.std(axis=(0, 1)) + 1e-9)
+    scores = np.empty((len(pairs), 2))
+    folds = np.arange(len(pairs)) % MIN_PAIR_COUNT
+    for fold in range(MIN_PAIR_COUNT):
+        differences = table[folds != fold, 1] - table[folds != fold, 0]
+        moments = differences.T @ differences / len(differences) + _RIDGE * np.eye(table.shape[2])
+        scores[folds == fold] = table[folds == fold] @ np.linalg.solve(moments, differences.mean(axis=0))
+    rank_sum = stats.rankdata(scores.T.ravel())[len(pairs) :].sum()
+    return float((rank_sum - len(pairs) * (len(pairs) + 1) / 2) / len(pairs) ** 2)

@@ -1,0 +1,145 @@
+"""The published manifests: their consistency, and the outcome that they give each receipt."""
+
+import bisect
+import math
+import struct
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.messages import Outcome, OutcomeStatus
+from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.simulation.checker.findings import Check, Findings
+
+_RECEIPT_POSITION = struct.Struct("<IHQI")
+_RESETTING_KINDS = (VersionKind.INITIAL, VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
+
+
+class Position(NamedTuple):
+    epoch: int
+    shard: int
+    batch_sequence: int
+    base_version: int
+
+
+def read_position(receipt: bytes) -> Position | None:
+    return (
+        Position(*_RECEIPT_POSITION.unpack_from(receipt)) if len(receipt) >= _RECEIPT_POSITION.size else None
+    )
+
+
+class Lineage:
+    """`observation_times` gives the first time that a client saw each version."""
+
+    def __init__(self, manifests: Iterable[Manifest], observation_times: Mapping[int, float]) -> None:
+        self.manifests = {m.model.version: m for m in sorted(manifests, key=lambda m: m.model.version)}
+        self._epochs: dict[int, list[Manifest]] = {}
+        self.publication_times: dict[int, float] = {}
+        for manifest in self.manifests.values():
+            parent = self.manifests.get(manifest.parent_version, manifest)  # A restore folds the old epoch.
+            self._epochs.setdefault(parent.epoch, []).append(manifest)
+        self._latest_epoch = max((manifest.epoch for manifest in self.manifests.values()), default=0)
+        time = math.inf  # A publisher's clock may be wrong, but no version follows its own observation.
+        for version, manifest in reversed(self.manifests.items()):
+            time = min(time, observation_times.get(version, math.inf))
+            self.publication_times[version] = min(manifest.published_at, time)
+
+    def derive_outcome(self, position: Position) -> Outcome:
+        manifests = self._epochs.get(position.epoch, [])
+        if manifests and position.shard < len(manifests[0].log_ends):
+            index = bisect.bisect_left(
+                manifests, position.batch_sequence, key=lambda manifest: manifest.log_ends[position.shard]
+            )
+            if index < len(manifests):
+                is_stale = position.base_version < manifests[index].min_base_version
+                status = OutcomeStatus.STALE if is_stale else OutcomeStatus.COUNTED
+                return Outcome(status, manifests[index].model.version)
+        is_restored = position.epoch < self._latest_epoch
+        return Outcome(OutcomeStatus.LOST if is_restored else OutcomeStatus.PENDING, 0)
+
+    def get_supersession_time(self, base_version: int) -> float:
+        """Return when the first later version was published; infinity if there is none."""
+        return min((t for v, t in self.publication_times.items() if v > base_version), default=math.inf)
+
+    def get_invalidation_time(self, base_version: int) -> float:
+        """Return when `min_base_version` or a restore first passed `base_version`; infinity if never."""
+        versions = (
+            version
+            for version, manifest in self.manifests.items()
+            if (version if manifest.kind == VersionKind.RESTORE else manifest.min_base_version) > base_version
+        )
+        return self.publication_times.get(next(versions, 0), math.inf)
+
+
+def check_manifests(manifests: Mapping[int, Manifest], findings: Findings) -> None:
+    """Check that `manifests`, in increasing order of version, form the one documented lineage."""
+    previous = None
+    for version, manifest in manifests.items():
+        model = manifest.model
+        is_intact = compute_digest(model.weights) == model.weights_digest
+        findings.expect(Check.V2, is_intact, "version %d: the weights do not match their digest", version)
+        is_finite = len(model.weights) % 4 == 0 and np.isfinite(np.frombuffer(model.weights, "<f4")).all()
+        findings.expect(Check.L3, is_finite, "version %d has a weight that is not finite", version)
+        if previous is None:
+            findings.expect(
+                Check.V3, manifest.parent_version == 0, "the parent of version %d is missing", version
+            )
+        else:
+            _check_succession(previous, manifest, findings)
+        if manifest.kind == VersionKind.ROLLBACK:
+            _check_rollback(manifest, manifests.get(manifest.source_version), findings)
+        previous = manifest
+
+
+def _check_succession(parent: Manifest, manifest: Manifest, findings: Findings) -> None:
+    version, is_restore = manifest.model.version, manifest.kind == VersionKind.RESTORE
+    findings.expect(
+        Check.V2,
+        manifest.parent_version == parent.model.version
+        and (is_restore or version == parent.model.version + 1),
+        "version %d has the parent %d, but follows version %d",
+        *(version, manifest.parent_version, parent.model.version),
+    )
+    is_log_ordered = len(parent.log_ends) == len(manifest.log_ends) and all(
+        start <= end for start, end in zip(parent.log_ends, manifest.log_ends, strict=True)
+    )
+    findings.expect(
+        Check.U2,
+        is_log_ordered and (manifest.epoch > parent.epoch) == is_restore,
+        "the log range of version %d overlaps that of an earlier version",
+        version,
+    )
+    if manifest.kind not in _RESETTING_KINDS:
+        findings.expect(
+            Check.U7,
+            manifest.min_base_version == parent.min_base_version,
+            "version %d changes min_base_version without a rollback or a new feature space",
+            version,
+        )
+    if manifest.model.feature_space != parent.model.feature_space:
+        findings.expect(
+            Check.D1,
+            manifest.min_base_version >= version,
+            "version %d accepts deltas from the previous feature space",
+            version,
+        )
+
+
+def _check_rollback(manifest: Manifest, source: Manifest | None, findings: Findings) -> None:
+    model = manifest.model
+    findings.expect(
+        Check.V4,
+        source is not None
+        and source.model.version < model.version
+        and (source.model.weights, source.model.feature_space) == (model.weights, model.feature_space),
+        "rollback %d does not have the content of the earlier version %d",
+        *(model.version, manifest.source_version),
+    )
+    findings.expect(
+        Check.V4,
+        manifest.min_base_version >= model.version and not manifest.optimizer_state,
+        "rollback %d keeps the deltas or the optimizer state of the defective version",
+        model.version,
+    )

@@ -1,0 +1,110 @@
+"""The randomizers' decoding and the update rule, written again from docs/privacy.md and docs/model.md.
+
+Only the table of priors and bounds is shared with the product.
+"""
+
+import hashlib
+import math
+from collections.abc import Mapping
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import integrate, optimize, special
+
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, WEIGHT_COUNT, WEIGHT_SPECS
+from splitrank.protocol.versions import Manifest, Mechanism, PrivacyParameters
+from splitrank.simulation.checker.summary import Contribution
+
+Vector = NDArray[np.float64]
+
+GAUSSIAN_DELTA = 1e-8
+_CODEWORD_UNITS = 32
+_CODEWORD_LEVELS = np.rint(_CODEWORD_UNITS * special.ndtri((np.arange(256) + 0.5) / 256)).astype(np.int64)
+_PRIOR = np.array([spec.prior for spec in WEIGHT_SPECS], np.float32)
+
+
+def get_codeword_count(epsilon: float) -> int:
+    return int(2 ** min(max(math.floor(epsilon + 0.5), 1), 8))
+
+
+def compute_keep_probability(epsilon: float) -> float:
+    """Return the probability that randomized response keeps its input without drawing uniformly."""
+    return (math.exp(epsilon) - 1) / (math.exp(epsilon) - 1 + get_codeword_count(epsilon))
+
+
+def generate_rows(device_id: bytes, base_version: int, row_indexes: range) -> NDArray[np.int64]:
+    seed = b"splitrank codebook 1" + base_version.to_bytes(4, "little") + device_id
+    stream = b"".join(hashlib.shake_128(seed + bytes([index])).digest(WEIGHT_COUNT) for index in row_indexes)
+    return np.asarray(_CODEWORD_LEVELS[np.frombuffer(stream, np.uint8)].reshape(-1, WEIGHT_COUNT))
+
+
+def decode_payload(
+    payload: bytes, privacy: PrivacyParameters, device_id: bytes, base_version: int
+) -> NDArray[np.int64] | None:
+    """Return the integer vector of a delta's payload, or None if the randomizer cannot produce it."""
+    if privacy.mechanism == Mechanism.GAUSSIAN:
+        levels = np.frombuffer(payload, np.int8).astype(np.int64)
+        max_noise_norm = compute_gaussian_sigma(privacy.epsilon) * (math.sqrt(WEIGHT_COUNT) + 7)
+        max_norm = (1 + max_noise_norm) / _compute_unit_scale(privacy) + math.sqrt(WEIGHT_COUNT) / 2
+        return levels if len(levels) == WEIGHT_COUNT and np.linalg.norm(levels) <= max_norm else None
+    if len(payload) != 1 or payload[0] >= get_codeword_count(privacy.epsilon):
+        return None
+    row_index, is_negated = divmod(payload[0], 2)
+    row: NDArray[np.int64] = generate_rows(device_id, base_version, range(row_index, row_index + 1))[0]
+    return -row if is_negated else row
+
+
+def compute_gaussian_delta(sigma: float, epsilon: float) -> float:
+    """Return the exact delta of Gaussian noise on two unit vectors (Balle and Wang 2018, theorem 8)."""
+    first, second = 1 / sigma - epsilon * sigma / 2, -1 / sigma - epsilon * sigma / 2
+    return float(special.ndtr(first) - np.exp(epsilon + special.log_ndtr(second)))
+
+
+@cache
+def compute_gaussian_sigma(epsilon: float) -> float:
+    sigma = optimize.brentq(lambda sigma: compute_gaussian_delta(sigma, epsilon) - GAUSSIAN_DELTA, 0.01, 1e4)
+    return math.ceil(float(sigma) * 1024) / 1024
+
+
+@cache
+def _compute_unit_scale(privacy: PrivacyParameters) -> float:
+    if privacy.mechanism == Mechanism.GAUSSIAN:
+        return (1 + 5 * compute_gaussian_sigma(privacy.epsilon)) / 127
+    row_count = get_codeword_count(privacy.epsilon) // 2
+    expected_maximum = integrate.quad(lambda x: 1 - math.erf(x / math.sqrt(2)) ** row_count, 0, 12)[0]
+    gain = _CODEWORD_UNITS * round(float(expected_maximum), 4) * compute_keep_probability(privacy.epsilon)
+    return 1 / gain
+
+
+def compute_scale(privacy: PrivacyParameters) -> float:
+    """Return the factor from a decoded payload to an estimate of the clipped delta."""
+    return privacy.clip_norm * _compute_unit_scale(privacy)
+
+
+def compute_lag_weight(lag: int) -> float:
+    return 1 / math.sqrt(1 + lag)
+
+
+def read_weights(encoded: bytes) -> Vector:
+    return np.frombuffer(encoded, "<f4").astype(np.float64)
+
+
+def recompute_weights(
+    manifest: Manifest, contributions: Mapping[int, Contribution], manifests: Mapping[int, Manifest]
+) -> Vector:
+    """Return the weights of the fold `manifest`. `contributions` has its counted uploads by base."""
+    parent_weights = read_weights(manifests[manifest.parent_version].model.weights)
+    delta_count = sum(contribution.delta_count for contribution in contributions.values())
+    if delta_count == 0:
+        return parent_weights
+    weighted_sum = np.zeros(WEIGHT_COUNT)
+    for base_version, contribution in contributions.items():
+        if contribution.delta_count:
+            scale = compute_scale(manifests[base_version].model.privacy)
+            lag_weight = compute_lag_weight(manifest.parent_version - base_version)
+            weighted_sum += lag_weight * scale * np.array(contribution.integer_sum)
+    rule = manifest.update_rule
+    decay = rule.weight_decay * delta_count * (parent_weights - _PRIOR)
+    step = (rule.learning_rate * weighted_sum - decay) / max(delta_count, rule.buffer_size)
+    return np.asarray(np.clip(parent_weights + step, LOWER_BOUNDS, UPPER_BOUNDS))

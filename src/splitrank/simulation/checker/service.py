@@ -1,0 +1,103 @@
+"""Service measurements of one part: latencies, windows, bytes and adoption."""
+
+import math
+from array import array
+
+import numpy as np
+
+from splitrank.protocol.versions import VersionKind
+from splitrank.simulation.checker.devices import DeviceState, RequestTimer
+from splitrank.simulation.checker.histogram import Histogram
+from splitrank.simulation.checker.lineage import Lineage
+from splitrank.simulation.checker.records import Exchange
+from splitrank.simulation.checker.summary import PartSummary, Window
+
+_WINDOW_STEPS_PER_E_FOLD = 20
+_MIN_WINDOW_LATENCY_SECONDS = 0.001
+
+
+def _round_up(latency: float) -> float:
+    """Round to 5% steps, which keeps the windows of a thousand parts small."""
+    if latency == math.inf:
+        return latency
+    step = math.ceil(math.log(max(latency, _MIN_WINDOW_LATENCY_SECONDS)) * _WINDOW_STEPS_PER_E_FOLD)
+    return math.exp(step / _WINDOW_STEPS_PER_E_FOLD - 1e-9)
+
+
+class ServiceMeter:
+    def __init__(self, summary: PartSummary) -> None:
+        self._summary = summary
+        self._settings = summary.settings
+        # For each interval on one version: online since, end, the version, and its successor or 0.
+        self._holdings = array("d")
+
+    def is_measured(self, time: float) -> bool:
+        return self._settings.start_time <= time < self._settings.end_time
+
+    def _get_window(self, time: float) -> Window:
+        index = int((time - self._settings.start_time) // self._settings.window_seconds)
+        return self._summary.windows.get(index) or self._summary.windows.setdefault(index, Window())
+
+    def count_attempt(self, exchange: Exchange, *, is_first: bool) -> None:
+        if self.is_measured(exchange.intended_time):
+            counts = self._summary.counts
+            counts.attempt_count += 1
+            counts.logical_request_count += is_first
+            counts.received_bytes += exchange.response_head_size + len(exchange.response)
+
+    def add_sync(self, device: DeviceState, exchange: Exchange, *, is_usable: bool, has_groups: bool) -> None:
+        self.count_attempt(exchange, is_first=device.sync_timer is None)
+        timer = device.sync_timer = device.sync_timer or RequestTimer(exchange.intended_time)
+        latency = timer.add_attempt(exchange)
+        if is_usable and not exchange.is_network_fault:
+            device.sync_timer = None
+            self._add_slate_latency(timer.start_time, latency)
+            self._get_window(exchange.end_time).slate_count += has_groups
+            if self.is_measured(exchange.end_time):
+                self._summary.counts.slate_count += has_groups
+                self._summary.counts.validation_count += not has_groups
+
+    def _add_slate_latency(self, start_time: float, latency: float) -> None:
+        self._get_window(start_time).slate_latencies.add(_round_up(latency))
+        if self.is_measured(start_time):
+            self._summary.slate_latencies.add(latency)
+
+    def add_acknowledgment(self, start_time: float, latency: float, server_latency: float) -> None:
+        self._get_window(start_time).upload_latencies.add(_round_up(server_latency))
+        if self.is_measured(start_time):
+            self._summary.acknowledgment_latencies.add(latency)
+
+    def end_session(self, device: DeviceState, time: float) -> None:
+        """Count the scrolling time. A sync that a server failed, and that never completes, is infinite."""
+        if device.session_start_time is not None:
+            start_time = max(device.session_start_time, self._settings.start_time)
+            self._summary.counts.scroll_seconds += max(min(time, self._settings.end_time) - start_time, 0.0)
+        if device.sync_timer is not None and device.sync_timer.has_server_failure:
+            self._add_slate_latency(device.sync_timer.start_time, math.inf)
+        device.session_start_time = device.sync_timer = None
+
+    def end_holding(self, device: DeviceState, time: float, next_version: int) -> None:
+        """Note that the device left its version for `next_version`, or with 0 that it stopped scrolling."""
+        if device.active_time is not None and not device.registration.is_defective:
+            self._holdings.extend((device.active_time, time, device.paired_version, next_version))
+
+    def measure_adoption(self, lineage: Lineage) -> None:
+        """A device that stops before adopting is left out within the bound, and is infinite after it."""
+        active_times, end_times, versions, next_versions = np.array(self._holdings).reshape(-1, 4).T
+        bound_seconds = self._settings.adoption_bound_seconds
+        for version, manifest in lineage.manifests.items():
+            publication_time = lineage.publication_times[version]
+            if not self.is_measured(publication_time):
+                continue
+            latencies = end_times - publication_time
+            is_behind = (versions < version) & (active_times <= publication_time) & (latencies >= 0)
+            is_overdue = (next_versions == 0) & (latencies > bound_seconds)
+            latencies[is_overdue] = math.inf
+            is_sample = is_behind & ((next_versions >= version) | is_overdue)
+            if publication_time <= self._settings.end_time - bound_seconds:
+                for latency in latencies[is_sample].tolist():
+                    self._summary.adoption_latencies.add(latency)
+            if manifest.kind == VersionKind.ROLLBACK:
+                histogram = self._summary.rollback_latencies[version] = Histogram()
+                for latency in latencies[is_sample & (versions > manifest.source_version)].tolist():
+                    histogram.add(latency)
