@@ -57,8 +57,8 @@ def prepare_candidates(items: ItemArray, server_scores: NDArray[np.integer]) -> 
 def _compute_attention(strengths: FloatArray, rates: FloatArray) -> FloatArray:
     """Return each event's share, by rate, of a moving average whose step is rate * strength."""
     steps = rates * strengths[..., None, ::-1]
-    attention: FloatArray = steps * np.cumprod(1 - steps, axis=-1) / (1 - steps)
-    return np.ascontiguousarray(attention[..., ::-1])
+    attention = steps * np.cumprod(1 - steps, axis=-1) / (1 - steps)
+    return np.ascontiguousarray(attention[..., ::-1], np.float32)
 
 
 def _attend_to_attributes(
@@ -66,7 +66,7 @@ def _attend_to_attributes(
 ) -> tuple[list[FloatArray], FloatArray]:
     """Return the category, department, brand and similarity features, and the matrix of similarities."""
     items = events["item"]
-    columns = {
+    columns: dict[str, NDArray[np.integer]] = {
         "category": candidates.categories,
         "department": candidates.departments,
         "brand": candidates.brands,

@@ -14,7 +14,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
 COMPARISON_FRACTION = 0.1  # For a version that has a reference; otherwise 0.
 
-# Page's CUSUM test between these win rates. Under the first, a false alert takes over e**12 reports on average.
+# Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
 _HEALTHY_WIN_RATE = 0.49
 _DEGRADED_WIN_RATE = 0.45
 _ALERT_THRESHOLD = 12.0

@@ -22,9 +22,9 @@ DAMPING = 1.0
 class Derivatives(NamedTuple):
     """Of the log likelihood of the labels under a softmax over each list."""
 
-    gradient: NDArray[np.float64]
+    gradient: NDArray[np.floating]
     feature_curvature: NDArray[np.float64]  # The negated Hessian of the feature weights.
-    bias_curvature: NDArray[np.float64]  # The diagonal of that of the category biases.
+    bias_curvature: NDArray[np.floating]  # The diagonal of that of the category biases.
 
 
 def _score_examples(weights: Weights, examples: Examples) -> FloatArray:

@@ -35,8 +35,8 @@ def parse_timestamps(first_lines: Mapping[str, int], timestamp_format: str | Non
                 raise ValueError("the number is too large")
         except (ValueError, OverflowError, re.error) as error:
             raise TableError(
-                f"line {line_number}: cannot read timestamp {text[:40]!r} ({str(error)[:80]}); use ISO 8601 or"
-                " Unix time throughout, or pass --timestamp-format"
+                f"line {line_number}: cannot read timestamp {text[:40]!r} ({str(error)[:80]});"
+                " use ISO 8601 or Unix time throughout, or pass --timestamp-format"
             ) from error
     return times
 
