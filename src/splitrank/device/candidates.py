@@ -2,17 +2,26 @@
 
 import logging
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from splitrank.device.cache import Cache
-from splitrank.device.pool import Slate, decode_sync_response
+from splitrank.device.pool import decode_sync_response
 from splitrank.model.features import Candidates, prepare_candidates
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.groups import DisplayFields, compute_server_scores, decode_display_block
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
 _logger = logging.getLogger(__name__)
+
+
+class _UnpackedSlate(NamedTuple):
+    """In wire order, and without later catalog changes."""
+
+    items: ItemArray
+    server_scores: list[int]
+    displays: list[DisplayFields | None]  # None for the items of an invalid display block.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -22,12 +31,11 @@ class CandidateList:
     cache: Cache
     candidates: Candidates
     displays: list[DisplayFields]
+    unpacked_slates: dict[bytes, _UnpackedSlate]  # By response body, for the next list to reuse.
 
 
-def _unpack_slate(slate: Slate) -> tuple[ItemArray, list[int], list[DisplayFields | None]]:
-    """Return items, server scores and display fields in wire order; None for those of an invalid block."""
-    response, groups = decode_sync_response(slate.body)
-    items = np.frombuffer(bytearray(groups.items.tobytes()), ITEM_DTYPE)
+def _unpack_slate(body: bytes) -> _UnpackedSlate:
+    response, groups = decode_sync_response(body)
     displays: list[DisplayFields | None] = []
     for block, item_count in zip(groups.display_blocks, groups.item_counts, strict=True):
         try:
@@ -35,29 +43,36 @@ def _unpack_slate(slate: Slate) -> tuple[ItemArray, list[int], list[DisplayField
         except ProtocolError as error:
             _logger.warning("skipping an item group: %s", error)
             displays += [None] * item_count
-    for change in slate.price_changes:
-        for index in np.flatnonzero(slate.item_numbers == change.item_number).tolist():
-            items["price_bucket"][index] = change.price_bucket
-            if display := displays[index]:
-                displays[index] = display._replace(price=change.price)
-    return items, compute_server_scores(groups, response.group_scores).tolist(), displays
+    return _UnpackedSlate(
+        groups.items, compute_server_scores(groups, response.group_scores).tolist(), displays
+    )
 
 
-def build_candidate_list(cache: Cache) -> CandidateList:
-    records: list[bytes] = []
+def build_candidate_list(cache: Cache, previous: CandidateList | None = None) -> CandidateList:
+    reusable = previous.unpacked_slates if previous else {}
+    unpacked_slates = {
+        each.body: reusable.get(each.body) or _unpack_slate(each.body) for each in cache.slates
+    }
+    records = bytearray()
     server_scores: list[int] = []
     displays: dict[int, DisplayFields] = {}
+    price_buckets: dict[int, int] = {}  # By candidate index.
     for slate in cache.slates:
-        items, slate_scores, slate_displays = _unpack_slate(slate)
+        items, slate_scores, slate_displays = unpacked_slates[slate.body]
         item_numbers, evicted = slate.item_numbers.tolist(), set(slate.evicted_item_numbers)
+        price_changes = {change.item_number: change for change in slate.price_changes}
         indexes = []
         for index in sorted(range(len(items)), key=slate_scores.__getitem__, reverse=True):
             item_number, display = item_numbers[index], slate_displays[index]
             if display and item_number not in evicted and item_number not in displays:
+                if change := price_changes.get(item_number):
+                    price_buckets[len(displays)] = change.price_bucket
+                    display = display._replace(price=change.price)
                 displays[item_number] = display
                 indexes.append(index)
-        records.append(items.take(indexes).tobytes())
+        records += items.take(indexes).tobytes()
         server_scores += [slate_scores[index] for index in indexes]
-    all_items = np.frombuffer(b"".join(records), ITEM_DTYPE)
+    all_items = np.frombuffer(records, ITEM_DTYPE)
+    all_items["price_bucket"][list(price_buckets)] = list(price_buckets.values())
     candidates = prepare_candidates(all_items, np.array(server_scores, np.int32))
-    return CandidateList(cache, candidates, list(displays.values()))
+    return CandidateList(cache, candidates, list(displays.values()), unpacked_slates)

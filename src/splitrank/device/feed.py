@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import build_candidate_list
 from splitrank.device.observer import Observer, Ranking
+from splitrank.model.features import Candidates
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
 from splitrank.model.ranking import DIVERSITY_WINDOW, score_candidates, select_tiles
 from splitrank.model.training import MAX_SESSION_EVENT_COUNT, Session, compare_models, train_session
@@ -49,6 +50,7 @@ class SessionExamples:
     feature_space: bytes
     history: History
     events: list[EventArray] = field(default_factory=list)
+    pool: Candidates = _NO_CANDIDATES.candidates  # As at the end of the session.
 
     def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
         if feature_space != self.feature_space:
@@ -61,9 +63,7 @@ class SessionExamples:
         return compare_models(weights, reference_weights, self._create_session())
 
     def _create_session(self) -> Session:
-        return Session(
-            history=self.history, events=join_events(*self.events), slate=_NO_CANDIDATES.candidates
-        )
+        return Session(history=self.history, events=join_events(*self.events), slate=self.pool)
 
 
 class Feed:
@@ -80,7 +80,7 @@ class Feed:
         self.pool = _NO_CANDIDATES
 
     def install_cache(self, cache: Cache) -> None:
-        pool = build_candidate_list(cache)
+        pool = build_candidate_list(cache, self.pool)
         with self._lock:
             if cache.feature_space != self._examples.feature_space:
                 self._history = self._history.drop_vectors()
@@ -97,6 +97,7 @@ class Feed:
     def take_examples(self) -> SessionExamples:
         with self._lock:
             examples = self._examples
+            examples.pool = self.pool.candidates
             self._examples = SessionExamples(examples.feature_space, self._history)
             return examples
 
