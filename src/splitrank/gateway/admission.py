@@ -10,6 +10,7 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 LOAD_WINDOW_SECONDS = 0.25
 RATE_WINDOW_SECONDS = 10.0
 
+_TCP_ESTABLISHED = 1
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
 
 
@@ -22,6 +23,13 @@ def get_queue_delay(connection: socket.socket) -> float:
         return 0.0
     tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
     return float(_LAST_DATA_RECEIVED_MS.unpack(tcp_info)[0] / 1000)
+
+
+def has_peer_closed(connection: socket.socket) -> bool:
+    """Return whether the peer has closed `connection`, even if its earlier bytes are still unread."""
+    if sys.platform != "linux":
+        return False
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
 
 
 class ShedLevel(IntEnum):

@@ -17,7 +17,7 @@ from functools import partial
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import LoadMonitor, get_queue_delay
+from splitrank.gateway.admission import LoadMonitor, get_queue_delay, has_peer_closed
 from splitrank.gateway.connection import Connection
 from splitrank.gateway.http import RequestHandler
 from splitrank.gateway.tls import TlsTerminator
@@ -167,7 +167,10 @@ class HttpServer:
                 client_socket = listener.socket.accept()[0]
             except OSError:  # The queue is empty, or the peer has already reset the connection.
                 return
-            if get_queue_delay(client_socket) > listener.max_queue_delay or not self._reserve_descriptor():
+            queue_delay = get_queue_delay(client_socket)
+            # A device closes the slower of two hedged connections; its handshake would be wasted.
+            is_abandoned = self.tls and queue_delay and has_peer_closed(client_socket)
+            if is_abandoned or queue_delay > listener.max_queue_delay or not self._reserve_descriptor():
                 metrics.CONNECTION_EVENTS.counts["shed"] += 1
                 client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
                 client_socket.close()

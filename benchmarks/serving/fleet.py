@@ -1,0 +1,34 @@
+"""Runs a load plan in several processes."""
+
+import asyncio
+import dataclasses
+import multiprocessing
+import os
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+
+from benchmarks.serving.load import LoadPlan, LoadResult, run_load
+
+_MAX_DEVICES_PER_PROCESS = 15_000  # Below an open-file limit of 20,000, with room for hedged connections.
+
+
+async def run_fleet(plan: LoadPlan, cores: Sequence[int]) -> LoadResult:
+    """Divide the devices and the surge of `plan` among processes on `cores`, and merge their results."""
+    process_count = max(len(cores), -(-plan.device_count // _MAX_DEVICES_PER_PROCESS))
+    parts = [
+        dataclasses.replace(
+            plan,
+            seed=plan.seed * 1000 + index,
+            device_count=len(range(index, plan.device_count, process_count)),
+            surge_rate=plan.surge_rate / process_count,
+        )
+        for index in range(process_count)
+    ]
+    loop, merged = asyncio.get_running_loop(), LoadResult()
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(process_count, context, os.sched_setaffinity, (0, cores)) as executor:
+        for result in await asyncio.gather(
+            *(loop.run_in_executor(executor, run_load, part) for part in parts)
+        ):
+            merged.merge(result)
+    return merged

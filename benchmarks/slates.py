@@ -1,0 +1,93 @@
+"""Slates per server CPU second on one core: a whole SplitRank node, alone or alternately with other servers.
+
+Usage: python -m benchmarks.slates [--items 1000000] [--seconds 10] [--rounds 3] [--directory REUSED]
+"""
+
+import argparse
+import asyncio
+import statistics
+import tempfile
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from benchmarks.serving.cluster import get_supervisors, run_cluster
+from benchmarks.serving.saturation import SaturationLoad, SaturationResult, fetch_responses
+from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
+from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.secrets import load_token_keys
+
+DEVICE_COUNT = 200_000
+
+
+def parse_arguments(description: str | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--items", type=int, default=1_000_000)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--directory", type=Path, help="keeps the imported catalog between runs")
+    arguments = parser.parse_args()
+    *other_cores, arguments.server_core = get_available_cores()
+    arguments.client_cores = other_cores[-2:] or [arguments.server_core]
+    return arguments
+
+
+async def create_sync_load(
+    cluster: LocalCluster, directory: Path, arguments: argparse.Namespace
+) -> SaturationLoad:
+    """Return the periodic syncs of DEVICE_COUNT devices that have the current model."""
+    rng, token_keys = Random(0), load_token_keys(cluster.secret_files.token_keys)
+    first_request = SyncRequest(draw_token(token_keys, rng, arguments.items), 0, b"", 0, 0, ())
+    (first_body,) = await fetch_responses(cluster.gateway_urls[0], [encode_frame(first_request)])
+    current = verify_sync_response(first_request, first_body)
+    requests = (
+        msgspec.structs.replace(
+            first_request,
+            token=draw_token(token_keys, rng, arguments.items),
+            model_version=current.model_version,
+            feature_space=current.feature_space,
+            catalog_revision=current.catalog_revision,
+            slate_counter=rng.randrange(1, 100),
+        )
+        for _ in range(DEVICE_COUNT)
+    )
+    return SaturationLoad(directory, list(map(encode_frame, requests)), arguments.client_cores)
+
+
+async def verify_samples(load: SaturationLoad, url: str) -> None:
+    """Check the responses that were sampled under load, and that none was degraded by shedding."""
+    idle_responses = await fetch_responses(url, load.sample_bodies)
+    for body, response, idle_response in zip(
+        load.sample_bodies, load.sample_responses, idle_responses, strict=True
+    ):
+        verify_sync_response(decode_frame(body, SyncRequest), response)
+        if split_frame(response, SyncResponse)[1] != split_frame(idle_response, SyncResponse)[1]:
+            raise WrongAnswerError("a slate under load differs from the slate of an idle server")
+
+
+async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int) -> SaturationResult:
+    result = await load.measure(cluster.gateway_urls[0], get_supervisors(cluster), seconds)
+    await verify_samples(load, cluster.gateway_urls[0])
+    return result
+
+
+async def main() -> None:
+    arguments = parse_arguments(__doc__)
+    with tempfile.TemporaryDirectory() as temporary_name:
+        directory = arguments.directory or Path(temporary_name)
+        async with run_cluster(
+            directory / "cluster", [[arguments.server_core]], arguments.items, {}
+        ) as cluster:
+            load = await create_sync_load(cluster, directory, arguments)
+            await measure_node(cluster, load, 3)  # Faults in the index.
+            results = [await measure_node(cluster, load, arguments.seconds) for _ in range(arguments.rounds)]
+    print(*results, sep="\n")
+    print(f"{statistics.median(each.requests_per_cpu_second for each in results)} slates per CPU second")
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

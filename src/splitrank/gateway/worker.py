@@ -1,0 +1,153 @@
+"""One gateway process: connects the HTTP server and the device API to the followers of the store."""
+
+import asyncio
+import gc
+import logging
+from collections.abc import Callable
+from pathlib import Path
+
+from splitrank.aggregation.client import UploadClient
+from splitrank.aggregation.versions import VersionFollower
+from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.replica import CatalogReplica
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.gateway import metrics
+from splitrank.gateway.admission import (
+    LOAD_WINDOW_SECONDS,
+    RATE_WINDOW_SECONDS,
+    DeviceRateLimiter,
+    LoadMonitor,
+)
+from splitrank.gateway.api import DeviceApi
+from splitrank.gateway.server import HttpServer, ServerLimits
+from splitrank.gateway.sync import Release, SyncService
+from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.protocol.tokens import TokenVerifier
+from splitrank.runtime.resources import raise_open_file_limit
+from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
+from splitrank.store.membership import MembershipFollower
+from splitrank.store.stores import Stores
+
+_RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
+_RELEASE_POLL_SECONDS = 0.05
+_EXPORT_INTERVAL_SECONDS = 1.0
+_RELOAD_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+async def _call_periodically(function: Callable[[], None], interval_seconds: float) -> None:
+    while True:
+        await asyncio.sleep(interval_seconds)
+        function()
+
+
+async def _reload_on_change(paths: list[Path], reload: Callable[[], None]) -> None:
+    """Call `reload` whenever the files' content has changed. If it fails, the previous state stays in use."""
+    loaded_contents = [read_secret(path) for path in paths]
+    last_error = ""
+    while True:
+        await asyncio.sleep(_RELOAD_INTERVAL_SECONDS)
+        try:
+            if (contents := [read_secret(path) for path in paths]) != loaded_contents:
+                reload()
+                loaded_contents, last_error = contents, ""
+                logger.info("reloaded %s", paths[0])
+        except SplitRankError as error:
+            if str(error) != last_error:
+                logger.error("keeping the previous content: %s", error)
+            last_error = str(error)
+
+
+class GatewayWorker:
+    def __init__(self, config: NodeConfig, stores: Stores) -> None:
+        self._config = config
+        self._secret_files = SecretFiles(config.secrets_directory)
+        self._versions = VersionFollower(stores)
+        self._catalog = CatalogReplica(stores.control, get_cache_directory(config))
+        self._membership = MembershipFollower(config, stores.control)
+        self._upload_client = UploadClient(config)
+        self._rate_limiter = DeviceRateLimiter(config.gateway.device_request_limit)
+        receipt_key = read_secret(self._secret_files.receipt_key)
+        self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
+        self.load_monitor = LoadMonitor()
+        self.api = DeviceApi(
+            token_verifier=TokenVerifier(load_token_keys(self._secret_files.token_keys)),
+            sync_service=self._sync_service,
+            upload_client=self._upload_client,
+            versions=self._versions,
+            load_monitor=self.load_monitor,
+            rate_limiter=self._rate_limiter,
+        )
+
+    async def run_services(self) -> None:
+        """Keep `api` current until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            for service in (
+                self._versions.run(),
+                self._catalog.run(),
+                self._membership.run(),
+                _call_periodically(self._update_release, _RELEASE_POLL_SECONDS),
+                _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
+                _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
+                _call_periodically(self._export_metrics, _EXPORT_INTERVAL_SECONDS),
+                _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
+            ):
+                group.create_task(service)
+
+    async def run(self) -> None:
+        """Serve devices until cancelled, then finish the requests in progress."""
+        config, files = self._config, self._secret_files
+        tls = TlsTerminator(create_gateway_tls_context(files)) if config.gateway.tls_enabled else None
+        limits = ServerLimits(
+            max_connections=min(
+                config.gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS
+            ),
+            idle_timeout_seconds=config.gateway.idle_timeout_seconds,
+        )
+        server = HttpServer(self.api.handle_request, self.load_monitor, limits, tls)
+        server.listen(config.listen_host, config.address.gateway_port, is_first_slate=False)
+        server.listen(config.listen_host, config.address.first_slate_port, is_first_slate=True)
+
+        def reload_certificate() -> None:
+            assert tls
+            tls.context = create_gateway_tls_context(files)
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.run_services())
+                group.create_task(server.run())
+                if tls:
+                    paths = [files.gateway_certificate, files.gateway_key]
+                    group.create_task(_reload_on_change(paths, reload_certificate))
+        finally:
+            await self._upload_client.close()
+
+    def _update_release(self) -> None:
+        """Switch to the latest version once the index of its feature space is loaded, and not before."""
+        service, manifest = self._sync_service, self._versions.latest
+        service.controls = self._membership.controls
+        service.directory.set_live_nodes(self._membership.live_nodes)
+        if manifest is None or not self._membership.has_polled:
+            return
+        model = manifest.model
+        if service.release and self._catalog.get_index(model.feature_space) is None:
+            model = service.release.model  # Its index keeps following the catalog in the meantime.
+        if (index := self._catalog.get_index(model.feature_space)) is not None:
+            service.release = Release(model, index)
+
+    def _reload_token_keys(self) -> None:
+        self.api.token_verifier = TokenVerifier(load_token_keys(self._secret_files.token_keys))
+
+    def _export_metrics(self) -> None:
+        release = self._sync_service.release
+        metrics.export_counters()
+        metrics.SHED_LEVEL.set(self.load_monitor.shed_level)
+        metrics.SERVED_VERSION.set(release.model.version if release else 0)
+
+
+async def run_gateway_worker(config: NodeConfig, stores: Stores) -> None:
+    worker = GatewayWorker(config, stores)
+    gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
+    await worker.run()

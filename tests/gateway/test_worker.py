@@ -1,0 +1,251 @@
+"""A real node, through the device API."""
+
+import asyncio
+import itertools
+import os
+import ssl
+
+import msgspec
+import pytest
+import pytest_asyncio
+
+from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.operator import open_operator
+from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
+from splitrank.protocol.groups import decode_groups
+from splitrank.protocol.messages import (
+    MODELS_PATH,
+    SYNC_PATH,
+    UPLOADS_PATH,
+    Outcome,
+    OutcomeStatus,
+    SyncRequest,
+    SyncResponse,
+    UploadKind,
+    UploadRequest,
+    UploadResponse,
+)
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.tokens import TokenKeys, issue_token
+from splitrank.protocol.versions import Manifest
+from splitrank.runtime.files import write_atomically
+from splitrank.runtime.secrets import load_token_keys
+from splitrank.simulation.shop.synthetic import SyntheticCatalog
+from splitrank.simulation.workload import CatalogKnobs
+from tests.support.http_client import HttpConnection
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+ITEMS = SyntheticCatalog(CatalogKnobs(item_count=2000, category_count=20), 1).create_items()
+REQUEST_LIMIT = 50
+device_numbers = itertools.count()
+
+
+class GatewayClient:
+    def __init__(self, cluster, operator):
+        self.cluster, self.operator = cluster, operator
+
+    def issue_token(self):
+        return parse_token(self.operator.issue_token(f"device-{next(device_numbers)}"))
+
+    async def send(self, path, body=b"", method="POST"):
+        context = ssl.create_default_context(cafile=self.cluster.secret_files.ca_certificate)
+        connection = await HttpConnection.open(self.cluster.config.address.gateway_port, context)
+        try:
+            return await connection.send_request(path, body, method)
+        finally:
+            connection.close()
+
+    async def send_sync(self, previous=None, **fields):
+        request = SyncRequest(self.issue_token(), 0, b"", 0, 0, ())
+        if previous:
+            names = ("model_version", "feature_space", "catalog_revision")
+            fields = {name: getattr(previous, name) for name in names} | fields
+        return await self.send(SYNC_PATH, encode_frame(msgspec.structs.replace(request, **fields)))
+
+    async def sync(self, previous=None, **fields):
+        """Return the response, after checking that its slate is of the space that it names."""
+        response = await self.send_sync(previous, **fields)
+        assert response.status == 200, response.body
+        message, trailer = split_frame(response.body, SyncResponse)
+        assert len(decode_groups(message.feature_space, trailer, len(message.group_scores)).items) >= 300
+        assert message.model is None or message.model.feature_space == message.feature_space
+        return message
+
+    async def sync_until(self, condition, previous=None, **fields):
+        async def sync_once():
+            return condition(message := await self.sync(previous, **fields)) and message
+
+        return await wait_until(sync_once)
+
+    async def sync_to_latest(self):
+        version = await self.operator.get_latest_version()
+        return await self.sync_until(lambda message: message.model_version >= version)
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def gateway(tmp_path_factory):
+    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT}}
+    async with (
+        LocalCluster.create(tmp_path_factory.mktemp("cluster"), settings=settings) as cluster,
+        open_operator(cluster.config) as operator,
+    ):
+        client = GatewayClient(cluster, operator)
+
+        async def is_healthy():
+            try:
+                return (await client.send("/healthz", method="GET")).status == 200
+            except ConnectionError:
+                return False
+
+        await wait_until(is_healthy)
+        client.responses_before_import = [
+            await client.send("/readyz", method="GET"),
+            await client.send_sync(),
+        ]
+        await operator.import_catalog(ITEMS)
+        await cluster.wait_until_ready()
+        yield client
+
+
+async def test_gateway_without_a_catalog_is_healthy_but_sends_devices_elsewhere(gateway):
+    for response in gateway.responses_before_import:
+        assert (response.status, response.refusal.code) == (503, RefusalCode.RETRY_ELSEWHERE)
+
+
+async def test_model_accompanies_the_slate_only_when_the_device_lacks_it(gateway):
+    first = await gateway.sync_to_latest()
+    assert first.model.version == first.model_version and first.changes.replace_pool
+    assert list(first.gateways) == gateway.cluster.gateways
+    second = await gateway.sync(first)
+    assert second.model is None and not second.changes.replace_pool
+    await gateway.operator.publish()
+    third = await gateway.sync_until(lambda message: message.model, first)
+    assert third.model.version == first.model_version + 1 and not third.changes.replace_pool
+
+
+async def test_feature_space_change_and_rollback_deliver_model_and_slate_together(gateway):
+    before = await gateway.sync_to_latest()
+    release = asyncio.create_task(gateway.operator.reencode_catalog())
+    after = await gateway.sync_until(lambda message: message.feature_space != before.feature_space, before)
+    assert after.model == (await release).model and after.changes.replace_pool
+    await gateway.operator.roll_back(before.model_version)
+    restored = await gateway.sync_until(lambda message: message.model, after)
+    assert restored.feature_space == before.feature_space and restored.model_version > after.model_version
+
+
+@pytest.mark.parametrize("field", ["model_version", "catalog_revision"])
+async def test_device_that_is_ahead_is_sent_elsewhere(gateway, field):
+    current = await gateway.sync_to_latest()
+    response = await gateway.send_sync(current, **{field: getattr(current, field) + 1000})
+    assert (response.status, response.refusal.code) == (503, RefusalCode.RETRY_ELSEWHERE)
+
+
+async def test_receipt_gives_the_outcome_to_its_device_only(gateway):
+    token, current = gateway.issue_token(), await gateway.sync_to_latest()
+    upload = encode_frame(
+        UploadRequest(token, os.urandom(16), current.model_version, UploadKind.DELTA, b"\1")
+    )
+    receipt = decode_frame((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt
+    assert decode_frame((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt == receipt
+    pending = await gateway.sync(current, token=token, receipts=(receipt, b"forged"))
+    assert [outcome.status for outcome in pending.outcomes] == [
+        OutcomeStatus.PENDING,
+        OutcomeStatus.INVALID_RECEIPT,
+    ]
+    version = (await gateway.operator.publish()).model.version
+    await gateway.sync_to_latest()
+    counted = await gateway.sync(current, token=token, receipts=(receipt,))
+    assert counted.outcomes == (Outcome(OutcomeStatus.COUNTED, version),)
+    other_device = await gateway.sync(current, receipts=(receipt,))
+    assert other_device.outcomes == (Outcome(OutcomeStatus.INVALID_RECEIPT, 0),)
+
+
+async def test_invalid_requests_get_a_refusal_that_names_the_cause(gateway):
+    version = await gateway.operator.get_latest_version()
+
+    def format_upload(**fields):
+        upload = UploadRequest(gateway.issue_token(), os.urandom(16), version, UploadKind.DELTA, b"\1")
+        return encode_frame(msgspec.structs.replace(upload, **fields))
+
+    for path, body, expected_code, expected_text in [
+        (SYNC_PATH, b"", RefusalCode.MALFORMED, "frame"),
+        (SYNC_PATH, format_upload(), RefusalCode.MALFORMED, "SyncRequest"),
+        (UPLOADS_PATH, format_upload()[:-1], RefusalCode.MALFORMED, "truncated"),
+        (UPLOADS_PATH, format_upload(payload=bytes(100)), RefusalCode.MALFORMED, "payload"),
+        (UPLOADS_PATH, format_upload(payload=bytes(9000)), RefusalCode.TOO_LARGE, "8192"),
+        (UPLOADS_PATH, format_upload(token=bytes(126)), RefusalCode.INVALID_TOKEN, "token"),
+        (UPLOADS_PATH, format_upload(base_version=9999), RefusalCode.UNKNOWN_VERSION, "9999"),
+        ("/v2/sync", b"", RefusalCode.NOT_FOUND, SYNC_PATH),
+    ]:
+        response = await gateway.send(path, body)
+        assert response.refusal.code is expected_code and expected_text in response.refusal.message
+        assert response.headers["access-control-allow-origin"] == "*"
+
+
+async def test_manifests_are_cacheable_and_their_absence_is_not(gateway):
+    published = await gateway.send(MODELS_PATH + "1", method="GET")
+    assert decode_frame(published.body, Manifest).model.version == 1
+    assert "immutable" in published.headers["cache-control"]
+    for suffix in ("9999", "0", "-1", "1/", "9" * 5000):
+        absent = await gateway.send(MODELS_PATH + suffix, method="GET")
+        assert (absent.status, absent.headers["cache-control"]) == (404, "no-store")
+
+
+async def test_browser_preflight_is_allowed(gateway):
+    response = await gateway.send(SYNC_PATH, method="OPTIONS")
+    assert (response.status, response.headers["access-control-allow-headers"]) == (200, "Content-Type")
+
+
+async def test_flooding_device_is_limited_and_others_are_not(gateway):
+    token = gateway.issue_token()
+
+    async def send_burst():
+        responses = await asyncio.gather(*(gateway.send_sync(token=token) for _ in range(REQUEST_LIMIT + 1)))
+        return [response.refusal for response in responses if response.status != 200]
+
+    assert {refusal.code for refusal in await wait_until(send_burst)} == {RefusalCode.RATE_LIMITED}
+    await gateway.sync()
+
+
+async def test_operator_switches_reach_devices(gateway):
+    await gateway.operator.set_controls(is_training_enabled=False)
+    assert (await gateway.sync_until(lambda message: not message.is_training_enabled)).is_reranking_enabled
+    await gateway.operator.set_controls(is_training_enabled=True)
+
+
+async def test_token_keys_are_reloaded_and_a_damaged_file_is_ignored(gateway):
+    path = gateway.cluster.secret_files.token_keys
+    old_token, old_keys = gateway.issue_token(), load_token_keys(path)
+    write_atomically(path, b"{")
+    await wait_until(lambda: "not a token key file" in gateway.cluster.nodes[0].log_path.read_text())
+    body = encode_frame(SyncRequest(old_token, 0, b"", 0, 0, ()))
+    assert (await gateway.send(SYNC_PATH, body)).status == 200
+
+    new_keys = TokenKeys(old_keys.active_key_id + 1, {old_keys.active_key_id + 1: os.urandom(32)})
+    write_atomically(path, msgspec.json.encode(new_keys))
+
+    async def is_new_token_accepted():
+        token = parse_token(issue_token(new_keys, f"device-{next(device_numbers)}"))
+        return (await gateway.send_sync(token=token)).status == 200
+
+    await wait_until(is_new_token_accepted)
+    assert (await gateway.send(SYNC_PATH, body)).refusal.code is RefusalCode.INVALID_TOKEN
+
+
+async def test_renewed_certificate_is_used_without_a_restart(gateway, tmp_path):
+    write_node_secrets(generate_cluster_secrets(), gateway.cluster.config.address, tmp_path)
+    files = gateway.cluster.secret_files
+    for path in (files.gateway_certificate, files.gateway_key, files.ca_certificate):
+        write_atomically(path, (tmp_path / path.name).read_bytes())
+
+    async def is_trusted():
+        try:
+            return await gateway.sync()
+        except ssl.SSLCertVerificationError:
+            return False
+
+    await wait_until(is_trusted)
