@@ -20,9 +20,11 @@ from splitrank.aggregation.records import (
     get_manifest_key,
     get_record_key,
     read_latest_record,
+    read_manifests,
     require_manifest,
 )
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.model.quality_signal import COMPARISON_FRACTION, QUALITY_WINDOW, select_reference_version
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_rule
 from splitrank.model.weights import FEATURE_SCHEMA, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
@@ -138,14 +140,30 @@ def _create_record(
     )
 
 
+async def _attach_reference(manifest: Manifest, store: Store) -> Manifest:
+    """Return `manifest` with the known-good version that devices compare it with, if it has one."""
+    first_version = max(manifest.parent_version - QUALITY_WINDOW + 1, 1)
+    window = await read_manifests(store, first_version, QUALITY_WINDOW)
+    if not (reference_version := select_reference_version(manifest.kind, window)):
+        return manifest
+    model = replace(
+        manifest.model,
+        reference_version=reference_version,
+        reference_weights=(await require_manifest(store, reference_version)).model.weights,
+        comparison_fraction=COMPARISON_FRACTION,
+    )
+    return replace(manifest, model=model)
+
+
 async def commit_version(
     settings: AggregationConfig,
     store: Store,
     manifest: Manifest,
     parent: VersionRecord | None,
     upload_counts: tuple[int, ...],
-) -> bool:
-    """Publish `manifest` unless `parent` has been superseded. This is a version's only commit point."""
+) -> Manifest | None:
+    """Return what was published, or None if `parent` is superseded. This is a version's only commit point."""
+    manifest = await _attach_reference(manifest, store)
     version = manifest.model.version
     is_restore = manifest.kind is VersionKind.RESTORE
     expected_latest = None if parent is None or is_restore else encode_message(parent)
@@ -168,7 +186,7 @@ async def commit_version(
         ):
             metrics.count_publication(manifest)
             logger.info("published version %d (%s)", version, manifest.kind)
-            return True
+            return manifest
         if expected_latest is None and await store.get_value(get_manifest_key(version)) is not None:
             break
-    return False
+    return None

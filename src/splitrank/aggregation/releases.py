@@ -27,8 +27,10 @@ async def publish_initial_version(config: NodeConfig, stores: Stores, feature_sp
     """Publish version 1 if there is none, and return the latest version."""
     settings = config.aggregation
     manifest = create_manifest(settings, None, VersionKind.INITIAL, feature_space, create_initial_weights())
-    if await commit_version(settings, stores.control, manifest, None, (0,) * settings.shard_count):
-        return manifest
+    if published := await commit_version(
+        settings, stores.control, manifest, None, (0,) * settings.shard_count
+    ):
+        return published
     return (await read_parent(settings, stores.control)).manifest
 
 
@@ -38,8 +40,10 @@ async def publish_now(config: NodeConfig, stores: Stores) -> Manifest:
         parent = await read_parent(config.aggregation, stores.control)
         heads = await read_heads(stores, parent.record)
         manifest, upload_counts = await fold_logs(config.aggregation, stores, parent, heads)
-        if await commit_version(config.aggregation, stores.control, manifest, parent.record, upload_counts):
-            return manifest
+        if published := await commit_version(
+            config.aggregation, stores.control, manifest, parent.record, upload_counts
+        ):
+            return published
 
 
 async def _publish_successor(
@@ -48,8 +52,10 @@ async def _publish_successor(
     while True:
         parent, record = await read_parent(config.aggregation, stores.control)
         manifest = create_successor(parent)
-        if await commit_version(config.aggregation, stores.control, manifest, record, record.upload_counts):
-            return manifest
+        if published := await commit_version(
+            config.aggregation, stores.control, manifest, record, record.upload_counts
+        ):
+            return published
 
 
 async def publish_feature_space(config: NodeConfig, stores: Stores, feature_space: bytes) -> Manifest:
@@ -121,7 +127,8 @@ async def publish_restore(config: NodeConfig, stores: Stores, version_floor: int
     manifest = replace(
         manifest, model=replace(manifest.model, version=epoch), kind=VersionKind.RESTORE, epoch=epoch
     )
-    is_complete = manifest.log_ends == tuple(head.sequence for head in heads)
-    if not (is_complete and await commit_version(settings, store, manifest, parent.record, upload_counts)):
-        raise VersionError(f"epoch {epoch} was not started; check `splitrank status` and repeat the restore")
-    return manifest
+    if manifest.log_ends == tuple(head.sequence for head in heads) and (
+        published := await commit_version(settings, store, manifest, parent.record, upload_counts)
+    ):
+        return published
+    raise VersionError(f"epoch {epoch} was not started; check `splitrank status` and repeat the restore")

@@ -40,7 +40,8 @@ class UploadTable(Message, frozen=True):
 
     def compute_payload_checksums(self) -> NDArray[np.uint32]:
         """Return the CRC-32 of each payload, seeded with its kind. Distinct 1-byte payloads never collide."""
-        return np.fromiter(map(zlib.crc32, self.payloads, self.rows["kind"].tobytes()), np.uint32, len(self))
+        seeds = self.rows["kind"].astype(np.uint32) << 8  # The seed's low byte would cancel the payload's.
+        return np.fromiter(map(zlib.crc32, self.payloads, seeds.tolist()), np.uint32, len(self))
 
     def select_rows(self, mask: NDArray[np.bool_]) -> "UploadTable":
         if mask.all():

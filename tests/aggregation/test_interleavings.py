@@ -1,0 +1,169 @@
+"""Several aggregators and publishers on one store, whose calls are delayed, lost or answered late."""
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from splitrank.aggregation import log as log_module
+from splitrank.aggregation import shard as shard_module
+from splitrank.aggregation.audit import audit_version
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.releases import publish_now, roll_back
+from splitrank.aggregation.shard import ShardAggregator
+from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.versions import VersionFollower
+from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
+from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.store.interface import StoreUnavailableError
+from tests.aggregation.harness import cancel_task, create_table, create_upload, intercept_stores, is_writing
+from tests.support.waiting import wait_until
+
+
+def create_unreliable_network(random, late_calls):
+    async def call_later(call, delay):
+        await asyncio.sleep(delay)
+        return await call()
+
+    async def intercept(name, keywords, call):
+        fate = random.choices(["delivered", "lost", "unanswered", "late"], [92, 2, 3, 3])[0]
+        if fate == "late" and name == "commit":
+            late_calls.append(asyncio.create_task(call_later(call, random.uniform(0, 0.15))))
+        elif fate != "lost":
+            result = await call_later(call, random.expovariate(1000))
+            await asyncio.sleep(random.choices([0, 0.03], [95, 5])[0])
+            if fate != "unanswered":
+                return result
+        raise StoreUnavailableError("injected")
+
+    return intercept
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_harness, monkeypatch, seed):
+    for module in (log_module, shard_module):  # Seals would otherwise take a thousand batches.
+        monkeypatch.setattr(module, "MAX_SEGMENT_BATCH_COUNT", 5)
+    harness = await start_harness(with_aggregator=False, shard_count=1, max_pending_uploads_per_device=2)
+    random, late_calls = Random(seed), []
+    stores = intercept_stores(harness.stores, create_unreliable_network(random, late_calls))
+    followers = [VersionFollower(stores) for _ in range(3)]
+    aggregators = [ShardAggregator(harness.config.aggregation, ShardLog(stores, 0), f) for f in followers]
+    tasks = [harness.start_task(runner.run()) for runner in (*followers, *aggregators)]
+    device_ids = [random.randbytes(16) for _ in range(40)]
+    sent, answers = [], defaultdict(set)
+
+    def choose_upload():
+        if sent and random.random() < 0.5:
+            device_id, request = random.choice(sent[-30:])
+            return device_id, replace(request, payload=b"\x0f") if random.random() < 0.2 else request
+        base_version = max(followers[0].latest_version - random.randrange(3), 1)
+        request = UploadRequest(b"", random.randbytes(16), base_version, UploadKind.DELTA, b"\x01")
+        sent.append((random.choice(device_ids), request))
+        return sent[-1]
+
+    async def run_gateway():
+        for _ in range(20):
+            uploads = [choose_upload() for _ in range(random.randint(1, 6))]
+            reply = await random.choice(aggregators).submit_uploads(create_table(uploads))
+            for index, upload in enumerate(uploads):
+                verdict = None if reply.error else Verdict(reply.verdicts[index])
+                if verdict in (Verdict.ACCEPTED, Verdict.DUPLICATE):
+                    answers[upload].add(LogPosition(0, 0, reply.sequences[index], upload[1].base_version))
+                else:
+                    answers[upload].add(verdict)
+
+    async def run_operator():
+        while True:
+            await asyncio.sleep(random.uniform(0, 0.1))
+            with contextlib.suppress(StoreUnavailableError):
+                is_rollback = random.random() < 0.1
+                await (
+                    roll_back(harness.config, stores, 1)
+                    if is_rollback
+                    else publish_now(harness.config, stores)
+                )
+
+    tasks += [harness.start_task(run_operator()) for _ in range(2)]
+    await asyncio.gather(*(run_gateway() for _ in range(4)))
+    for task in tasks:
+        await cancel_task(task)
+    await asyncio.gather(*late_calls)
+    await harness.stores.control.commit(expected={}, puts={"barrier": b""})  # Follows any cancelled commit.
+    latest_version = (await harness.publish()).model.version
+
+    logged_ids = await harness.read_logged_ids()
+    assert len(set(logged_ids)) == len(logged_ids)
+    positions, indeterminate_ids = {}, set()
+    for (_, request), upload_answers in answers.items():
+        if None in upload_answers:
+            indeterminate_ids.add(request.upload_id)
+        for position in (answer for answer in upload_answers if isinstance(answer, LogPosition)):
+            assert request.upload_id not in positions, "two positions or two payloads under one identifier"
+            assert upload_answers.isdisjoint({Verdict.STALE, Verdict.CONFLICT})
+            positions[request.upload_id] = position
+    assert len(positions) > 10
+    assert set(positions) <= set(logged_ids) <= set(positions) | indeterminate_ids
+    outcomes = await harness.fetch_outcomes(positions.values())
+    assert {outcome.status for outcome in outcomes} <= {OutcomeStatus.COUNTED, OutcomeStatus.STALE}
+    outcome_counts = Counter((outcome.status, outcome.version) for outcome in outcomes)
+    reports = [await audit_version(harness.stores, version) for version in range(1, latest_version + 1)]
+    for report in reports:
+        assert report.is_match
+        assert report.max_uploads_per_device <= 2
+        assert report.counted_upload_count >= outcome_counts[OutcomeStatus.COUNTED, report.version]
+        assert report.stale_upload_count >= outcome_counts[OutcomeStatus.STALE, report.version]
+    assert sum(report.counted_upload_count + report.stale_upload_count for report in reports) == len(
+        logged_ids
+    )
+
+
+async def test_gateway_uses_a_cold_node_and_returns_to_the_preferred_one(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    appending_nodes = []
+
+    def start_recording_aggregator(index):
+        async def record_append(name, keywords, call):
+            if is_writing(keywords, "/segments/"):
+                appending_nodes.append(index)
+            return await call()
+
+        harness.start_aggregator(index, intercept_stores(harness.stores, record_append))
+
+    start_recording_aggregator(2)
+    positions = await harness.submit_all([create_upload()])
+    assert appending_nodes == [2]
+    start_recording_aggregator(0)
+
+    async def is_served_by_first_node():
+        positions.append(await harness.submit(create_upload()))
+        return appending_nodes[-1] == 0
+
+    await wait_until(is_served_by_first_node)
+    await harness.assert_counted_once(positions)
+
+
+async def test_temporary_refusal_after_an_unanswered_attempt_is_reported_as_indeterminate(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    is_appending, is_released = asyncio.Event(), asyncio.Event()
+
+    async def hold_append(name, keywords, call):
+        if is_writing(keywords, "/segments/"):
+            is_appending.set()
+            await is_released.wait()
+        return await call()
+
+    async def report_full_store(name, keywords, call):
+        return 1.0 if name == "get_usage_fraction" else await call()
+
+    harness.start_aggregator(0, intercept_stores(harness.stores, hold_append))
+    harness.start_aggregator(1, intercept_stores(harness.stores, report_full_store))
+    while not is_appending.is_set():
+        upload = create_upload()
+        answer = await harness.submit_once(upload, harness.create_client())
+    assert answer is RefusalCode.UNAVAILABLE
+    is_released.set()
+    assert await wait_until(harness.read_logged_ids) == [upload[1].upload_id]

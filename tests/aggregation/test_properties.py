@@ -1,0 +1,144 @@
+"""The verdict rules against a one-upload-at-a-time model, and the decoders against arbitrary bytes."""
+
+import contextlib
+import struct
+import zlib
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from splitrank.aggregation import index as index_module
+from splitrank.aggregation.clock import ClusterTime
+from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.index import UploadIndex
+from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
+from splitrank.aggregation.transport import AppendReply, AppendRequest
+from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
+from splitrank.aggregation.verdicts import Policy, Quota, Verdict, judge_uploads
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import UploadKind, UploadRequest
+from tests.aggregation.harness import create_table, create_upload
+
+identifiers = st.integers(0, 4).map(lambda number: (number << 61 | number).to_bytes(16, "big"))
+requests = st.builds(
+    UploadRequest,
+    st.just(b""),
+    identifiers,
+    st.integers(0, 5),
+    st.sampled_from(UploadKind),
+    st.sampled_from([b"\x00", b"\x01", b"\x00", b"\x0f", b"\x10", b""]),
+)
+batches = st.lists(st.tuples(identifiers, requests), max_size=12)
+
+
+def judge_by_model(device_id, request, log, policy):
+    """Return the verdict by the table in docs/aggregation.md. `log` holds (sequence, device_id, request)."""
+    head = policy.head
+    if 1 <= request.base_version < head.expiry_floor:
+        return Verdict.EXPIRED, None
+    entries = [(sequence, logged) for sequence, owner, logged in log if owner == device_id]
+    for sequence, logged in entries:
+        if logged.upload_id == request.upload_id and sequence > head.deleted_sequence:
+            return (Verdict.DUPLICATE, sequence) if logged == request else (Verdict.CONFLICT, None)
+    if 1 <= request.base_version < head.staleness_floor:
+        return Verdict.STALE, None
+    if request.base_version not in policy.privacy_by_version:
+        return Verdict.UNKNOWN_VERSION, None
+    if len(request.payload) != 1 or request.payload[0] >= (16 if request.kind == UploadKind.DELTA else 2):
+        return Verdict.MALFORMED, None
+    if policy.is_store_full:
+        return Verdict.STORE_FULL, None
+    if any(sum(sequence > after for sequence, _ in entries) >= limit for after, limit in policy.quotas):
+        return Verdict.RATE_LIMITED, None
+    log.append((head.sequence + 1, device_id, request))
+    return Verdict.ACCEPTED, head.sequence + 1
+
+
+@given(st.lists(st.tuples(batches, st.integers(0, 3), st.integers(0, 9)), max_size=24))
+def test_verdicts_equal_those_of_the_sequential_model(rounds):
+    with (
+        pytest.MonkeyPatch.context() as patch
+    ):  # Small runs, so that a few uploads exercise merges and drops.
+        patch.setattr(index_module, "_MIN_RUN_LENGTH", 1)
+        patch.setattr(index_module, "MAX_RUN_LENGTH", 6)
+        index, log, sequence = UploadIndex(), [], 0
+        for round_index, (uploads, unfolded_count, fullness) in enumerate(rounds):
+            deleted_sequence = max(sequence - 5, 0)
+            head = Head(0, sequence, 0, deleted_sequence, 0, round_index // 5, round_index // 10)
+            quotas = (Quota(max(sequence - unfolded_count, 0), 2), Quota(deleted_sequence, 3))
+            policy = Policy(head, dict.fromkeys(range(1, 5), DEFAULT_PRIVACY), quotas, fullness == 9)
+            index.drop_through(deleted_sequence)
+            table = create_table(uploads)
+            judgment = judge_uploads(table, index, policy)
+            actual = [
+                (verdict, batch if verdict in (Verdict.ACCEPTED, Verdict.DUPLICATE) else None)
+                for verdict, batch in zip(
+                    judgment.verdicts.tolist(), judgment.sequences.tolist(), strict=True
+                )
+            ]
+            assert actual == [judge_by_model(*upload, log, policy) for upload in uploads]
+            if accepted := table.select_rows(judgment.verdicts == Verdict.ACCEPTED):
+                sequence += 1
+                index.add_segment(Segment(sequence, [len(accepted)], accepted))
+
+
+@given(st.lists(st.integers(1, 4), min_size=1, max_size=8), st.data())
+def test_slice_of_a_merged_segment_equals_the_merge_of_those_batches(batch_sizes, data):
+    segments = [
+        Segment(sequence, [size], create_table([create_upload() for _ in range(size)]))
+        for sequence, size in enumerate(batch_sizes, start=1)
+    ]
+    after = data.draw(st.integers(0, len(segments) - 1))
+    through = data.draw(st.integers(after + 1, len(segments) + 2))
+    assert merge_segments(segments).slice_batches(after, through) == merge_segments(segments[after:through])
+
+
+_TABLE = UploadTable(ROW_STRUCT.pack(bytes(16), bytes(16), 1, 0), [b"\x03"])
+MESSAGES = [
+    AppendRequest(0, 1, _TABLE),
+    AppendReply("", 0, b"\x00", [1]),
+    Head(),
+    Segment(1, [1], _TABLE),
+    Seal(1, 1, [BaseSum(1, 1, 0, 0, [3, -4])]),
+    ClusterTime(1.5, 1),
+]
+
+
+@pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
+@given(st.data())
+def test_corruption_is_always_detected(message, data):
+    encoded = bytearray(encode_message(message))
+    assert decode_message(bytes(encoded), type(message)) == message
+    offset = data.draw(st.integers(0, len(encoded) - 1))
+    encoded[offset] ^= data.draw(st.integers(1, 255))
+    for corrupted in (encoded, encoded[:offset]):
+        with pytest.raises(ProtocolError):
+            decode_message(bytes(corrupted), type(message))
+
+
+@pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
+@given(st.integers(0, 60), st.integers(0, 3), st.binary(max_size=6))
+def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, removed_count, inserted):
+    body = msgspec.msgpack.encode(message)
+    body = body[:offset] + inserted + body[offset + removed_count :]
+    with contextlib.suppress(ProtocolError):
+        decoded = decode_message(
+            b"\x01" + struct.pack("<II", len(body), zlib.crc32(body)) + body, type(message)
+        )
+        assert type(decoded) is type(message)
+        if isinstance(decoded, AppendRequest):
+            policy = Policy(Head(), {1: DEFAULT_PRIVACY}, (Quota(0, 1),), is_store_full=False)
+            assert len(judge_uploads(decoded.uploads, UploadIndex(), policy).verdicts) == len(decoded.uploads)
+
+
+def test_no_two_one_byte_payloads_share_a_checksum():
+    uploads = [create_upload(payload=bytes([byte]), kind=kind) for byte in range(256) for kind in UploadKind]
+    assert len(set(create_table(uploads).compute_payload_checksums())) == len(uploads)
+
+
+def test_unknown_format_version_names_the_remedy():
+    with pytest.raises(ProtocolError, match=r"format 0x02.*same SplitRank release"):
+        decode_message(b"\x02" + encode_message(Head())[1:], Head)
