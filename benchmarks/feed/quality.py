@@ -1,0 +1,95 @@
+"""Feed quality before and after federated training, and what the model adds to the server's slates.
+
+python -m benchmarks.feed.quality --seeds 1 2 3
+"""
+
+import argparse
+import itertools
+import json
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from benchmarks.feed.sessions import Experiment, SlateSource, create_claims
+from benchmarks.feed.shop import Shop
+from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
+from splitrank.model.weights import WEIGHT_COUNT, Weights, create_initial_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta, sum_payloads
+from splitrank.simulation.workload import CatalogKnobs
+
+BUFFER_SIZE = 1000
+FIRST_TRAINING_USER = 1_000_000  # Measured users are held out.
+
+
+def train_weights(shop: Shop, version_count: int) -> Weights:
+    """Fold one buffer of randomized uploads for each version, planning pages for each as a cluster does."""
+    weights, optimizer_state = create_initial_weights(), INITIAL_OPTIMIZER_STATE
+    user_indexes = itertools.count(FIRST_TRAINING_USER)
+    for version in range(1, version_count + 1):
+        experiment = Experiment(shop, shop.open_index(weights), weights)
+        uploads = []
+        while len(uploads) < BUFFER_SIZE:
+            user_index = next(user_indexes)
+            for session_index, examples in enumerate(experiment.run_user(user_index, Counter())):
+                # A device uploads once for each base version, so each session stands for another device.
+                device_id = create_claims(shop, user_index).device_id[:-1] + bytes([session_index])
+                delta = examples.compute_delta(weights, shop.feature_space)
+                uploads.append((device_id, randomize_delta(delta, DEFAULT_PRIVACY, device_id, version)))
+        integer_sum = sum_payloads(uploads, DEFAULT_PRIVACY, version, WEIGHT_COUNT)
+        delta_sum = DeltaSum(0, len(uploads), integer_sum, compute_delta_scale(DEFAULT_PRIVACY))
+        weights, optimizer_state = fold_deltas(
+            weights, optimizer_state, [delta_sum], create_update_rule(BUFFER_SIZE)
+        )
+    return weights
+
+
+def measure_source(shop: Shop, source: SlateSource, weights: Weights, user_count: int) -> dict[str, float]:
+    figures = Experiment(shop, source, weights).measure_feed(user_count)
+    server_order = Experiment(shop, source, weights, is_reranking_enabled=False).measure_feed(user_count)
+    figures["server_order_lift"] = server_order["feed_lift"]
+    figures["server_order_categories_in_8_tiles"] = server_order["categories_in_8_tiles"]
+    figures["rerank_lift"] = figures["tap_rate"] / server_order["tap_rate"]
+    return {name: round(value, 3) for name, value in figures.items()}
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--items", type=int, default=1_000_000)
+    parser.add_argument("--categories", type=int, default=100)
+    parser.add_argument("--category-skew", type=float, default=1.0)
+    parser.add_argument("--users", type=int, default=300, help="measured users, with 3 sessions each")
+    parser.add_argument("--versions", type=int, default=10, help="versions to train, of 1,000 uploads each")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--directory", type=Path, help="keeps imported catalogs between runs")
+    return parser
+
+
+def open_shop(arguments: argparse.Namespace, temporary_directory: str, seed: int) -> Shop:
+    knobs = CatalogKnobs(
+        item_count=arguments.items,
+        category_count=arguments.categories,
+        category_zipf_exponent=arguments.category_skew,
+    )
+    return Shop(arguments.directory or Path(temporary_directory), knobs, seed)
+
+
+def main() -> None:
+    arguments = create_parser(__doc__).parse_args()
+    for seed in arguments.seeds:
+        with tempfile.TemporaryDirectory() as directory:
+            shop = open_shop(arguments, directory, seed)
+            initial = create_initial_weights()
+            cases = {"initial model": (initial, initial)}
+            if arguments.versions:
+                learned = train_weights(shop, arguments.versions)
+                cases["learned on the device only"] = initial, learned
+                cases["learned on the device and in the slates"] = learned, learned
+            for case, (server_weights, device_weights) in cases.items():
+                figures = measure_source(
+                    shop, shop.open_index(server_weights), device_weights, arguments.users
+                )
+                print(json.dumps({"seed": seed, "case": case, **figures}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
