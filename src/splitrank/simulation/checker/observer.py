@@ -1,6 +1,7 @@
 """Turns the callbacks of a real `Device` into history records."""
 
 import time
+from collections.abc import Callable
 from functools import lru_cache
 
 import numpy as np
@@ -38,19 +39,22 @@ def _create_sample(ranking: Ranking) -> RankSample:
 
 
 class DeviceRecorder(Observer):
-    def __init__(self, checker: PartChecker, device: int) -> None:
+    def __init__(self, checker: PartChecker, device: int, get_time: Callable[[], float] = time.time) -> None:
         self._checker = checker
+        self._get_time = get_time
         self._device = device
 
     def on_install(self, cache: Cache) -> None:
-        self._checker.record(Install(self._device, time.time(), *_describe_model(cache), cache.feature_space))
+        self._checker.record(
+            Install(self._device, self._get_time(), *_describe_model(cache), cache.feature_space)
+        )
 
     def on_rank(self, ranking: Ranking) -> None:
         is_sampled = not ranking.is_reranked or self._checker.should_sample_rank()
         self._checker.record(
             Rank(
                 self._device,
-                time.time(),
+                self._get_time(),
                 *_describe_model(ranking.cache),
                 ranking.cache.feature_space,
                 ranking.history_feature_space,
@@ -63,7 +67,7 @@ class DeviceRecorder(Observer):
         self._checker.record(
             Train(
                 self._device,
-                time.time(),
+                self._get_time(),
                 upload.upload_id,
                 int(upload.kind),
                 upload.base_version,
@@ -77,4 +81,4 @@ class DeviceRecorder(Observer):
     def record_queue(self, queue: UploadQueue) -> None:
         """Call it after each start of the app, with the queue that the device loaded."""
         upload_ids = tuple(upload.upload_id for upload in queue.queued)
-        self._checker.record(QueueSnapshot(self._device, time.time(), upload_ids))
+        self._checker.record(QueueSnapshot(self._device, self._get_time(), upload_ids))

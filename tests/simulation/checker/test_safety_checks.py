@@ -1,0 +1,434 @@
+"""Each test plants one violation in a correct history, and expects exactly the checks that it breaks to fail."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
+from splitrank.protocol.messages import (
+    SYNC_PATH,
+    UPLOADS_PATH,
+    Outcome,
+    OutcomeStatus,
+    SyncRequest,
+    SyncResponse,
+    UploadRequest,
+    UploadResponse,
+)
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.versions import VersionKind
+from splitrank.simulation.checker.findings import Check
+from splitrank.simulation.checker.records import (
+    Exchange,
+    Install,
+    Origin,
+    QueueSnapshot,
+    Rank,
+    StateChange,
+    Train,
+    Transition,
+)
+from splitrank.simulation.checker.verdict import CheckStatus
+from tests.support.scripted_gateway import create_refusal
+
+LAST_VERSION = 8
+
+
+def list_failed_checks(run):
+    return {name for name, result in run.evaluate().checks.items() if result.status == CheckStatus.FAILED}
+
+
+def find_index(run, record_type, is_match=lambda record: True, *, is_last=False):
+    indexes = [i for i, record in enumerate(run.records) if type(record) is record_type and is_match(record)]
+    return indexes[-1 if is_last else 0]
+
+
+def change_record(run, record_type, is_match=lambda record: True, *, is_last=False, **changes):
+    index = find_index(run, record_type, is_match, is_last=is_last)
+    run.records[index] = replace(run.records[index], **changes)
+
+
+def is_acknowledgment(exchange):
+    return exchange.path == UPLOADS_PATH and exchange.status == 200
+
+
+def is_slate(exchange):
+    return exchange.path == SYNC_PATH and exchange.status == 200
+
+
+def has_counted_outcome(exchange):
+    outcomes = split_frame(exchange.response, SyncResponse)[0].outcomes if is_slate(exchange) else ()
+    return [outcome.status for outcome in outcomes] == [OutcomeStatus.COUNTED]
+
+
+def get_last_acknowledgment(run):
+    return run.records[find_index(run, Exchange, is_acknowledgment, is_last=True)]
+
+
+def change_request(exchange, **changes):
+    request = decode_frame(exchange.request, SyncRequest if exchange.path == SYNC_PATH else UploadRequest)
+    return replace(exchange, request=encode_frame(replace(request, **changes)))
+
+
+def change_response(exchange, **changes):
+    response, groups = split_frame(exchange.response, SyncResponse if is_slate(exchange) else UploadResponse)
+    return replace(exchange, response=encode_frame(replace(response, **changes)) + groups)
+
+
+def refuse(exchange, code):
+    status, body = create_refusal(code)
+    return replace(exchange, status=status, response=body)
+
+
+def replay_sync(run, is_match, **response_changes):
+    exchange = run.records[find_index(run, Exchange, is_match)]
+    run.records.append(replace(change_response(exchange, **response_changes), origin=Origin.REPLAY))
+
+
+def change_last_tally(run, delta_count_change):
+    (tally,) = run.manifests[-1].tallies
+    tally = replace(tally, delta_count=tally.delta_count + delta_count_change)
+    run.manifests[-1] = replace(run.manifests[-1], tallies=(tally,))
+
+
+def change_last_weights(run, weights):
+    encoded = np.asarray(weights, "<f4").tobytes()
+    model = replace(run.manifests[-1].model, weights=encoded, weights_digest=compute_digest(encoded))
+    run.manifests[-1] = replace(run.manifests[-1], model=model)
+
+
+def get_last_weights(run):
+    return np.frombuffer(run.manifests[-1].model.weights, "<f4").copy()
+
+
+def add_rollback(run, **changes):
+    source = run.manifests[4]
+    fields = {
+        "model": replace(source.model, version=LAST_VERSION + 1),
+        "kind": VersionKind.ROLLBACK,
+        "parent_version": LAST_VERSION,
+        "source_version": source.model.version,
+        "min_base_version": LAST_VERSION + 1,
+        "tallies": (),
+        "optimizer_state": b"",
+    }
+    run.manifests.append(replace(run.manifests[-1], **fields | changes))
+
+
+def test_correct_history_passes_and_exercises_the_checks(run):
+    verdict = run.evaluate()
+    statuses = {name: result.status for name, result in verdict.checks.items()}
+    assert statuses == {check.name: CheckStatus.PASSED for check in Check} | {"D2": CheckStatus.NOT_EXERCISED}
+    assert "D2" in verdict.not_exercised
+    assert verdict.details["recomputed_version_count"] == 5
+    assert verdict.details["stale_upload_count"] == 3
+    assert [row["lag"] for row in verdict.details["coefficients"]] == [0, 1]
+
+
+def test_empty_history_exercises_no_check(run):
+    run.records, run.manifests = [], []
+    verdict = run.evaluate()
+    assert {result.status for result in verdict.checks.values()} == {CheckStatus.NOT_EXERCISED}
+    assert verdict.metrics == {"safety_violation_count": 0}
+
+
+def test_u1_acknowledged_upload_missing_from_its_version(run):
+    change_last_tally(run, -1)
+    assert list_failed_checks(run) == {"U1"}
+
+
+def test_u1_receipt_forgotten(run):
+    replay_sync(run, has_counted_outcome, outcomes=(Outcome(OutcomeStatus.INVALID_RECEIPT, 0),))
+    assert list_failed_checks(run) == {"U1"}
+
+
+def test_u2_buffer_never_published(run):
+    run.manifests.pop()
+    assert list_failed_checks(run) == {"U2"}
+    assert run.evaluate().metrics["unresolved_upload_count"] == 6
+
+
+def test_u2_two_gateways_disagree(run):
+    replay_sync(run, has_counted_outcome, outcomes=(Outcome(OutcomeStatus.STALE, 2),))
+    assert list_failed_checks(run) == {"U2"}
+
+
+def test_u2_log_range_folded_again(run):
+    add_rollback(run, log_ends=(1,))
+    assert "U2" in list_failed_checks(run)
+
+
+def test_u3_retry_counted_twice(run):
+    change_last_tally(run, +1)
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_u3_replay_appended_again(run):
+    other_receipt = decode_frame(
+        run.records[find_index(run, Exchange, is_acknowledgment)].response, UploadResponse
+    )
+    replay = change_response(get_last_acknowledgment(run), receipt=other_receipt.receipt)
+    run.records.append(replace(replay, origin=Origin.REPLAY))
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_u3_second_payload_reported_as_saved(run):
+    run.records.append(
+        replace(change_request(get_last_acknowledgment(run), payload=b"\xff"), origin=Origin.DEFECT)
+    )
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_u3_counted_upload_answered_as_stale(run):
+    replay = refuse(run.records[find_index(run, Exchange, is_acknowledgment)], RefusalCode.STALE)
+    run.records.append(replace(replay, origin=Origin.REPLAY, end_time=9999.0))
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_u3_new_identifier_for_a_retry(run):
+    run.records.append(
+        refuse(change_request(get_last_acknowledgment(run), upload_id=bytes(16)), RefusalCode.OVERLOADED)
+    )
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_upload_without_an_answer_may_be_counted_once(run):
+    index = find_index(run, Exchange, is_acknowledgment, is_last=True)
+    run.records[index] = replace(run.records[index], status=0, response=b"")
+    assert list_failed_checks(run) == set()
+    assert run.evaluate().details["unverifiable_version_count"] == 1
+    change_last_tally(run, +1)
+    assert list_failed_checks(run) == {"U3"}
+
+
+def test_u4_identifier_reused(run):
+    run.records.append(run.records[find_index(run, Train)])
+    assert list_failed_checks(run) == {"U4"}
+
+
+def test_u4_distinct_upload_refused_as_a_conflict(run):
+    attempt = refuse(change_request(get_last_acknowledgment(run), upload_id=bytes(16)), RefusalCode.CONFLICT)
+    run.records.append(replace(attempt, origin=Origin.REPLAY))
+    assert list_failed_checks(run) == {"U4"}
+
+
+def test_u5_one_weight_is_off(run):
+    weights = get_last_weights(run)
+    weights[40] += 1e-5
+    change_last_weights(run, weights)
+    assert list_failed_checks(run) == {"U5"}
+
+
+def test_u5_uploads_tallied_but_not_applied(run):
+    change_last_weights(run, np.frombuffer(run.manifests[-2].model.weights, "<f4"))
+    assert list_failed_checks(run) == {"U5"}
+
+
+def test_u6_counting_version_was_visible_before_the_send(run):
+    exchange = change_response(run.records[find_index(run, Exchange, is_slate)], model_version=LAST_VERSION)
+    run.records.append(replace(exchange, origin=Origin.REPLAY))
+    assert list_failed_checks(run) == {"U6"}
+
+
+def test_u6_trained_on_other_weights_than_claimed(run):
+    change_record(run, Train, weights_digest=run.manifests[1].model.weights_digest)
+    assert list_failed_checks(run) == {"U6"}
+
+
+def test_u7_fresh_upload_refused_as_stale(run):
+    attempt = refuse(change_request(get_last_acknowledgment(run), upload_id=bytes(16)), RefusalCode.STALE)
+    run.records.append(replace(attempt, origin=Origin.REPLAY))
+    assert list_failed_checks(run) == {"U7"}
+
+
+def test_u7_refusal_a_day_after_supersession_is_truthful(run):
+    attempt = refuse(change_request(get_last_acknowledgment(run), upload_id=bytes(16)), RefusalCode.STALE)
+    run.records.append(
+        replace(attempt, origin=Origin.REPLAY, end_time=run.manifests[-1].published_at + 86400)
+    )
+    assert list_failed_checks(run) == set()
+
+
+def test_u7_counted_upload_reported_as_stale(run):
+    index = find_index(run, Exchange, has_counted_outcome)
+    run.records[index] = change_response(run.records[index], outcomes=(Outcome(OutcomeStatus.STALE, 2),))
+    assert list_failed_checks(run) == {"U7"}
+
+
+def test_u7_fold_raises_min_base_version(run):
+    run.manifests[-1] = replace(run.manifests[-1], min_base_version=LAST_VERSION)
+    assert "U7" in list_failed_checks(run)
+
+
+def test_u8_refused_upload_is_counted(run):
+    index = find_index(run, Exchange, is_acknowledgment, is_last=True)
+    run.records[index] = refuse(run.records[index], RefusalCode.MALFORMED)
+    assert list_failed_checks(run) == {"U3", "U8"}
+
+
+def test_u8_definitive_refusal_after_the_commit(run):
+    run.records.append(
+        replace(refuse(get_last_acknowledgment(run), RefusalCode.MALFORMED), origin=Origin.REPLAY)
+    )
+    assert list_failed_checks(run) == {"U8"}
+
+
+def test_u8_queue_lost_in_a_restart(run):
+    change_record(run, QueueSnapshot, lambda snapshot: snapshot.upload_ids, upload_ids=())
+    assert list_failed_checks(run) == {"U8"}
+
+
+@pytest.mark.parametrize(
+    ("transition", "expected"), [(Transition.RESTART, {"V1"}), (Transition.STORAGE_REPLACED, set())]
+)
+def test_v1_older_version_installed(run, transition, expected):
+    install = run.records[find_index(run, Install)]
+    run.records += [StateChange(install.device, 9000.0, transition), install]
+    assert list_failed_checks(run) == expected
+
+
+def test_v2_one_number_with_two_contents(run):
+    change_record(run, Install, weights_digest=bytes(16))
+    assert list_failed_checks(run) == {"V2"}
+
+
+def test_v2_two_publishers_use_one_parent(run):
+    add_rollback(run, parent_version=LAST_VERSION - 1)
+    assert list_failed_checks(run) == {"V2"}
+
+
+def test_v3_announced_version_disappears(run):
+    replay_sync(run, is_slate, model_version=LAST_VERSION + 1)
+    assert list_failed_checks(run) == {"V3"}
+
+
+def test_v3_first_version_garbage_collected(run):
+    run.manifests.pop(0)
+    assert "V3" in list_failed_checks(run)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({}, set()),
+        ({"source_version": 6}, {"V4"}),
+        ({"min_base_version": 7}, {"V4"}),
+        ({"optimizer_state": b"momentum"}, {"V4"}),
+    ],
+)
+def test_v4_rollback(run, changes, expected):
+    add_rollback(run, **changes)
+    assert list_failed_checks(run) == expected
+
+
+@pytest.mark.parametrize("field", ["slate_feature_space", "history_feature_space"])
+def test_d1_tags_differ(run, field):
+    change_record(run, Rank, **{field: b"C" * 16})
+    assert list_failed_checks(run) == {"D1"}
+
+
+def test_d1_order_does_not_follow_from_the_model(run):
+    sample = run.records[find_index(run, Rank, is_last=True)].sample
+    unselected = [index for index in range(8) if index not in sample.selected_indexes]
+    change_record(run, Rank, is_last=True, sample=replace(sample, selected_indexes=tuple(unselected)))
+    assert list_failed_checks(run) == {"D1"}
+
+
+def test_d1_training_examples_of_another_space(run):
+    change_record(run, Train, example_feature_space=b"C" * 16)
+    assert list_failed_checks(run) == {"D1"}
+
+
+@pytest.mark.parametrize(("indexes", "expected"), [((0, 1, 2), set()), ((0, 2, 1), {"D2"})])
+def test_d2_fallback_order(run, indexes, expected):
+    sample = replace(run.records[find_index(run, Rank)].sample, selected_indexes=indexes)
+    change_record(run, Rank, is_reranked=False, sample=sample)
+    assert list_failed_checks(run) == expected
+    assert run.evaluate().checks["D2"].checked_count == 1
+
+
+@pytest.mark.parametrize(
+    "plant",
+    [
+        lambda exchange: replace(exchange, request=exchange.request + b"item-7"),
+        lambda exchange: replace(exchange, path="/v1/telemetry"),
+        lambda exchange: change_request(exchange, token=bytes(126) + b"item-7"),
+        lambda exchange: replace(
+            exchange,
+            request_head=b"POST /v1/sync HTTP/1.1\r\nHost: a.test\r\nContent-Type: application/x-splitrank\r\n"
+            b"Content-Length: 9\r\nX-Last-Tap: item-7\r\n\r\n",
+        ),
+    ],
+    ids=["trailer", "endpoint", "padding", "header"],
+)
+def test_p1_event_in_a_request(run, plant):
+    exchange = run.records[find_index(run, Exchange, is_slate, is_last=True)]
+    run.records.append(plant(replace(exchange, status=0, response=b"")))
+    assert list_failed_checks(run) == {"P1"}
+
+
+@pytest.mark.parametrize(
+    "changes", [{"slate_counter": 37}, {"catalog_revision": 37}, {"receipts": (b"item-7",)}]
+)
+def test_p2_behaviour_encoded_in_a_sync_field(run, changes):
+    exchange = run.records[find_index(run, Exchange, is_slate, is_last=True)]
+    run.records.append(change_request(replace(exchange, status=0, response=b""), **changes))
+    assert list_failed_checks(run) == {"P2"}
+
+
+def test_p3_delta_not_clipped(run):
+    size = len(run.records[find_index(run, Train)].clipped_delta) // 4
+    change_record(run, Train, clipped_delta=np.full(size, 3.0, "<f4").tobytes())
+    assert list_failed_checks(run) == {"P3"}
+
+
+def test_p3_fresh_noise_in_a_retry(run):
+    exchange = get_last_acknowledgment(run)
+    payload = bytes([decode_frame(exchange.request, UploadRequest).payload[0] ^ 2])
+    run.records.append(refuse(change_request(exchange, payload=payload), RefusalCode.CONFLICT))
+    assert list_failed_checks(run) == {"P3"}
+
+
+def test_p5_queue_flushed_after_withdrawal(run):
+    index = find_index(run, Exchange, is_acknowledgment, is_last=True)
+    exchange = run.records[index]
+    run.records.insert(
+        index, StateChange(exchange.device, exchange.intended_time - 1e-3, Transition.CONSENT_WITHDRAWN)
+    )
+    assert list_failed_checks(run) == {"P5"}
+
+
+def test_p5_outcome_of_another_device(run):
+    exchange = change_request(run.records[find_index(run, Exchange, has_counted_outcome)], token=bytes(126))
+    run.records.append(replace(exchange, origin=Origin.PROBE))
+    assert list_failed_checks(run) == {"P5"}
+
+
+def test_l3_weight_is_not_finite(run):
+    change_last_weights(run, get_last_weights(run) * np.nan)
+    assert list_failed_checks(run) == {"L3", "U5"}
+
+
+def test_l3_invalid_payload_acknowledged(run):
+    exchange = change_request(get_last_acknowledgment(run), upload_id=bytes(16), payload=b"\xff")
+    run.records.append(replace(change_response(exchange, upload_id=bytes(16)), origin=Origin.DEFECT))
+    change_last_tally(run, +1)
+    assert "L3" in list_failed_checks(run)
+
+
+def test_l3_truncated_request_accepted(run):
+    exchange = get_last_acknowledgment(run)
+    run.records.append(replace(exchange, request=exchange.request[:-1], origin=Origin.DEFECT))
+    assert list_failed_checks(run) == {"L3"}
+
+
+def test_l3_one_device_exceeds_its_share_of_a_version(run):
+    run.settings = replace(run.settings, max_uploads_per_device_version=1)  # Late uploaders have two.
+    assert list_failed_checks(run) == {"L3"}
+
+
+@pytest.mark.parametrize("changes", [{"group_scores": b""}, {"model": None}, {"feature_space": b"C" * 16}])
+def test_s4_success_without_a_usable_slate(run, changes):
+    replay_sync(run, is_slate, **changes)
+    assert list_failed_checks(run) == {"S4"}
