@@ -43,6 +43,8 @@ ServerFaultKind = Literal[
     "disk_slow",
     "rolling_restart",
     "server_clock_step",
+    "empty_disk",  # Kill the target, erase its disk, and start it after `duration_s`.
+    "old_disk",  # Copy the target's store, and restart it from that copy after `duration_s`.
 ]
 Target = Literal[
     "random",

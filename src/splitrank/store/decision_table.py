@@ -31,6 +31,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     members: tuple[GroupMember, ...] = ()  # The group as this node last saw it, from its disk.
     is_damaged: bool = False  # etcd exits at every start.
     has_free_space: bool = True
+    group_token: str = ""  # Random. A new group takes its first node's, so it never repeats an old identity.
     state: str = ""  # For the operator.
 
 
@@ -89,7 +90,9 @@ def decide_without_quorum(
         return _NO_SPACE
     # A member becomes a voter only after a majority has recorded it, so the union misses no voter.
     recorded_names = {member.name for report in answers.values() for member in report.members}
-    required_names = recorded_names if any(_is_recorded_voter(answers, key) for key in logs) else set(reports)
+    is_recorded = len(recorded_names) >= get_quorum_size(len(reports))
+    is_recorded &= any(_is_recorded_voter(answers, node_name) for node_name in logs)
+    required_names = recorded_names if is_recorded else set(reports)
     if (silent_names := sorted(required_names - answers.keys())) and not (accept_data_loss and logs):
         cause = f"no answer from {', '.join(silent_names)}, which may hold acknowledged writes"
         return _wait_for_override(cause) if logs else Decision(Action.WAIT, f"{cause}; start every node")

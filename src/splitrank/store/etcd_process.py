@@ -1,14 +1,12 @@
 """One member's etcd process and its files."""
 
 import asyncio
-import contextlib
 import os
 import platform
-import secrets
 import shutil
 import sys
 import tempfile
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -24,7 +22,7 @@ from splitrank.store.etcd import WRITE_BARRIER_KEY
 from splitrank.store.etcd_client import EtcdClient
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.placement import get_client_url, get_peer_url
-from splitrank.store.raft_log import RaftLog, list_segments, read_raft_log
+from splitrank.store.raft_log import RaftLog, commit_whole_log, list_segments, read_raft_log
 from splitrank.store.records import STORE_FORMAT_VERSION
 
 _STOP_TIMEOUT_SECONDS = 3.0
@@ -106,7 +104,7 @@ class EtcdProcess:
             sync_directory(self.directory.parent)
             shutil.rmtree(erased_directory)
 
-    async def start(self, peer_urls: Mapping[str, str], *, is_new_group: bool = False) -> None:
+    async def start(self, peer_urls: Mapping[str, str], new_group_token: str = "") -> None:
         """Start serving. etcd reads the arguments only if the directory is empty."""
         address, listen_host = self._config.address, self._config.listen_host
         files = SecretFiles(self._config.secrets_directory)
@@ -123,25 +121,25 @@ class EtcdProcess:
                 "listen-client-urls": f"https://{listen_host}:{address.get_etcd_client_port(self._group_index)}",
                 "listen-peer-urls": f"https://{listen_host}:{address.get_etcd_peer_port(self._group_index)}",
                 "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-                "initial-cluster-state": "new" if is_new_group else "existing",
-                "initial-cluster-token": f"splitrank-{self._group_index}",
+                "initial-cluster-state": "new" if new_group_token else "existing",
+                "initial-cluster-token": new_group_token,
             }
         )
 
-    @contextlib.asynccontextmanager
-    async def run_alone(self) -> AsyncIterator[EtcdClient]:
-        """Run as the group's only member, on a private socket, and leave the write barrier set.
+    async def reseed_group(self) -> None:
+        """Make this stopped member its group's only one, and set the write barrier over a private socket.
 
         Until others have joined, a write would be acknowledged with a single copy.
         """
         name = self._config.name
+        if log := await self.read_log():
+            await asyncio.to_thread(commit_whole_log, self.directory, log.position[1])
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
             flags = {
                 # etcd takes a socket's name from the URL's host and port, relative to its directory.
                 "listen-client-urls": "unix://client:0",
                 "listen-peer-urls": "unix://peer:0",
                 "initial-cluster": f"{name}={get_peer_url(self._config.address, self._group_index)}",
-                "initial-cluster-token": secrets.token_hex(16),
                 "force-new-cluster": "true",
             }
             await self._spawn(flags, working_directory=socket_directory)
@@ -156,7 +154,6 @@ class EtcdProcess:
                         if not self.is_running:
                             raise
                 self.save_members((GroupMember(name, response.header.member_id, is_voter=True),))
-                yield client
             finally:
                 await client.close()
                 await self.stop()

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Self
 
 from splitrank.errors import SplitRankError
 
@@ -58,6 +59,12 @@ class Store(ABC):
 
     @abstractmethod
     async def close(self) -> None: ...
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
 
 def get_prefix_range(prefix: str) -> tuple[str, str]:

@@ -8,7 +8,7 @@ from splitrank.errors import SplitRankError
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, CorruptRecordError
 
 STORE_FORMAT_VERSION = 1
-SNAPSHOT_PAGE_SIZE = 200
+SNAPSHOT_PAGE_SIZE = 64
 _CHECKSUM = struct.Struct("<I")
 _FORMAT_BYTE = bytes([STORE_FORMAT_VERSION])
 

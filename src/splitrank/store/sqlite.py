@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import functools
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -26,7 +27,9 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 _Result = TypeVar("_Result")
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
+def _open_database(path: Path, is_read_only: bool) -> sqlite3.Connection:
+    if is_read_only:
+        return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro&immutable=1", uri=True)
     path.parent.mkdir(parents=True, exist_ok=True)
     # The switch to WAL mode ignores the busy timeout, so processes take turns to open the file.
     with path.with_name(f"{path.name}.lock").open("w") as lock_file:
@@ -46,8 +49,9 @@ def _open_database(path: Path) -> sqlite3.Connection:
 class _ConnectionThread:
     """A connection that is opened on first use, and the thread that owns it."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_read_only: bool) -> None:
         self._path = path
+        self._is_read_only = is_read_only
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
 
@@ -57,7 +61,7 @@ class _ConnectionThread:
     def _run_in_thread(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
         try:
             if self._connection is None:
-                self._connection = _open_database(self._path)
+                self._connection = _open_database(self._path, self._is_read_only)
             return query(self._connection)
         except (sqlite3.DatabaseError, OSError) as error:
             raise StoreUnavailableError(f"the store {self._path} is unavailable: {error}") from error
@@ -77,12 +81,15 @@ def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
 
 
 class SqliteStore(Store):
-    def __init__(self, path: Path, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
-        self._path = path
+    def __init__(
+        self, path: Path, quota_bytes: int = DEFAULT_QUOTA_BYTES, *, is_read_only: bool = False
+    ) -> None:
+        """`is_read_only` is for a file that nothing writes, such as a backup."""
+        self._create_thread = functools.partial(_ConnectionThread, path, is_read_only)
         self._quota_bytes = quota_bytes
         # Reads have their own connection, so that they never wait behind an fsync.
-        self._reader = _ConnectionThread(path)
-        self._writer = _ConnectionThread(path)
+        self._reader = self._create_thread()
+        self._writer = self._create_thread()
 
     async def get_value(self, key: str) -> bytes | None:
         return await self._reader.run_query(lambda connection: _read_value(connection, key))
@@ -126,7 +133,7 @@ class SqliteStore(Store):
         return value
 
     async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
-        reader = _ConnectionThread(self._path)
+        reader = self._create_thread()
         try:
             query = "SELECT key, record FROM records ORDER BY key"
             cursor = await reader.run_query(lambda connection: connection.execute(query))

@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
 from splitrank.store.placement import get_group_count
 from splitrank.store.reports import ReportClient
 
@@ -29,7 +30,10 @@ async def fetch_member_statuses(config: NodeConfig, *, accept_data_loss: bool = 
     client = ReportClient(config)
     try:
         groups = await asyncio.gather(
-            *(client.fetch_reports(index, accept_data_loss=accept_data_loss) for index in range(get_group_count(config)))
+            *(
+                client.fetch_reports(index, accept_data_loss=accept_data_loss)
+                for index in range(get_group_count(config))
+            )
         )
     finally:
         await client.close()
@@ -44,3 +48,16 @@ async def is_node_voting(config: NodeConfig) -> bool:
     """Return whether every member of this node votes, so that a rolling restart can take the next node."""
     statuses = await fetch_member_statuses(config)
     return all(status.is_voting for status in statuses if status.node_name == config.name)
+
+
+async def override_waiting_members(config: NodeConfig, timeout: float) -> None:
+    """Tell each group without a leader to go on with the nodes that answer, and wait for its leader."""
+    deadline = asyncio.get_running_loop().time() + timeout
+    while True:
+        statuses = await fetch_member_statuses(config, accept_data_loss=True)
+        led_groups = {status.group_index for status in statuses if status.state == "leader"}
+        if all(status.group_index in led_groups for status in statuses):
+            return
+        if asyncio.get_running_loop().time() > deadline:
+            raise SplitRankError(f"no leader after {timeout:g} s; `splitrank store status` shows the cause")
+        await asyncio.sleep(0.5)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -23,7 +24,6 @@ from splitrank.store.etcd_group import EtcdGroup
 from splitrank.store.etcd_process import EtcdProcess, find_etcd
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.placement import get_supervised_groups
-from splitrank.store.raft_log import commit_whole_log
 from splitrank.store.reports import ReportClient, serve_reports
 
 _RETRY_INTERVAL_SECONDS = 0.1
@@ -31,8 +31,9 @@ _MONITOR_INTERVAL_SECONDS = 0.5
 _ABSENCE_INTERVAL_SECONDS = 1.0
 _COMPACTION_INTERVAL_SECONDS = 60.0
 _INTEGRITY_RETRY_SECONDS = 10.0
+_ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _OVERRIDE_SECONDS = 15.0
-_DAMAGED_EXIT_COUNT = 2  # Exits in a row, without serving in between, after which the disk counts as damaged.
+_DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
 _TRANSIENT_ERRORS = (StoreUnavailableError, RpcError, OSError)
 
@@ -41,6 +42,14 @@ logger = logging.getLogger(__name__)
 
 def _describe_error(error: Exception) -> str:
     return str(error.details() if isinstance(error, RpcError) else error)
+
+
+def _has_leader(reports: dict[str, MemberReport | None]) -> bool:
+    return any(report and report.has_leader for report in reports.values())
+
+
+def _get_group_token(reports: dict[str, MemberReport | None]) -> str:
+    return next(report.group_token for report in reports.values() if report)
 
 
 class _MemberSupervisor:
@@ -53,8 +62,9 @@ class _MemberSupervisor:
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._state = "starting"
         self._is_admitted = self._has_leader = self._is_leader = False
-        self._exit_count = 0
-        self._retry_time = self._override_deadline = 0.0
+        self._exit_count = self._member_id = 0
+        self._retry_time = self._override_deadline = self._leader_time = 0.0
+        self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
         self._absence_counts: Counter[int] = Counter()
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
@@ -63,7 +73,7 @@ class _MemberSupervisor:
         self._state = state
 
     async def create_report(self, accept_data_loss: bool = False) -> MemberReport:
-        if accept_data_loss:
+        if accept_data_loss and not self._has_leader:
             self._override_deadline = time.monotonic() + _OVERRIDE_SECONDS
         has_leader = self._has_leader
         return MemberReport(
@@ -73,6 +83,7 @@ class _MemberSupervisor:
             members=self._members,
             is_damaged=self._exit_count >= _DAMAGED_EXIT_COUNT,
             has_free_space=self._is_admitted or self._process.has_free_space(),
+            group_token=self._group_token,
             state=self._state,
         )
 
@@ -89,55 +100,60 @@ class _MemberSupervisor:
             await self._process.stop()
             await self._group.store.close()
 
-    async def _decide(self) -> tuple[Decision, tuple[GroupMember, ...]]:
-        name = self._config.name
+    async def _fetch_reports(self) -> dict[str, MemberReport | None]:
         reports = await self._report_client.fetch_reports(self._group_index)
-        reports[name] = own_report = await self.create_report()
-        if any(report and report.has_leader for report in reports.values()):
-            if self._is_admitted:
-                return Decision(Action.WAIT, "the group has a leader"), ()
-            await self._group.commit_probe()
-            members = await self._group.list_members()
-            return decide_with_quorum(name, own_report, members), members
-        if own_report.is_damaged and time.monotonic() > self._retry_time:
-            self._exit_count -= 1  # The cause may have been repaired.
+        return {**reports, self._config.name: await self.create_report()}
+
+    def _decide_without_quorum(self, reports: dict[str, MemberReport | None]) -> Decision:
         accept_data_loss = time.monotonic() < self._override_deadline
-        return decide_without_quorum(name, reports, accept_data_loss=accept_data_loss), ()
+        return decide_without_quorum(self._config.name, reports, accept_data_loss=accept_data_loss)
 
     async def _start_if_safe(self) -> bool:
-        (action, reason), members = await self._decide()
+        name, peer_urls = self._config.name, self._group.peer_urls
+        if self._exit_count >= _DAMAGED_EXIT_COUNT and time.monotonic() > self._retry_time:
+            self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
+        reports = await self._fetch_reports()
+        members: tuple[GroupMember, ...] = ()
+        if _has_leader(reports):
+            await self._group.commit_probe()
+            members = await self._group.list_members()
+            action, reason = decide_with_quorum(name, await self.create_report(), members)
+        else:
+            action, reason = self._decide_without_quorum(reports)
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
         self._set_state(f"{action}: {reason}")
-        peer_urls = self._group.peer_urls
-        if action is Action.REBUILD:
+        self._bootstrap_token = _get_group_token(reports) if action is Action.BOOTSTRAP else ""
+        if action in (Action.BOOTSTRAP, Action.REBUILD):
             for member in members:
-                if member.name == self._config.name:
+                if member.name == name:
                     await self._group.remove_member(member.member_id)
             await asyncio.to_thread(self._process.erase)
             self._members, self._exit_count = (), 0
-            peer_urls = await self._group.add_learner(self._config.name)
-        elif action is Action.RESEED and (log := await self._process.read_log()):
+        if action is Action.REBUILD:
+            peer_urls = await self._group.add_learner(name)
+        elif action is Action.RESEED:
             self._override_deadline = 0.0
-            commit_whole_log(self._process.directory, log.position[1])
-            async with self._process.run_alone():
-                self._members = self._process.load_members()
-        await self._process.start(peer_urls, is_new_group=action is Action.BOOTSTRAP)
+            await self._process.reseed_group()
+            self._members = self._process.load_members()
+        await self._process.start(peer_urls, self._bootstrap_token)
         return True
 
     async def _monitor_until_exit(self) -> None:
-        self._is_admitted = True
+        self._is_admitted, self._leader_time = True, time.monotonic()
         self._absence_counts.clear()
+        check_interval = self._config.store.integrity_check_interval_seconds
         tasks = [
             asyncio.create_task(duty)
             for duty in (
                 self._process.wait_for_exit(),
                 self._repeat_duty(self._poll_status, _RETRY_INTERVAL_SECONDS),
+                self._repeat_duty(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._repeat_duty(self._follow_membership, _RETRY_INTERVAL_SECONDS),
                 self._repeat_duty(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
                 self._repeat_duty(self._compact_history, _COMPACTION_INTERVAL_SECONDS),
-                self._repeat_duty(self._check_integrity, _INTEGRITY_RETRY_SECONDS),
+                self._repeat_duty(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
             )
         ]
         try:
@@ -170,23 +186,38 @@ class _MemberSupervisor:
         except RpcError:
             self._has_leader = self._is_leader = False
         else:
-            self._has_leader, self._is_leader = bool(status.leader), status.leader == status.header.member_id
+            self._member_id = status.header.member_id
+            self._has_leader, self._is_leader = bool(status.leader), status.leader == self._member_id
         if self._has_leader:
-            self._exit_count = 0
+            self._leader_time, self._override_deadline = time.monotonic(), 0.0
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
         if self._state in ("leader", "follower"):
             self._set_state("running without a quorum", logging.WARNING)
-        # The sole survivor of a group never stopped, yet it is the one that must reseed.
-        is_reseed_due = (await self._decide())[0].action is Action.RESEED
-        return None if is_reseed_due else 2 * _RETRY_INTERVAL_SECONDS
+        return _RETRY_INTERVAL_SECONDS
+
+    async def _stop_if_stuck(self) -> float | None:
+        """A running member that can never have a leader again goes back to the decision table."""
+        if time.monotonic() - self._leader_time < _ELECTION_SECONDS:
+            return _MONITOR_INTERVAL_SECONDS
+        reports = await self._fetch_reports()
+        if _has_leader(reports):
+            # A member of the running group would be listed under its own identifier.
+            log, members = await self._process.read_log(), await self._group.list_members()
+            is_stuck = log is not None and all(member.member_id != log.member_id for member in members)
+        else:
+            action = self._decide_without_quorum(reports).action
+            is_token_outdated = action is Action.BOOTSTRAP and self._bootstrap_token != _get_group_token(
+                reports
+            )
+            is_stuck = action is Action.RESEED or is_token_outdated
+        return None if is_stuck else _MONITOR_INTERVAL_SECONDS
 
     async def _follow_membership(self) -> float | None:
         members = await self._group.list_members()
         own_entry = next((member for member in members if member.name == self._config.name), None)
-        if own_entry is None:
-            self._set_state("the group has removed this member", logging.WARNING)
-            return None
+        if own_entry is None or own_entry.member_id != self._member_id:
+            return _RETRY_INTERVAL_SECONDS
         if members != self._members:
             await asyncio.to_thread(self._process.save_members, members)
             self._members = members
@@ -243,6 +274,7 @@ class _MemberSupervisor:
             self._exit_count = _DAMAGED_EXIT_COUNT
             self._set_state("this copy differs from the majority's", logging.ERROR)
             return None
+        self._exit_count = 0
         interval_seconds = self._config.store.integrity_check_interval_seconds
         return (
             interval_seconds

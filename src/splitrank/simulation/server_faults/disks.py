@@ -14,7 +14,9 @@ _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_NO_LOG_FLUSH = struct.pack("I", 2)
 _FILLER_NAME = "filler"
 # Freezes the file system $0 for $1 seconds at a time, until standard input closes. It always ends thawed.
-_FREEZE_LOOP = 'while fsfreeze -f "$0"; do read -t "$1"; status=$?; fsfreeze -u "$0"; ((status > 128)) || exit; done'
+_FREEZE_LOOP = (
+    'while fsfreeze -f "$0"; do read -t "$1"; status=$?; fsfreeze -u "$0"; ((status > 128)) || exit; done'
+)
 
 
 class MachineDisks:
@@ -32,7 +34,9 @@ class MachineDisks:
         for image in self._images.values():
             with image.open("wb") as file:
                 file.truncate(_IMAGE_BYTES)
-            await run_command("mkfs.ext4", "-q", "-m0", "-N65536", "-Jsize=16", "-Elazy_journal_init=1", image)
+            await run_command(
+                "mkfs.ext4", "-q", "-m0", "-N65536", "-Jsize=16", "-Elazy_journal_init=1", image
+            )
         await self._mount()
 
     async def _mount(self) -> None:
@@ -56,7 +60,10 @@ class MachineDisks:
     def fill(self) -> None:
         for directory in self._images:
             path = self.namespace.resolve_path(directory / _FILLER_NAME)
-            with contextlib.suppress(OSError), path.open("ab") as file:  # Allocates all that is free, then fails.
+            with (
+                contextlib.suppress(OSError),
+                path.open("ab") as file,
+            ):  # Allocates all that is free, then fails.
                 os.posix_fallocate(file.fileno(), 0, _IMAGE_BYTES)
 
     def remove_filler(self) -> None:

@@ -73,7 +73,9 @@ class ServerFaults:
         async with contextlib.AsyncExitStack() as stack:
             if self._kinds & {*_NETWORK_KINDS, "machine_loss"}:
                 await self._create_network(stack)
-            hosts = [self._network.get_host(index) for index in range(self._node_count)] if self._network else []
+            hosts = (
+                [self._network.get_host(index) for index in range(self._node_count)] if self._network else []
+            )
             self.cluster = LocalCluster.create(
                 self._directory, node_count=self._node_count, hosts=hosts, settings=self._settings
             )
@@ -123,7 +125,9 @@ class ServerFaults:
         if target == "all":
             return machines
         machines = [machine for machine in machines if not machine.fault_count] or machines
-        return [max(machines, key=_measure_cpu_seconds) if target == "busiest" else self._rng.choice(machines)]
+        return [
+            max(machines, key=_measure_cpu_seconds) if target == "busiest" else self._rng.choice(machines)
+        ]
 
     async def inject(self, event: TimelineEvent) -> None:
         """Apply `event` now, and return once it is repaired. Without `duration_s`, it lasts until the drain.
@@ -186,9 +190,13 @@ class ServerFaults:
                 case "process_pause":
                     await stack.enter_async_context(machine.keep_paused())
                 case "power_loss":
-                    await stack.enter_async_context(machine.keep_stopped(is_silent=True, drop_unsynchronized=True))
+                    await stack.enter_async_context(
+                        machine.keep_stopped(is_silent=True, drop_unsynchronized=True)
+                    )
                 case "machine_loss" | "empty_disk":
-                    await stack.enter_async_context(machine.keep_stopped(is_silent=event.kind == "machine_loss"))
+                    await stack.enter_async_context(
+                        machine.keep_stopped(is_silent=event.kind == "machine_loss")
+                    )
                     await asyncio.to_thread(machine.erase_disk)
                     machine.is_lost |= event.kind == "machine_loss" and event.duration_s is None
                 case "old_disk":
@@ -201,7 +209,9 @@ class ServerFaults:
                 case "disk_full" if machine.disks:
                     await stack.enter_async_context(machine.keep_disks_full())
                 case "disk_slow" if machine.disks:
-                    await stack.enter_async_context(machine.disks.delay_writes(factor * _NOMINAL_WRITE_SECONDS))
+                    await stack.enter_async_context(
+                        machine.disks.delay_writes(factor * _NOMINAL_WRITE_SECONDS)
+                    )
                 case "server_clock_step" if event.kind in self._kinds:
                     await stack.enter_async_context(machine.offset_clock(factor))
                 case _:

@@ -43,7 +43,9 @@ class Namespace:
         holder = await _start_command("unshare", f"--{kind}", "sh", "-c", "echo ready; exec cat")
         if holder.stdout is None or not await holder.stdout.readline():
             error_output = (await holder.communicate())[1].decode().strip()
-            raise FaultNotExercisedError(f"cannot create a {kind} namespace, which requires root: {error_output}")
+            raise FaultNotExercisedError(
+                f"cannot create a {kind} namespace, which requires root: {error_output}"
+            )
         return cls(kind, holder)
 
     def resolve_path(self, path: Path) -> Path:

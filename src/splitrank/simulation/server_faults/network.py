@@ -45,7 +45,9 @@ class PrivateNetwork:
             await self.connect_machine(index)
 
     def _format_neighbour(self, source: int, destination: int, link_name: str = "eth0") -> str:
-        address = _format_hardware_address(_UNUSED_INDEX if self._blocked_links[source, destination] else destination)
+        address = _format_hardware_address(
+            _UNUSED_INDEX if self._blocked_links[source, destination] else destination
+        )
         return f"neigh replace {self.get_host(destination)} lladdr {address} dev {link_name} nud permanent"
 
     def _format_link_setup(self, index: int, link_name: str) -> str:

@@ -1,0 +1,122 @@
+"""Commands that show, back up, restore and recover the store."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from splitrank.cli.common import (
+    DEFAULT_CONFIG_PATH,
+    ConfigOption,
+    JsonOption,
+    console,
+    print_json,
+    print_table,
+    run_operator,
+    show_progress,
+)
+from splitrank.errors import SplitRankError
+
+_RECOVERY_TIMEOUT_SECONDS = 120.0
+
+app = typer.Typer()
+store_app = typer.Typer(
+    help="Show, back up, restore and recover the store.\n\nExample: splitrank store status",
+    no_args_is_help=True,
+)
+app.add_typer(store_app, name="store")
+
+
+@store_app.command("status")
+def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Show each etcd member's role, or what it waits for. This works without a quorum.
+
+    The exit status is 1 unless every member votes, so it can gate a rolling restart.
+
+    Example: splitrank store status
+    """
+    from splitrank.config.node import load_node_config
+    from splitrank.store.status import fetch_member_statuses
+
+    statuses = asyncio.run(fetch_member_statuses(load_node_config(config)))
+    if as_json:
+        print_json(statuses)
+    elif statuses:
+        rows = ((status.group_index, status.node_name, status.state) for status in statuses)
+        print_table(["group", "node", "state"], rows)
+    else:
+        console.print("This cluster uses SQLite or an external etcd, so it supervises no member.")
+    raise typer.Exit(0 if all(status.is_voting for status in statuses) else 1)
+
+
+@store_app.command("backup")
+def back_up_store(
+    file: Annotated[Path, typer.Argument(help="The backup to create.")],
+    as_json: JsonOption = False,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Copy the versions, the catalog and the upload logs of a running cluster to one file.
+
+    Keep the nodes' configuration and secrets as well: the backup does not hold them.
+
+    Example: splitrank store backup monday.backup
+    """
+    from splitrank.cluster.backup import create_backup
+
+    with show_progress() as report_progress:
+        summary = run_operator(config, lambda operator: create_backup(operator, file, report_progress))
+    if as_json:
+        return print_json(summary)
+    return console.print(f"Wrote {file}: {summary.byte_count / 1e6:.1f} MB, up to version {summary.version}.")
+
+
+@store_app.command("restore")
+def restore_store(
+    file: Annotated[Path, typer.Argument(help="A file from `splitrank store backup`.")],
+    version_floor: Annotated[
+        int, typer.Option(help="At least the highest version that any device has seen. Too high is harmless.")
+    ],
+    as_json: JsonOption = False,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Load a backup into a running, empty cluster, and start a new epoch above the version floor.
+
+    Uploads acknowledged after the backup are reported to their devices as lost.
+
+    Example: splitrank store restore monday.backup --version-floor 100000
+    """
+    from splitrank.cluster.backup import restore_backup
+    from splitrank.cluster.status import summarize_version
+
+    with show_progress() as report_progress:
+        manifest = run_operator(
+            config, lambda operator: restore_backup(operator, file, version_floor, report_progress)
+        )
+    if as_json:
+        return print_json(summarize_version(manifest))
+    return console.print(f"Restored version {manifest.parent_version} as version {manifest.model.version}.")
+
+
+@store_app.command("recover")
+def recover_store(
+    accept_data_loss: Annotated[
+        bool, typer.Option("--accept-data-loss", help="Required: writes held only by absent nodes are lost.")
+    ] = False,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Restart a waiting store from the most recent log among the nodes that answer.
+
+    First make sure that the other nodes are powered off, and erase their data directories before they return.
+
+    Example: splitrank store recover --accept-data-loss
+    """
+    from splitrank.config.node import load_node_config
+    from splitrank.store.status import override_waiting_members
+
+    if not accept_data_loss:
+        raise SplitRankError("recovery can lose acknowledged uploads and versions; pass --accept-data-loss")
+    with show_progress() as report_progress:
+        report_progress("Waiting for a leader", 0)
+        asyncio.run(override_waiting_members(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS))
+    console.print("Every group has a leader. Writes resume once a majority of its nodes has joined.")
