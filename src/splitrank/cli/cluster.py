@@ -127,7 +127,12 @@ def initialize_cluster(
 
     Example: splitrank cluster init 10.0.0.1 10.0.0.2 10.0.0.3 --output deployment
     """
-    from splitrank.cluster.deployment import get_node_name, parse_settings, write_cluster_files
+    from splitrank.cluster.deployment import (
+        create_node_configs,
+        get_node_name,
+        parse_settings,
+        write_cluster_files,
+    )
     from splitrank.cluster.systemd import CONFIG_DIRECTORY, write_unit_file
 
     addresses = [
@@ -135,7 +140,8 @@ def initialize_cluster(
         for index, (host, _, public_host) in enumerate(entry.partition("=") for entry in hosts)
     ]
     defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory}
-    config_paths = write_cluster_files(output_directory, addresses, defaults | parse_settings(settings or ()))
+    configs = create_node_configs(addresses, defaults | parse_settings(settings or ()))
+    config_paths = write_cluster_files(output_directory, configs)
     for address, config_path in zip(addresses, config_paths, strict=True):
         write_unit_file(config_path.parent, executable)
         console.print(f"Copy {config_path.parent} to {address.host}:{CONFIG_DIRECTORY}")

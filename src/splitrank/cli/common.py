@@ -6,6 +6,7 @@ ends with an example; it raises SplitRankError for a one-line error; a command t
 
 import asyncio
 import contextlib
+import os
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
@@ -16,6 +17,8 @@ import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 from rich.table import Table
+
+from splitrank.errors import SplitRankError
 
 if TYPE_CHECKING:
     from splitrank.cluster.operator import Operator
@@ -72,8 +75,16 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
     from splitrank.cluster.operator import open_operator
     from splitrank.config.node import load_node_config
 
+    config = load_node_config(config_path)
+    # The operator shares the node's catalog cache and, with SQLite, its store.
+    if not config.data_directory.is_dir() or config.data_directory.stat().st_uid != os.geteuid():
+        raise SplitRankError(
+            f"data_directory {config.data_directory} is absent or belongs to another user; run this command "
+            "on a machine whose node has started, as the node's user"
+        )
+
     async def run_action() -> ResultT:
-        async with open_operator(load_node_config(config_path), timeout=_STORE_TIMEOUT_SECONDS) as operator:
+        async with open_operator(config, timeout=_STORE_TIMEOUT_SECONDS) as operator:
             return await action(operator)
 
     return asyncio.run(run_action())

@@ -34,10 +34,17 @@ def parse_settings(assignments: Iterable[str]) -> dict[str, Any]:
         ) from error
 
 
-def write_cluster_files(
-    directory: Path, addresses: Sequence[NodeAddress], settings: Mapping[str, Any]
-) -> list[Path]:
-    """Write `directory/NAME/` for each node, and return the paths of the configuration files.
+def merge_settings(defaults: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `defaults` overridden by `settings`, table by table."""
+    merged = {**defaults, **settings}
+    for name, table in defaults.items():
+        if isinstance(table, dict) and isinstance(merged[name], dict):
+            merged[name] = table | merged[name]
+    return merged
+
+
+def create_node_configs(addresses: Sequence[NodeAddress], settings: Mapping[str, Any]) -> list[NodeConfig]:
+    """Return the validated configuration of each node.
 
     `settings` holds keys and tables of the configuration file. The store is SQLite for one node and etcd
     for more, unless `settings` selects one.
@@ -50,18 +57,23 @@ def write_cluster_files(
         "nodes": msgspec.to_builtins(addresses),
         "data_directory": "data",
         "secrets_directory": SECRETS_DIRECTORY_NAME,
-        **settings,
-        "store": {"backend": "sqlite" if len(addresses) == 1 else "etcd", **settings.get("store", {})},
+        "store": {"backend": "sqlite" if len(addresses) == 1 else "etcd"},
     }
     try:
-        configs = [
+        return [
             msgspec.convert(
-                {**common_settings, "name": address.name}, NodeConfig, dec_hook=lambda _, value: Path(value)
+                merge_settings(common_settings, settings) | {"name": address.name},
+                NodeConfig,
+                dec_hook=lambda _, value: Path(value),
             )
             for address in addresses
         ]
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
+
+
+def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[Path]:
+    """Write `directory/NAME/` for each node, and return the paths of the configuration files."""
     config_paths = [directory / config.name / CONFIG_FILE_NAME for config in configs]
     if has_cluster_files(directory):
         raise ConfigError(f"{directory} already holds a cluster and its keys; choose another directory")

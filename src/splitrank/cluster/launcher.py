@@ -12,8 +12,15 @@ from typing import Any, Self
 import psutil
 
 from splitrank.cluster.children import Role, start_child
-from splitrank.cluster.deployment import CONFIG_FILE_NAME, get_node_name, write_cluster_files
-from splitrank.cluster.ports import check_ports, reserve_port_block
+from splitrank.cluster.deployment import (
+    CONFIG_FILE_NAME,
+    create_node_configs,
+    get_node_name,
+    merge_settings,
+    write_cluster_files,
+)
+from splitrank.cluster.ports import reserve_port_block
+from splitrank.cluster.prerequisites import check_prerequisites
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
@@ -23,6 +30,7 @@ from splitrank.runtime.secrets import SecretFiles
 
 _STOP_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.1
+_DEFAULT_SETTINGS = {"gateway": {"worker_count": 1, "tls_enabled": False}}
 
 
 class LocalNode:
@@ -126,9 +134,10 @@ class LocalCluster:
             )
             for index in range(node_count)
         ]
-        settings = settings or {}
-        gateway_settings = {"worker_count": 1, "tls_enabled": False, **settings.get("gateway", {})}
-        write_cluster_files(directory, addresses, {**settings, "gateway": gateway_settings})
+        configs = create_node_configs(addresses, merge_settings(_DEFAULT_SETTINGS, settings or {}))
+        for config in [] if hosts else configs:
+            check_prerequisites(config)
+        write_cluster_files(directory, configs)
         return cls(directory, [reservation for _, reservation in blocks])
 
     @property
@@ -157,7 +166,7 @@ class LocalCluster:
     async def start(self) -> None:
         for node in self.nodes:
             if not node.command_prefix:  # A prefix may move the node to another network namespace.
-                check_ports(node.config)
+                check_prerequisites(node.config)
         for node in self.nodes:
             await node.start()
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from prometheus_client.multiprocess import mark_process_dead
 
 from splitrank.cluster.children import Role, start_child
-from splitrank.cluster.ports import check_ports
+from splitrank.cluster.prerequisites import check_prerequisites
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.runtime.processes import stop_process
@@ -63,7 +63,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise SplitRankError(f"a running node uses {config.data_directory}; stop it first") from None
-        check_ports(config)
+        check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         tasks = [asyncio.create_task(_supervise_children(config, config_path))]
         if config.store.backend == "etcd":

@@ -115,7 +115,9 @@ def load_node_config(path: Path) -> NodeConfig:
             path.read_bytes(), type=NodeConfig, dec_hook=lambda _, value: (path.parent / value).resolve()
         )
     except OSError as error:
-        raise ConfigError(f"cannot read the configuration {path}: {error.strerror}") from error
+        raise ConfigError(
+            f"cannot read {path}: {error.strerror}; name a node's file, or run `splitrank up`"
+        ) from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ConfigError(f"{path}: {error}; see docs/configuration.md") from error
 

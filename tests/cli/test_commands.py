@@ -1,0 +1,163 @@
+import contextlib
+import json
+import os
+import signal
+import socket
+import stat
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+import typer.main
+
+from splitrank.cli.main import app
+from splitrank.cluster.ports import reserve_port_block
+from splitrank.config.node import load_node_config
+from splitrank.protocol.token_format import parse_token
+
+EXECUTABLE = Path(sys.executable).with_name("splitrank")
+
+
+def run_command(directory, *arguments, **options):
+    return subprocess.run(
+        [EXECUTABLE, *map(str, arguments)], cwd=directory, capture_output=True, text=True, **options
+    )
+
+
+def read_json(directory, *arguments):
+    result = run_command(directory, *arguments, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def assert_one_line_error(result, *causes):
+    lines = [line for line in result.stderr.splitlines() if not line.endswith("...")]
+    assert result.returncode == 1 and len(lines) == 1, result.stderr
+    assert lines[0].startswith("error: ") and all(cause in lines[0] for cause in causes), lines[0]
+
+
+def write_catalog(path, item_count):
+    rows = (f"sku-{index},Product {index},Shoes,Acme,{10 + index}.00\n" for index in range(item_count))
+    path.write_text("item_id,title,category,brand,price\n" + "".join(rows))
+    return path
+
+
+@pytest.fixture
+def base_port():
+    port, reservation = reserve_port_block()
+    with reservation:
+        yield port
+
+
+@contextlib.contextmanager
+def run_up(directory, *arguments):
+    command = [EXECUTABLE, "up", *map(str, arguments)]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("Running" in line for line in process.stdout)
+            yield process
+        finally:
+            process.terminate()
+
+
+def list_commands(command, path=()):
+    yield path, command
+    for name, subcommand in getattr(command, "commands", {}).items():
+        yield from list_commands(subcommand, (*path, name))
+
+
+def test_every_command_has_an_example_of_itself():
+    for path, command in list_commands(typer.main.get_command(app)):
+        assert " ".join(["Example: splitrank", *path]) in " ".join(command.help.split()), path
+
+
+def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
+    with run_up(tmp_path, "--base-port", base_port):
+        assert "no catalog" in run_command(tmp_path, "status").stdout
+        assert_one_line_error(run_command(tmp_path, "publish"), "import")
+        run_command(tmp_path, "catalog", "import", write_catalog(tmp_path / "all.csv", 50), check=True)
+        run_command(tmp_path, "catalog", "remove", "sku-1", "sku-2", check=True)
+        partial_path = write_catalog(tmp_path / "partial.csv", 2)
+        assert_one_line_error(run_command(tmp_path, "catalog", "import", partial_path), "--allow-shrink")
+        run_command(tmp_path, "catalog", "update", partial_path, check=True)
+        (tmp_path / "bad.csv").write_text("item_id,price\nsku-90,1.00\nsku-91,free\n")
+        assert_one_line_error(run_command(tmp_path, "catalog", "update", "bad.csv"), "line 3", "free")
+        run_command(tmp_path, "training", "off", check=True)
+        run_command(tmp_path, "catalog", "reencode", check=True)
+        assert read_json(tmp_path, "rollback", 1)["source_version"] == 1
+        assert_one_line_error(run_command(tmp_path, "rollback", 99), "99")
+        assert read_json(tmp_path, "audit")["is_match"]
+        assert parse_token(run_command(tmp_path, "token", "phone", "--order", "sku-3").stdout.strip())
+    with run_up(tmp_path):
+        versions = read_json(tmp_path, "versions")
+        assert [version["kind"] for version in versions] == ["initial", "fold", "feature_space", "rollback"]
+        assert versions[0]["feature_space"] == versions[3]["feature_space"] != versions[2]["feature_space"]
+        status = read_json(tmp_path, "status")
+        assert status["catalog"]["item_count"] == 49
+        assert status["controls"] == {"is_training_enabled": False, "is_reranking_enabled": True}
+    assert_one_line_error(run_command(tmp_path, "up", "--nodes", 3), "--directory")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_no_process_outlives_up(tmp_path, base_port, signal_number):
+    with run_up(
+        tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "a.csv", 5)
+    ) as process:
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        process.send_signal(signal_number)
+        process.wait()
+    assert len(descendants) >= 4
+    _, alive = psutil.wait_procs(descendants, timeout=60)
+    assert all(process.status() == psutil.STATUS_ZOMBIE for process in alive)
+
+
+def test_taken_port_is_named(tmp_path, base_port):
+    with socket.create_server(("127.0.0.1", base_port), reuse_port=True):
+        assert_one_line_error(
+            run_command(tmp_path, "up", "--base-port", base_port), str(base_port), "--base-port"
+        )
+    assert not any(tmp_path.iterdir())
+
+
+def test_missing_etcd_is_named(tmp_path, base_port):
+    result = run_command(
+        tmp_path, "up", "--nodes", 3, "--base-port", base_port, env=os.environ | {"PATH": ""}
+    )
+    assert_one_line_error(result, "etcd", "install")
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        (["up", "--nodes", 2], "at least 3"),
+        (["up", "--set", "gateway.workers=2"], "workers"),
+        (["up", "--set", "gateway.worker_count=0"], "worker_count"),
+        (["up", "--set", "gateway=1"], "gateway"),
+        (["up", "--set", "time_scale"], "TOML"),
+        (["up", "--base-port", 70000], "base_port"),
+        (["up", "--catalog", "absent.csv"], "absent.csv"),
+        (["node", "absent.toml"], "absent.toml"),
+        (["status"], "splitrank up"),
+        (["cluster", "init", "a", "a", "b"], "differ"),
+        (["cluster", "init", "http://a"], "host"),
+        (["keys", "add"], "no cluster"),
+    ],
+)
+def test_bad_input_gets_one_line_and_writes_nothing(tmp_path, arguments, cause):
+    assert_one_line_error(run_command(tmp_path, *arguments), cause)
+    assert not any(tmp_path.iterdir())
+
+
+def test_cluster_init_writes_private_files_once(tmp_path):
+    arguments = ["cluster", "init", "a.internal=a.shop.example", "b.internal", "c.internal"]
+    run_command(tmp_path, *arguments, "--set", "aggregation.buffer_size=500", check=True)
+    node_directory = tmp_path / "deployment" / "node-1"
+    config = load_node_config(node_directory / "node.toml")
+    assert config.get_public_url(config.address, 7400) == "https://a.shop.example:7400"
+    assert (config.store.backend, config.aggregation.buffer_size) == ("etcd", 500)
+    assert "splitrank node /etc/splitrank/node.toml" in (node_directory / "splitrank.service").read_text()
+    assert {stat.S_IMODE(path.stat().st_mode) for path in config.secrets_directory.iterdir()} == {0o600}
+    assert_one_line_error(run_command(tmp_path, *arguments), "already holds")
