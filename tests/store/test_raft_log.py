@@ -7,7 +7,7 @@ from tests.support.etcd import EtcdCluster
 
 async def test_position_equals_etcds_and_stops_before_a_torn_or_corrupt_record(tmp_path):
     async with EtcdCluster(tmp_path, node_count=1) as cluster:
-        for index in range(70):  # Fills the first segment of 64 MB.
+        for _ in range(70):  # Fills the first segment of 64 MB.
             await cluster.stores.control.commit(expected={}, puts={"filler": bytes(1 << 20)})
         await cluster.stores.control.commit(expected={}, puts={"last": b"last value"})
         client = create_group_client(cluster.configs[0], 0)
