@@ -1,7 +1,9 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: demo test lint etcd
+.PHONY: install demo test lint etcd
+
+install: .venv/installed
 
 demo: .venv/installed
 	.venv/bin/splitrank demo $(ARGS)
