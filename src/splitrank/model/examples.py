@@ -104,7 +104,8 @@ def _build_impression_examples(history: History, events: EventArray) -> Examples
 
 def _build_tap_examples(session: Session, taps: EventArray) -> Examples:
     """Without impressions, compare each tap with the slate, given the taps before it."""
-    indexes = find_first_events(taps)[:MAX_TAP_LIST_COUNT]
+    # A tap without history shows where sessions start, which misleads about what follows an interest.
+    indexes = find_first_events(taps)[0 if len(session.history.interests) else 1 :][:MAX_TAP_LIST_COUNT]
     targets = gather_events(taps, indexes)
     slate = session.slate
     stride = max(-(-len(slate.items) // MAX_NEGATIVE_COUNT), 1)

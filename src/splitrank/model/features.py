@@ -15,11 +15,17 @@ from splitrank.protocol.items import VECTOR_DIMENSION, ItemArray, unpack_vectors
 FloatArray = NDArray[np.float32]
 
 POSITION_FEATURE_INDEX = 2  # Zero when ranking; training sets it to absorb position bias.
+DIRECT_FEATURE_COUNT = 9
+SKIP_FEATURE_COUNT = 8
 SERVER_SCORE_UNIT = 32
 CATEGORY_BIAS_SCALE = 0.25  # Below 1, so that privacy noise on the many rarely used biases costs little.
 _PRICE_RADIUS = 8
-_INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
+INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
 _SKIP_RATES = np.array([[0.25], [0.0625]], np.float32)  # Recent, lasting.
+
+_BUCKETS = np.arange(256)
+PRICE_KERNEL = np.maximum(1 - np.abs(_BUCKETS[:, None] - _BUCKETS) / _PRICE_RADIUS, 0).astype(np.float32)
+PRICE_KERNEL[0, :] = PRICE_KERNEL[:, 0] = 0  # An unknown price matches nothing.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -32,8 +38,13 @@ class Candidates:
     categories: NDArray[np.uint16]
     departments: NDArray[np.uint8]
     brands: NDArray[np.uint16]
-    prices: NDArray[np.int16]  # An unknown price is out of reach of every price bucket.
+    prices: NDArray[np.uint8]
+    popularities: FloatArray
     vectors: FloatArray
+
+    def get_attributes(self) -> dict[str, NDArray[np.integer]]:
+        """Return the columns that match by equality, by field name, in feature order."""
+        return {"category": self.categories, "department": self.departments, "brand": self.brands}
 
 
 def _unpack_item_vectors(items: ItemArray) -> FloatArray:
@@ -49,60 +60,68 @@ def prepare_candidates(items: ItemArray, server_scores: NDArray[np.integer]) -> 
         items["category"].copy(),
         items["department"].copy(),
         items["brand"].copy(),
-        np.where(items["price_bucket"] > 0, items["price_bucket"], np.int16(-_PRICE_RADIUS)),
+        items["price_bucket"].copy(),
+        items["popularity"].astype(np.float32),
         _unpack_item_vectors(items),
     )
 
 
-def _compute_attention(strengths: FloatArray, rates: FloatArray) -> FloatArray:
+def compute_attention(strengths: FloatArray, rates: FloatArray) -> FloatArray:
     """Return each event's share, by rate, of a moving average whose step is rate * strength."""
     steps = rates * strengths[..., None, ::-1]
     attention = steps * np.cumprod(1 - steps, axis=-1) / (1 - steps)
     return np.ascontiguousarray(attention[..., ::-1], np.float32)
 
 
-def _attend_to_attributes(
-    candidates: Candidates, events: EventArray, attention: FloatArray
-) -> tuple[list[FloatArray], FloatArray]:
-    """Return the category, department, brand and similarity features, and the matrix of similarities."""
-    items = events["item"]
-    columns: dict[str, NDArray[np.integer]] = {
-        "category": candidates.categories,
-        "department": candidates.departments,
-        "brand": candidates.brands,
-    }
+def compute_skip_attention(skip_count: int) -> FloatArray:
+    return compute_attention(np.ones(skip_count, np.float32), _SKIP_RATES)
+
+
+def unpack_event_vectors(events: EventArray) -> FloatArray:
+    vectors: FloatArray = _unpack_item_vectors(events["item"]) * events["has_vector"][..., None]
+    return vectors
+
+
+def _attend_to_attributes(candidates: Candidates, events: EventArray, attention: FloatArray) -> list[FloatArray]:
+    """Return the category, department, brand and similarity features."""
     features = []
-    for name, column in columns.items():
-        matches = items[name][..., :, None] == column[..., None, :]
-        features.append((attention * (items[name] != 0)[..., None, :]) @ matches.astype(np.float32))
-    vectors = _unpack_item_vectors(items) * events["has_vector"][..., None]
-    similarities = vectors @ candidates.vectors.swapaxes(-1, -2)
-    return [*features, attention @ similarities], similarities
+    for name, column in candidates.get_attributes().items():
+        values = events["item"][name]
+        matches = values[..., :, None] == column[..., None, :]
+        features.append((attention * (values != 0)[..., None, :]) @ matches.astype(np.float32))
+    return [*features, attention @ unpack_event_vectors(events) @ candidates.vectors.swapaxes(-1, -2)]
 
 
-def _compute_interest_features(candidates: Candidates, interests: EventArray) -> list[FloatArray]:
-    attention = _compute_attention(interests["strength"], _INTEREST_RATES)
-    features, similarities = _attend_to_attributes(candidates, interests, attention)
-    similarities *= np.abs(similarities)
-    similarities *= similarities * (similarities > 0)
-    prices = interests["item"]["price_bucket"].astype(np.int16)
-    closeness = _PRICE_RADIUS - np.abs(prices[..., :, None] - candidates.prices[..., None, :])
-    closeness *= closeness > 0
-    price_attention = attention * (prices != 0)[..., None, :] / _PRICE_RADIUS
-    return [*features, attention @ similarities, price_attention @ closeness.astype(np.float32)]
+def _attend_to_prices(candidates: Candidates, events: EventArray, attention: FloatArray) -> FloatArray:
+    closeness = PRICE_KERNEL[events["item"]["price_bucket"][..., :, None], candidates.prices[..., None, :]]
+    features: FloatArray = attention @ closeness
+    return features
 
 
-def _compute_numbering_features(candidates: Candidates, interests: EventArray) -> FloatArray:
-    """Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery."""
+def compute_direct_features(candidates: Candidates, interests: EventArray) -> FloatArray:
+    """Return the first DIRECT_FEATURE_COUNT features, which need no attention."""
+    shape = (*interests.shape[:-1], DIRECT_FEATURE_COUNT, candidates.items.shape[-1])
+    features = np.zeros(shape, np.float32)
+    features[..., 0, :] = candidates.popularities / SERVER_SCORE_UNIT
+    features[..., 1, :] = (candidates.server_scores - candidates.popularities) / SERVER_SCORE_UNIT
+    if not interests.size:
+        return features
+    is_same_item = interests["item"]["item_number"][..., :, None] == candidates.item_numbers[..., None, :]
+    features[..., 3, :] = is_same_item.any(axis=-2, where=(interests["strength"] > 0)[..., None])
+    # Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery.
     latest = interests[..., -1:]
     offsets = (candidates.item_numbers - latest["item"]["item_number"].astype(np.int64)).astype(np.float32)
-    kernels = [
-        (offsets > 0) * (1 - (offsets - 1) / 4),
-        (offsets > 0) * (1 - (offsets - 1) / 32),
-        (offsets < 0) * (1 + (offsets + 1) / 32),
-        (offsets != 0) * (1 - (np.abs(offsets) - 1) / 512),
-    ]
-    return np.asarray(np.maximum(np.stack(kernels, axis=-2), 0) * latest["strength"][..., None])
+    gaps = np.abs(offsets) - 1
+    features[..., 4, :] = (offsets > 0) * (1 - gaps / 4)
+    features[..., 5, :] = (offsets > 0) * (1 - gaps / 32)
+    features[..., 6, :] = (offsets < 0) * (1 - gaps / 32)
+    features[..., 7, :] = (offsets != 0) * (1 - gaps / 512)
+    features[..., 8:9, :] = unpack_event_vectors(latest) @ candidates.vectors.swapaxes(-1, -2)
+    latest_features = features[..., 4:, :]
+    latest_features *= latest_features > 0
+    features[..., 8, :] = np.square(np.square(features[..., 8, :]))
+    latest_features *= latest["strength"][..., None]
+    return features
 
 
 def compute_features(candidates: Candidates, interests: EventArray, skips: EventArray) -> FloatArray:
@@ -110,20 +129,17 @@ def compute_features(candidates: Candidates, interests: EventArray, skips: Event
 
     `interests` and `skips` have the shape (..., event count), oldest first, padded in front with zero bytes.
     """
-    batch_shape, candidate_count = interests.shape[:-1], candidates.items.shape[-1]
-    features = np.zeros((*batch_shape, FEATURE_COUNT, candidate_count), np.float32)
-    popularities = candidates.items["popularity"].astype(np.float32)
-    features[..., 0, :] = popularities / SERVER_SCORE_UNIT
-    features[..., 1, :] = (candidates.server_scores - popularities) / SERVER_SCORE_UNIT
-    if interests.size:
-        is_same_item = interests["item"]["item_number"][..., :, None] == candidates.item_numbers[..., None, :]
-        features[..., 3, :] = (is_same_item & (interests["strength"] > 0)[..., None]).any(axis=-2)
-        features[..., 4:8, :] = _compute_numbering_features(candidates, interests)
-        np.concatenate(_compute_interest_features(candidates, interests), -2, features[..., 8:26, :])
+    attention = compute_attention(interests["strength"], INTEREST_RATES)
+    blocks = [
+        compute_direct_features(candidates, interests),
+        *_attend_to_attributes(candidates, interests, attention),
+        _attend_to_prices(candidates, interests, attention),
+    ]
     if skips.size:
-        attention = _compute_attention(np.ones(skips.shape[-1], np.float32), _SKIP_RATES)
-        np.concatenate(_attend_to_attributes(candidates, skips, attention)[0], -2, features[..., 26:, :])
-    return features
+        blocks += _attend_to_attributes(candidates, skips, compute_skip_attention(skips.shape[-1]))
+    else:
+        blocks.append(np.zeros((*blocks[0].shape[:-2], SKIP_FEATURE_COUNT, blocks[0].shape[-1]), np.float32))
+    return np.concatenate(blocks, axis=-2)
 
 
 def compute_bias_indexes(candidates: Candidates) -> NDArray[np.intp]:
