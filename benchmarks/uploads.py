@@ -31,12 +31,18 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import Operator, open_operator
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.messages import OutcomeStatus
+from splitrank.runtime.resources import get_available_cores
 
 PEAK_RATE = 12_000
 _BASE_VERSION_COUNT = 50
 _ITEM_COUNT = 20_000
 _RATE_PER_GENERATOR = 20_000
 _SCROLLING_SECONDS = 20  # Before the uploads: the first half is the ramp, the second the reference.
+
+
+def list_idlest_cores() -> list[int]:
+    utilizations = psutil.cpu_percent(interval=0.5, percpu=True)
+    return sorted(get_available_cores(), key=utilizations.__getitem__)
 
 
 def get_cpu_seconds_by_role(cluster: LocalCluster) -> Counter[str]:
@@ -69,6 +75,7 @@ async def measure_uploads(
     *,
     rate: float,
     seconds: float,
+    node_core_count: int = 1,
     worker_count: int = 1,
     scrolling_count: int = 0,
     pauses_node: bool = False,
@@ -76,9 +83,11 @@ async def measure_uploads(
 ) -> dict[str, Any]:
     """Count every server process of three nodes, from the first upload to the version that holds the last."""
     settings = {"gateway": {"worker_count": worker_count}, "aggregation": aggregation or {}}
+    cores = list_idlest_cores()
+    node_cores = [cores[index : 3 * node_core_count : 3] or cores[:1] for index in range(3)]
     loop = asyncio.get_running_loop()
     async with (
-        run_cluster(directory, [()] * 3, _ITEM_COUNT, settings) as cluster,
+        run_cluster(directory, node_cores, _ITEM_COUNT, settings) as cluster,
         open_operator(cluster.nodes[-1].config) as operator,
     ):
         while (await operator.publish()).model.version < _BASE_VERSION_COUNT:
@@ -179,6 +188,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rate", type=float, default=PEAK_RATE, help="requests a second")
     parser.add_argument("--seconds", type=float, default=15)
+    parser.add_argument("--cores", type=int, default=1, help="cores of each node")
     parser.add_argument("--workers", type=int, default=1, help="gateway workers on each node")
     parser.add_argument("--scrolling", type=int, default=0, help="devices that sync meanwhile, once a minute")
     parser.add_argument("--pause-node", action="store_true", help="stop the first node during the run")
@@ -189,6 +199,7 @@ def main() -> None:
             Path(directory) / "cluster",
             rate=options.rate,
             seconds=options.seconds,
+            node_core_count=options.cores,
             worker_count=options.workers,
             scrolling_count=options.scrolling,
             pauses_node=options.pause_node,
