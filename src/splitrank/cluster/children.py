@@ -8,7 +8,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import IO
 
-_SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
 class Role(StrEnum):
@@ -16,6 +16,11 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     AGGREGATOR = "aggregator"
     CONTROL = "control"
+
+
+def get_pinning_prefix(cores: Sequence[int]) -> list[str]:
+    """Return the command prefix that confines a process to `cores`; none if `cores` is empty."""
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
 
 
 async def start_child(
@@ -36,6 +41,6 @@ async def start_child(
         stdin=asyncio.subprocess.PIPE,
         stdout=log_file,
         stderr=log_file,
-        env={**os.environ, **_SINGLE_THREADED_NUMPY, **environment},
+        env={**os.environ, **SINGLE_THREADED_NUMPY, **environment},
         start_new_session=role is Role.SUPERVISOR,
     )

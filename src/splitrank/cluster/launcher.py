@@ -11,7 +11,7 @@ from typing import Any, Self
 
 import psutil
 
-from splitrank.cluster.children import Role, start_child
+from splitrank.cluster.children import Role, get_pinning_prefix, start_child
 from splitrank.cluster.deployment import (
     CONFIG_FILE_NAME,
     create_node_configs,
@@ -58,13 +58,12 @@ class LocalNode:
         return []
 
     async def start(self) -> None:
-        pinning = ["taskset", "--cpu-list", ",".join(map(str, self.cores))] if self.cores else []
         with self.log_path.open("ab") as log_file:
             self.process = await start_child(
                 Role.SUPERVISOR,
                 self.config_path,
                 environment=self.environment,
-                command_prefix=[*self.command_prefix, *pinning],
+                command_prefix=[*self.command_prefix, *get_pinning_prefix(self.cores)],
                 log_file=log_file,
             )
 

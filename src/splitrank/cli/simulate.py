@@ -1,0 +1,164 @@
+"""`splitrank simulate`."""
+
+import asyncio
+import math
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from splitrank.cli.common import JsonOption, console, print_table, show_progress
+from splitrank.errors import SplitRankError
+
+if TYPE_CHECKING:
+    from splitrank.simulation.harness.report import Report
+    from splitrank.simulation.workload import Workload
+
+app = typer.Typer()
+
+
+def _print_report(report: "Report", workload: "Workload") -> None:
+    rows = []
+    for name in dict.fromkeys([*report.metrics, *(bound[4:] for bound in workload.bounds)]):
+        bounds = [
+            f"{bound[:3]} {limit:g}: {'FAILED' if bound in report.failed_bounds else 'ok'}"
+            for bound, limit in workload.bounds.items()
+            if bound[4:] == name
+        ]
+        value = report.metrics.get(name, math.nan)
+        rows.append((name, "no samples" if math.isnan(value) else f"{value:.5g}", ", ".join(bounds)))
+    print_table(("Metric", "Value", "Bound"), rows)
+    console.print()
+    for name, value in report.capacity.items():
+        console.print(f"{name}: {value}")
+    for name, check in report.checks.items():
+        for example in check.examples:
+            console.print(f"Violation of {name} ({check.title}): {example}")
+    console.print(f"Not exercised: {', '.join(report.not_exercised) or 'nothing'}")
+    if "max_generator_lag_p99_ms" in report.failed_bounds:
+        console.print("The simulator fell behind, which invalidates the run; give it more cores.")
+    console.print("PASSED" if report.has_passed else "FAILED")
+
+
+def _run_role(
+    workload: "Workload",
+    config_path: Path,
+    role: str,
+    start_time: float | None,
+    process_count: int,
+    *,
+    is_pooled: bool,
+) -> bytes | None:
+    """Return the role's encoded fragment, if it has one."""
+    from splitrank.config.node import load_node_config
+    from splitrank.simulation.harness import distributed
+
+    config = load_node_config(config_path)
+    if role == "import":
+        asyncio.run(distributed.import_catalog(workload, config))
+        return None
+    if start_time is None:
+        raise SplitRankError(f"--role {role} needs --start-time")
+    if role == "operator":
+        return distributed.encode_fragment(
+            asyncio.run(distributed.run_operator(workload, config, start_time))
+        )
+    match = re.fullmatch(r"(\d+)/(\d+)", role)
+    if match is None or not 1 <= int(match[1]) <= int(match[2]):
+        raise SplitRankError(f"--role must be import, operator or I/N with 1 <= I <= N, got {role!r}")
+    run = distributed.run_machine(
+        workload,
+        config,
+        start_time,
+        machine_index=int(match[1]) - 1,
+        machine_count=int(match[2]),
+        process_count=process_count,
+        is_pooled=is_pooled,
+    )
+    return distributed.encode_fragment(asyncio.run(run))
+
+
+@app.command()
+def simulate(
+    workload_path: Annotated[
+        Path, typer.Argument(metavar="WORKLOAD", help="A TOML file; see docs/workloads.md.")
+    ],
+    report_path: Annotated[
+        Path | None, typer.Option("--report", help="Write the JSON report, or a role's fragment.")
+    ] = None,
+    process_count: Annotated[
+        int | None, typer.Option("--processes", min=1, help="Simulator processes.")
+    ] = None,
+    seed: Annotated[int | None, typer.Option(help="Replace run.seed.")] = None,
+    directory: Annotated[Path | None, typer.Option(help="Keep the cluster's files and logs here.")] = None,
+    keeps_history: Annotated[
+        bool, typer.Option("--history", help="Write every record to --directory.")
+    ] = False,
+    is_pooled: Annotated[
+        bool, typer.Option("--pooled", help="Share plaintext connections, as a load balancer does.")
+    ] = False,
+    is_cluster: Annotated[
+        bool, typer.Option("--cluster", help="Apply the workload's [cluster] table.")
+    ] = False,
+    config_path: Annotated[
+        Path | None, typer.Option("--config", help="A node's file of an existing cluster.")
+    ] = None,
+    role: Annotated[
+        str | None, typer.Option(help="With --config: import, operator, or the fleet's part I/N.")
+    ] = None,
+    start_time: Annotated[
+        float | None, typer.Option(help="With --role: Unix time at which measurement starts.")
+    ] = None,
+    fragment_directory: Annotated[
+        Path | None, typer.Option("--merge", help="Report on the *.fragment files under this directory.")
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Run a workload against real servers, check the history, and exit with 1 if a bound fails.
+
+    Example: splitrank simulate workloads/smoke.toml --report report.json
+    """
+    from msgspec.structs import replace
+
+    from splitrank.simulation.harness.distributed import merge_fragments, read_fragment
+    from splitrank.simulation.harness.local import LocalOptions, run_workload
+    from splitrank.simulation.harness.report import encode_report
+    from splitrank.simulation.workload import load_workload, scale_to_cluster
+
+    workload = load_workload(workload_path)
+    workload = scale_to_cluster(workload) if is_cluster else workload
+    workload = workload if seed is None else replace(workload, run=replace(workload.run, seed=seed))
+    if (config_path is None) != (role is None) or (role not in (None, "import") and report_path is None):
+        raise SplitRankError("--config and --role go together, and every role but import needs --report")
+    if keeps_history and directory is None:
+        raise SplitRankError("--history needs --directory")
+    if report_path is not None:
+        report_path.parent.mkdir(parents=True, exist_ok=True)
+        report_path.write_bytes(b"")  # Fails before the run if the path is not writable.
+    if config_path is not None and role is not None:
+        fragment = _run_role(workload, config_path, role, start_time, process_count or 1, is_pooled=is_pooled)
+        if fragment is not None and report_path is not None:
+            report_path.write_bytes(fragment)
+        return
+    if fragment_directory is not None:
+        report = merge_fragments(
+            workload, [read_fragment(path) for path in fragment_directory.rglob("*.fragment")]
+        )
+    else:
+        with show_progress() as report_progress:
+            options = LocalOptions(
+                process_count=process_count,
+                directory=directory,
+                keeps_history=keeps_history,
+                is_pooled=is_pooled,
+                report_progress=report_progress,
+            )
+            report = asyncio.run(run_workload(workload, options))
+    if report_path is not None:
+        report_path.write_bytes(encode_report(report))
+    if is_json:
+        typer.echo(encode_report(report), nl=False)
+    else:
+        _print_report(report, workload)
+    raise typer.Exit(0 if report.has_passed else 1)

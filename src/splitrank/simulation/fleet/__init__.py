@@ -1,0 +1,1 @@
+"""One part of a fleet: the simulated devices of one process."""

@@ -1,0 +1,164 @@
+"""One run of the app on a simulated device, from launch until it is idle or killed."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.device.cache import Cache, encode_cache_changes
+from splitrank.device.client import DeviceOptions, ProtocolClient
+from splitrank.device.device import Device
+from splitrank.device.exchange import Request, Response
+from splitrank.device.observer import Ranking
+from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD
+from splitrank.device.runner import ClientRunner
+from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, StorageError
+from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
+from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.privacy.budget import PrivacyBudget
+from splitrank.protocol.framing import encode_frame
+from splitrank.simulation.checker.observer import DeviceRecorder
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
+
+_EMPTY_CACHE = Cache()
+_NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
+
+
+class SimulatedStorage(MemoryStorage):
+    """A device's flash memory. A planned kill strikes at a storage or network operation."""
+
+    def __init__(self) -> None:
+        super().__init__(_NEW_RECORDS)
+        self.remaining_operation_count = 0  # Until the planned kill; 0 if there is none.
+        self.on_kill: Callable[[], None] | None = None
+        self.is_killed = False
+
+    def count_operation(self) -> None:
+        if self.remaining_operation_count == 1 and self.on_kill is not None:
+            self.is_killed = True
+            asyncio.get_running_loop().call_soon(self.on_kill)
+        self.remaining_operation_count = max(self.remaining_operation_count - 1, 0)
+
+    def commit(self, changes: Changes) -> None:
+        """Commits are atomic, so a kill lands just before or just after one."""
+        self.count_operation()
+        if self.is_killed:
+            raise StorageError("the app was killed")
+        super().commit(changes)
+        self.count_operation()
+
+    def set_cache(self, cache: Cache | None) -> None:
+        """Keep only the upload state, and the model and newest slate of `cache`."""
+        self.records = {
+            key: value for key, value in self.records.items() if key in (*_NEW_RECORDS, UPLOADS_KEY)
+        }
+        if cache is not None and cache.slates:
+            super().commit(encode_cache_changes(_EMPTY_CACHE, replace(cache, slates=cache.slates[:1])))
+
+
+class SampledTrainer:
+    """A light client's trainer: it reuses a full client's delta, which the SDK then noises afresh."""
+
+    def __init__(self, context: PartContext, sign: float) -> None:
+        self._context = context
+        self._sign = sign
+
+    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
+        deltas = self._context.recent_deltas
+        return self._sign * self._context.rng.choice(deltas) if deltas else np.zeros(WEIGHT_COUNT)
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float:
+        return 0.0
+
+
+class _CountingTransport(SimulatedTransport):
+    storage: SimulatedStorage
+
+    async def send(self, request: Request) -> Response:
+        self.storage.count_operation()
+        return await super().send(request)
+
+
+class App(DeviceRecorder):
+    """A full client runs the whole SDK; a light client runs its `ProtocolClient` without the re-ranker."""
+
+    def __init__(
+        self, link: AccessLink, token: str, storage: SimulatedStorage, *, has_consent: bool, is_full: bool
+    ) -> None:
+        self._context = context = link.context
+        super().__init__(context.checker, link.device_index)
+        self.on_slate: Callable[[Cache], None] | None = None
+        self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
+        self.last_ranking: Ranking | None = None
+        self.install_interval = (0.0, 0.0)  # Start time and duration of a full client's latest install.
+        self._unrecorded_rankings: list[Ranking] = []
+        link.eligible_time = time.time()
+        options = DeviceOptions(observer=self, clock=link.clock, random_source=link.rng)
+        gateways = context.plan.gateways
+        self.device: Device | None = None
+        if is_full:
+            self.device = Device(
+                gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
+            )
+            self.client = self.device.client
+            self._install_pool, self.client.on_install = self.client.on_install, self._time_install
+        else:
+            self.client = ProtocolClient(
+                gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
+            )
+        self.record_queue(self.client.uploader.queue)
+        self.transport = _CountingTransport(link)
+        self.transport.storage = storage
+        self.runner = ClientRunner(self.client, self.transport)
+
+    def close(self) -> None:
+        """Stop, and break the reference cycles: a full garbage collection would stall the whole part."""
+        self.runner.close()
+        for component in filter(None, (self.runner, self.client, self.device, self)):
+            vars(component).clear()
+
+    def start_session(self) -> None:
+        (self.device or self.client).start_session()
+
+    def end_session(self, *, is_inverted: bool) -> None:
+        if self.device is not None:
+            self.device.end_session()
+        else:
+            self.client.end_session(SampledTrainer(self._context, -1.0 if is_inverted else 1.0))
+
+    def _time_install(self, cache: Cache) -> None:
+        start_time = time.time()
+        self._install_pool(cache)
+        self.install_interval = (start_time, time.time() - start_time)
+
+    def record_rankings(self) -> None:
+        """Pass rankings to the checker, which would otherwise count toward the re-rank time."""
+        for ranking in self._unrecorded_rankings:
+            super().on_rank(ranking)
+        self._unrecorded_rankings.clear()
+
+    def on_rank(self, ranking: Ranking) -> None:
+        self.last_ranking = ranking
+        self._unrecorded_rankings.append(ranking)
+
+    def on_install(self, cache: Cache) -> None:
+        super().on_install(cache)
+        self._context.observe_version(cache.model_version)
+        if self.on_slate is not None and cache.slates:
+            self.on_slate(cache)
+
+    def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
+        super().on_train(upload, cache, clipped_delta)
+        self._context.statistics.add_total("upload_count")
+        if self.device is not None and clipped_delta is not None:
+            self._context.recent_deltas.append(clipped_delta)
+        if self.on_upload_queued is not None:
+            self.on_upload_queued(upload)
+
+    def on_acknowledgment(self, upload_id: bytes) -> None:
+        super().on_acknowledgment(upload_id)
+        self._context.acknowledged.set()

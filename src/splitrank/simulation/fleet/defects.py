@@ -1,0 +1,158 @@
+"""Requests that the harness sends in a device's name: duplicates, replays and deliberately bad ones."""
+
+import asyncio
+import contextlib
+import math
+import os
+import struct
+import time
+from http import HTTPStatus
+from random import Random
+
+from msgspec.structs import replace
+
+from splitrank.device.connection import Connection, format_request
+from splitrank.device.exchange import Request, Response
+from splitrank.device.gateways import parse_endpoint
+from splitrank.model.weights import WEIGHT_COUNT
+from splitrank.protocol.framing import decode_frame, encode_frame
+from splitrank.protocol.messages import (
+    MAX_REQUEST_BYTES,
+    SYNC_PATH,
+    UPLOAD_ID_SIZE,
+    UPLOADS_PATH,
+    SyncRequest,
+    UploadKind,
+    UploadRequest,
+)
+from splitrank.protocol.token_format import parse_token
+from splitrank.simulation.checker.records import Exchange, Origin, Registration
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.sockets import HarnessConnection
+
+_TIMEOUT_SECONDS = 5.0
+_UNPUBLISHED_VERSION = 2**31
+_FLOOD_CONNECTION_COUNT = 4
+
+
+def corrupt_bytes(content: bytes, rng: Random) -> bytes:
+    """Return `content` truncated, or with one bit flipped."""
+    index = rng.randrange(len(content))
+    if rng.random() < 0.5:
+        return content[:index]
+    return content[:index] + bytes([content[index] ^ 1 << rng.randrange(8)]) + content[index + 1 :]
+
+
+async def send_recorded(
+    context: PartContext, connection: Connection, device_index: int, path: str, body: bytes, origin: Origin
+) -> None:
+    """Send one request without the access network, connecting first if necessary. Close on failure."""
+    intended_time, status, response_body = time.time(), 0, b""
+    try:
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            if not connection.is_open:
+                await connection.connect()
+                if connection.endpoint.is_tls:
+                    await connection.start_tls(context.tls_context)
+            status, response_body, _ = await connection.exchange(
+                format_request(connection.endpoint, path, body)
+            )
+    except OSError:
+        connection.close()
+    finally:
+        context.checker.record(
+            Exchange(
+                device_index, path, body, intended_time, time.time(), status, response_body, origin=origin
+            )
+        )
+
+
+async def run_flood(context: PartContext, device_index: int) -> None:
+    """Request first slates in a loop until the drain, whatever the server answers."""
+    context.checker.record(Registration(device_index, is_defective=True))
+    token = context.issue_token(str(device_index), context.preferences.create_profile(device_index))
+    body = encode_frame(SyncRequest(parse_token(token), 0, b"", 0, 0, ()))
+    interval_seconds = _FLOOD_CONNECTION_COUNT / context.workload.misbehaviour.flood_requests_per_s
+
+    async def send_requests() -> None:
+        connection = None
+        due_time = time.time() + context.rng.uniform(0, interval_seconds)
+        while due_time < context.settings.end_time:
+            await asyncio.sleep(due_time - time.time())
+            if connection is None or not connection.is_open:
+                connection = HarnessConnection(parse_endpoint(context.rng.choice(context.plan.gateways).url))
+            context.usage_counts["flood_device_count"] += 1
+            await send_recorded(context, connection, device_index, SYNC_PATH, body, Origin.DEFECT)
+            due_time = max(due_time + interval_seconds, time.time())
+        if connection is not None:
+            connection.close()
+
+    await asyncio.gather(*(send_requests() for _ in range(_FLOOD_CONNECTION_COUNT)))
+
+
+class DefectInjector:
+    __slots__ = ("_context", "_device_index", "_rng")
+
+    def __init__(self, context: PartContext, device_index: int, rng: Random) -> None:
+        self._context = context
+        self._device_index = device_index
+        self._rng = rng
+
+    def _draw_knob(self, name: str) -> bool:
+        fraction: float = getattr(self._context.workload.misbehaviour, name)
+        return fraction > 0 and self._context.draw_knob(name, fraction, self._rng.random())
+
+    def accompany_request(self, request: Request) -> None:
+        """Start the requests that go out together with the device's own."""
+        if self._draw_knob("malformed_fraction"):
+            self.send_later(request, self._create_malformed_body(request), Origin.DEFECT)
+        if request.path != UPLOADS_PATH or request.failure_count:
+            return
+        if self._draw_knob("duplicate_upload_fraction"):
+            delay_seconds = self._context.workload.misbehaviour.replay_delay_sim_s / self._context.time_scale
+            self.send_later(request, request.body, Origin.REPLAY)
+            self.send_later(request, request.body, Origin.REPLAY, delay_seconds)
+        if self._draw_knob("unclipped_fraction"):
+            body = self._create_upload(request, kind=UploadKind.DELTA, payload=b"\x7f" * WEIGHT_COUNT)
+            self.send_later(request, body, Origin.DEFECT)
+
+    def follow_response(self, request: Request, response: Response) -> None:
+        is_acknowledgment = request.path == UPLOADS_PATH and response.status == HTTPStatus.OK
+        if is_acknowledgment and self._draw_knob("conflicting_retry_fraction"):
+            upload = decode_frame(request.body, UploadRequest)
+            payload = bytes([upload.payload[0] == 0]) + upload.payload[1:]
+            self.send_later(request, encode_frame(replace(upload, payload=payload)), Origin.DEFECT)
+
+    def send_later(self, request: Request, body: bytes, origin: Origin, delay_seconds: float = 0.0) -> None:
+        """Send `body` to another gateway than that of `request`, after the delay or when the drain starts."""
+        context = self._context
+        endpoint = parse_endpoint(self._rng.choice(request.gateways[1:] or request.gateways).url)
+
+        async def send_body() -> None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(context.drain_started.wait(), delay_seconds)
+                await asyncio.sleep(
+                    context.rng.uniform(0, min(delay_seconds, context.workload.run.drain_s / 4))
+                )
+            with contextlib.closing(HarnessConnection(endpoint)) as connection:
+                await send_recorded(context, connection, self._device_index, request.path, body, origin)
+
+        context.start_task(send_body())
+
+    @staticmethod
+    def _create_upload(request: Request, **changes: object) -> bytes:
+        upload = decode_frame(request.body, UploadRequest)
+        return encode_frame(replace(upload, upload_id=os.urandom(UPLOAD_ID_SIZE), **changes))
+
+    def _create_malformed_body(self, request: Request) -> bytes:
+        match self._rng.randrange(5 if request.path == UPLOADS_PATH else 2):
+            case 0:
+                return request.body[: self._rng.randrange(len(request.body))]
+            case 1:
+                return request.body + bytes(4 * MAX_REQUEST_BYTES)
+            case 2:
+                return self._create_upload(request, payload=bytes(WEIGHT_COUNT + 1))
+            case 3:
+                return self._create_upload(request, payload=struct.pack("<f", math.nan) * WEIGHT_COUNT)
+            case _:
+                return self._create_upload(request, base_version=_UNPUBLISHED_VERSION)

@@ -1,0 +1,148 @@
+"""The timeline events that act on devices."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import time
+
+import numpy as np
+
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.installation import Installation
+from splitrank.simulation.fleet.population import Population
+from splitrank.simulation.sampling import create_random, derive_uniform
+from splitrank.simulation.workload import TimelineEvent
+
+DEFAULT_UPLOAD_BURST_SECONDS = 10.0
+_DEFAULT_FLAPPING_PERIOD_SECONDS = 5.0
+_DEFAULT_SESSION_END_SECONDS = 1.0
+_BATCH_SIZE = 100  # Devices changed between two turns of the event loop.
+
+
+class DeviceEvent:
+    def __init__(self, context: PartContext, population: Population, event_index: int) -> None:
+        self._context = context
+        self._population = population
+        self._index = event_index
+        self._event: TimelineEvent = context.workload.timeline[event_index]
+        self._affected: list[Installation] = []
+        self._is_disconnected = False
+
+    async def run(self) -> None:
+        """Apply the event now, and return when it ends."""
+        context, population, event = self._context, self._population, self._event
+        match event.kind:
+            case "session_burst":
+                population.add_rate_factor(event.get_factor())
+                await self._sleep(event.duration_s)
+                population.remove_rate_factor(event.get_factor())
+            case "session_end":
+                now, spread_seconds = time.time(), event.duration_s or _DEFAULT_SESSION_END_SECONDS
+                for installation in filter(self._is_selected, population.scrolling.values()):
+                    offset = derive_uniform("session_end", installation.public_key) * spread_seconds
+                    context.call_at(now + offset, installation.end_session)
+            case "upload_burst":
+                await self._release_uploads()
+            case "demand_shift":
+                shift = (self._choose_category(), event.get_fraction())
+                context.preferences.demand_shifts.append(shift)
+                for installation in population.scrolling.values():
+                    if installation.session and installation.session.scroller:
+                        installation.session.scroller.shift_intent(*shift)
+                if event.duration_s is not None:
+                    await self._sleep(event.duration_s)
+                    context.preferences.demand_shifts.remove(shift)
+            case "preference_drift":
+                context.preferences.apply_drift(event.get_fraction())
+            case "consent_withdrawal":
+                population.session_hooks.append(self._withdraw_consent)
+                for count, installation in enumerate(list(population.installations.values()), 1):
+                    self._withdraw_consent(installation)
+                    if count % _BATCH_SIZE == 0:
+                        await asyncio.sleep(0)
+            case _:
+                await self._run_outage()
+
+    async def _sleep(self, seconds: float | None) -> None:
+        """Sleep for `seconds`, but not into the drain."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._context.drain_started.wait(), seconds)
+
+    def _is_selected(self, installation: Installation) -> bool:
+        if self._event.target == "late_cohort" and not installation.is_late:
+            return False
+        uniform = derive_uniform(
+            self._context.workload.run.seed, "event", self._index, installation.public_key
+        )
+        return self._event.target == "all" or uniform < self._event.get_fraction()
+
+    def _choose_category(self) -> int:
+        order = np.argsort(self._context.preferences.inventory.category_popularity)
+        rng = create_random(self._context.workload.run.seed, "event", self._index)
+        return int(order[{"hottest": -1, "coldest": 0}.get(self._event.target, rng.randrange(len(order)))])
+
+    def _withdraw_consent(self, installation: Installation) -> None:
+        if self._is_selected(installation):
+            installation.withdraw_consent()
+
+    async def _release_uploads(self) -> None:
+        context, population, event = self._context, self._population, self._event
+        rate = population.steady_rate * event.get_factor()
+        duration_seconds = DEFAULT_UPLOAD_BURST_SECONDS if event.duration_s is None else event.duration_s
+        end_time = min(time.time() + duration_seconds, context.settings.end_time)
+
+        def release_upload(due_time: float) -> None:
+            if population.deferred:
+                population.release_deferred(population.deferred[next(reversed(population.deferred))])
+            elif installation := population.draw_idle_device(is_uniform=True):
+                for hook in population.session_hooks:
+                    hook(installation)
+                installation.queue_earlier_upload()
+                installation.send_queued_uploads()
+            plan_release(due_time)
+
+        def plan_release(previous_time: float) -> None:
+            if rate and (due_time := previous_time + context.rng.expovariate(rate)) < end_time:
+                context.call_at(due_time, release_upload, due_time)
+
+        plan_release(time.time())
+        await self._sleep(duration_seconds)
+
+    def _join_outage(self, installation: Installation) -> None:
+        if not self._is_selected(installation):
+            return
+        if self._event.trigger == "between_model_and_slate":
+            installation.on_next_slate = functools.partial(self._disconnect, installation)
+        else:
+            self._disconnect(installation)
+
+    def _disconnect(self, installation: Installation) -> None:
+        self._affected.append(installation)
+        installation.set_offline(self._index, self._is_disconnected)
+
+    async def _switch_affected(self, *, is_disconnected: bool) -> None:
+        self._is_disconnected = is_disconnected
+        for count, installation in enumerate(self._affected, 1):
+            installation.set_offline(self._index, is_disconnected)
+            if count % _BATCH_SIZE == 0:
+                await asyncio.sleep(0)
+
+    async def _run_outage(self) -> None:
+        context, population, event = self._context, self._population, self._event
+        end_time = time.time() + (math.inf if event.duration_s is None else event.duration_s)
+        end_time = min(end_time, context.settings.end_time)
+        period_seconds = (
+            (event.period_s or _DEFAULT_FLAPPING_PERIOD_SECONDS) if event.kind == "flapping" else math.inf
+        )
+        population.session_hooks.append(self._join_outage)
+        for installation in population.installations.values():
+            if installation.app is not None or installation.needs_upload:
+                self._join_outage(installation)
+        switch_time = time.time()
+        while switch_time < end_time:
+            await self._switch_affected(is_disconnected=not self._is_disconnected)
+            switch_time += period_seconds
+            await asyncio.sleep(min(switch_time, end_time) - time.time())
+        population.session_hooks.remove(self._join_outage)
+        await self._switch_affected(is_disconnected=False)

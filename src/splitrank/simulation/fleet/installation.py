@@ -1,0 +1,338 @@
+"""One simulated app installation: its traits, storage, connectivity and sessions."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from splitrank.device.cache import Cache
+from splitrank.device.uploads import QueuedUpload
+from splitrank.simulation.checker.records import Registration, StateChange, Transition
+from splitrank.simulation.fleet.app import App, SimulatedStorage
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.network import AccessLink
+from splitrank.simulation.fleet.plan import compute_sync_interval
+from splitrank.simulation.fleet.scrolling import Scroller
+from splitrank.simulation.sampling import create_random, draw_log_normal
+
+_NEVER_SERVED_SECONDS = 2.0  # A shorter session that ends without its first slate gives no sample.
+_BACKGROUND_RETRY_SECONDS = 60.0  # The operating system's interval between opportunities after a failure.
+_TUNNEL = -1  # The cause of an offline interval that no timeline event made.
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    end_timer: asyncio.Handle
+    scroller: Scroller | None = None
+    tunnel_timer: asyncio.Handle | None = None
+    empty_cache_time: float | None = None  # The start time, until the first slate arrives.
+    skipped_seconds: float = 0.0  # Advances the sync timer once, to its steady-state phase.
+
+
+class Installation:
+    """Devices with equal `public_key` have the same traits, orders and network, but their own tastes."""
+
+    __slots__ = (
+        "_context",
+        "_held_until_version",
+        "_idle_task",
+        "_offline_causes",
+        "_on_session_end",
+        "app",
+        "cpu_factor",
+        "has_cache",
+        "has_consent",
+        "index",
+        "is_deferring",
+        "is_inverted",
+        "is_late",
+        "link",
+        "needs_upload",
+        "on_next_slate",
+        "pair_member",
+        "public_key",
+        "session",
+        "session_count",
+        "storage",
+        "token",
+        "will_be_restored",
+    )
+
+    def __init__(
+        self,
+        context: PartContext,
+        index: int,
+        on_session_end: Callable[["Installation"], None],
+        *,
+        public_key: int,
+        pair_member: int | None = None,
+    ) -> None:
+        workload = context.workload
+        population, misbehaviour = workload.population, workload.misbehaviour
+        self._context = context
+        self._on_session_end = on_session_end
+        self.index = index
+        self.public_key = public_key
+        self.pair_member = pair_member
+        self.link = link = AccessLink(context, index, create_random(workload.run.seed, "device", public_key))
+        is_ordinary = pair_member is None
+        is_slow = link.draw_knob("slow_device_fraction", population.slow_device_fraction)
+        self.cpu_factor = population.slow_device_factor if is_slow else 1.0
+        self.has_consent = not link.draw_knob("opt_out_fraction", population.opt_out_fraction * is_ordinary)
+        self.is_late = link.draw_knob("late_upload_fraction", workload.connectivity.late_upload_fraction)
+        self.is_inverted = link.draw_knob(
+            "inverted_delta_fraction", misbehaviour.inverted_delta_fraction * is_ordinary
+        )
+        self.will_be_restored = link.rng.random() < misbehaviour.backup_restore_fraction * is_ordinary
+        link.draw_knob("old_app_fraction", population.old_app_fraction)  # There is one client release.
+        profile = context.preferences.create_profile(public_key, is_late_cohort=self.is_late)
+        self.token = context.issue_token(str(index), profile)
+        self.storage = SimulatedStorage()
+        self.has_cache = False
+        self.is_deferring = False  # Its uploads wait for a planned background opportunity.
+        self.needs_upload = False  # The queue was not empty when the app last stopped.
+        self.app: App | None = None
+        self.session: Session | None = None
+        self.session_count = 0
+        self.on_next_slate: Callable[[], None] | None = None
+        self._held_until_version = 0
+        self._idle_task: asyncio.Task[None] | None = None
+        self._offline_causes: frozenset[int] = frozenset()
+        is_defective = link.ignores_backoff or self.is_inverted
+        context.checker.record(Registration(index, self.has_consent, self.is_late, is_defective, pair_member))
+
+    def _record(self, transition: Transition) -> None:
+        self._context.checker.record(StateChange(self.index, time.time(), transition))
+
+    def _launch_app(self, *, is_full: bool) -> App:
+        self._stop_app()
+        self.app = app = App(
+            self.link, self.token, self.storage, has_consent=self.has_consent, is_full=is_full
+        )
+        app.on_slate, app.on_upload_queued = self._handle_slate, self._handle_upload_queued
+        if self._held_until_version:
+            app.client.set_uploads_paused(True)
+        return app
+
+    def _stop_app(self) -> None:
+        if self._idle_task is not None:
+            self._idle_task.cancel()
+        app, self.app, self._idle_task = self.app, None, None
+        if app is not None:
+            self.needs_upload = bool(app.client.uploader.queue.queued)
+            if app.device is None and not self.storage.is_killed:
+                self.storage.set_cache(app.client.cache)  # An idle light client keeps one slate.
+            app.close()
+        self.storage.is_killed = False
+
+    def _stop_app_when_idle(self, app: App) -> None:
+        async def wait_and_stop() -> None:
+            await app.runner.wait_until_idle()
+            self._idle_task = None
+            self._stop_app()
+            if self.needs_upload and self.has_consent and not (self.is_deferring or self._held_until_version):
+                delay_seconds = max(_BACKGROUND_RETRY_SECONDS / self._context.time_scale, 2.0)
+                self._context.call_at(time.time() + delay_seconds, self.send_queued_uploads)
+
+        if self._idle_task is None:
+            self._idle_task = self._context.start_task(wait_and_stop())
+
+    def _provide_cache(self) -> None:
+        """Give a device that is new to the run the cache of an earlier session."""
+        if not self.has_cache:
+            caches = self._context.recent_caches
+            self.storage.set_cache(caches[self.link.rng.randrange(len(caches))])
+            self.has_cache = True
+
+    def start_session(self, end_time: float, *, is_full: bool, skipped_seconds: float | None = None) -> None:
+        """`skipped_seconds` is given for a session that was in progress when the run began."""
+        context, link, now = self._context, self.link, time.time()
+        workload = context.workload
+        self._stop_app()
+        self.session = session = Session(context.call_at(end_time, self.end_session))
+        self.session_count += 1
+        context.statistics.add_total("session_count")
+        session.skipped_seconds = skipped_seconds or 0.0
+        empty_cache_fraction = workload.population.empty_cache_fraction * (skipped_seconds is None)
+        if link.draw_knob("empty_cache_fraction", empty_cache_fraction):
+            self.storage.set_cache(None)
+            self.has_cache = True
+            self._record(Transition.STORAGE_REPLACED)
+            session.empty_cache_time = now if link.is_online and context.is_measured(now) else None
+        self._provide_cache()
+        self._record(Transition.SESSION_START)
+        self.storage.remaining_operation_count = 0
+        if link.rng.random() < workload.misbehaviour.app_kill_fraction:
+            # A sync is three operations, the end of the session two, and an upload three.
+            sync_count = 1 + int((end_time - now) / compute_sync_interval(workload))
+            self.storage.remaining_operation_count = link.rng.randint(1, 3 * sync_count + 5)
+            self.storage.on_kill = self._restart_app
+        if _TUNNEL not in self._offline_causes:
+            is_offline = link.rng.random() < workload.connectivity.offline_fraction
+            if is_offline:
+                self._enter_tunnel()
+            else:
+                self._plan_tunnel()
+        app = self._launch_app(is_full=is_full)
+        app.start_session()
+        if is_full:
+            session.scroller = Scroller(self, app, now)
+
+    def end_session(self) -> None:
+        session, app, context = self.session, self.app, self._context
+        if session is None or app is None:
+            return
+        self.session = None
+        for timer in (session.end_timer, session.tunnel_timer):
+            if timer is not None:
+                timer.cancel()
+        if session.scroller is not None:
+            session.scroller.stop()
+        if session.empty_cache_time and time.time() - session.empty_cache_time > _NEVER_SERVED_SECONDS:
+            context.statistics.add_sample("first_slate_seconds", math.inf)
+        self._record(Transition.SESSION_END)
+        app.end_session(is_inverted=self.is_inverted)
+        self.needs_upload = bool(app.client.uploader.queue.queued)
+        self._stop_app_when_idle(app)
+        self._on_session_end(self)
+
+    def queue_earlier_upload(self) -> None:
+        """Train as at the end of a session that took place before the run."""
+        self._provide_cache()
+        app = self._launch_app(is_full=False)
+        app.start_session()
+        app.end_session(is_inverted=self.is_inverted)
+        self._stop_app_when_idle(app)
+
+    def send_queued_uploads(self) -> None:
+        """A background opportunity."""
+        self.is_deferring = False
+        if self.app is None and not self.needs_upload:
+            return
+        app = self.app or self._launch_app(is_full=False)
+        app.client.allow_background_upload()
+        if self.session is None:
+            self._stop_app_when_idle(app)
+
+    def begin_drain(self) -> None:
+        self.set_offline(_TUNNEL, False)
+        self.end_session()
+        self.send_queued_uploads()
+
+    def shut_down(self) -> None:
+        """Stop for good: timers that are still pending then have no effect."""
+        self.end_session()
+        self._stop_app()
+        self.needs_upload = False
+
+    def withdraw_consent(self) -> None:
+        if self.has_consent:
+            self.has_consent = False
+            self._record(Transition.CONSENT_WITHDRAWN)
+            if self.app is not None:
+                (self.app.device or self.app.client).set_consent(False)
+
+    def restore_backup(self, backup: dict[str, bytes]) -> None:
+        self._stop_app()
+        self.storage.records = backup
+        self.has_cache = self.needs_upload = True
+        self._record(Transition.STORAGE_REPLACED)
+
+    def _restart_app(self) -> None:
+        if self.app is None or not self.storage.is_killed:
+            return
+        self._context.usage_counts["app_kill_fraction"] += 1
+        is_full = self.app.device is not None
+        self._stop_app()
+        self._record(Transition.RESTART)
+        if self.session is None:
+            self.needs_upload = True
+            self.send_queued_uploads()
+            return
+        app = self._launch_app(is_full=is_full)
+        app.start_session()
+        if self.session.scroller is not None:
+            self.session.scroller.attach_app(app)
+
+    def _handle_slate(self, cache: Cache) -> None:
+        session, context = self.session, self._context
+        if session is None:
+            return
+        if session.empty_cache_time is not None:
+            context.statistics.add_sample("first_slate_seconds", time.time() - session.empty_cache_time)
+            session.empty_cache_time = None
+        if session.skipped_seconds:
+            self.link.clock.skipped_seconds += session.skipped_seconds * context.time_scale
+            self.link.eligible_time = time.time()
+            session.skipped_seconds = 0.0
+        if session.scroller is not None:
+            session.scroller.count_new_items(cache)
+        if self.pair_member is None:
+            context.recent_caches.append(cache)
+        if self.on_next_slate is not None:
+            action, self.on_next_slate = self.on_next_slate, None
+            action()
+
+    def _handle_upload_queued(self, upload: QueuedUpload) -> None:
+        if not self.is_late or self.app is None:
+            return
+        weights = self._context.workload.connectivity.late_version_lag_weights
+        version = upload.base_version + 1 + self.link.rng.choices(range(len(weights)), weights)[0]
+        if version <= max(self._held_until_version, self._context.latest_version):
+            return
+        self._held_until_version = version
+        self.app.client.set_uploads_paused(True)
+
+        def release_uploads() -> None:
+            if self._held_until_version == version:
+                self._held_until_version = 0
+                self.link.eligible_time = time.time()
+                if self.app is not None:
+                    self.app.client.set_uploads_paused(False)
+                self.send_queued_uploads()
+
+        self._context.call_at_version(version, release_uploads)
+
+    def set_offline(self, cause: int, is_offline: bool) -> None:
+        """The device is online while it has no cause: a tunnel, or the index of a timeline event."""
+        causes = self._offline_causes = (
+            self._offline_causes | {cause} if is_offline else self._offline_causes - {cause}
+        )
+        if self.link.is_online == (not causes):
+            return
+        self.link.is_online = not causes
+        self._record(Transition.OFFLINE if causes else Transition.ONLINE)
+        if causes:
+            if self.session is not None:
+                self.session.empty_cache_time = None
+            if self.app is not None:
+                self.app.transport.disconnect()
+        else:
+            self.link.eligible_time = time.time()
+            if self.app is not None:
+                self.app.client.notify_online()
+            if self.session is None and not self.is_deferring:
+                self.send_queued_uploads()
+
+    def _leave_tunnel(self) -> None:
+        self.set_offline(_TUNNEL, False)
+        self._plan_tunnel()
+
+    def _plan_tunnel(self) -> None:
+        """Draw the online interval whose mean makes the device offline for `offline_fraction` of the time."""
+        context, knobs = self._context, self._context.workload.connectivity
+        if knobs.offline_fraction and self.session is not None:
+            offline_seconds = knobs.offline_median_sim_s * math.exp(knobs.offline_sigma**2 / 2)
+            online_seconds = offline_seconds * (1 / knobs.offline_fraction - 1) * self.link.rng.expovariate(1)
+            self.session.tunnel_timer = context.call_at(
+                time.time() + online_seconds / context.time_scale, self._enter_tunnel
+            )
+
+    def _enter_tunnel(self) -> None:
+        context, knobs = self._context, self._context.workload.connectivity
+        if not context.drain_started.is_set():
+            context.usage_counts["offline_fraction"] += 1
+            seconds = draw_log_normal(self.link.rng, knobs.offline_median_sim_s, knobs.offline_sigma)
+            self.set_offline(_TUNNEL, True)
+            context.call_at(time.time() + seconds / context.time_scale, self._leave_tunnel)

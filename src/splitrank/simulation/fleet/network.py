@@ -1,0 +1,267 @@
+"""One device's access network around real sockets, and the record of each attempt."""
+
+import asyncio
+import ssl
+import time
+from dataclasses import dataclass, replace
+from http import HTTPStatus
+from random import Random
+
+from splitrank.device.clock import Clock
+from splitrank.device.connection import Connection, HttpResponse
+from splitrank.device.exchange import Request, Response
+from splitrank.device.gateways import Endpoint
+from splitrank.device.transport import Transport, TransportError
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
+from splitrank.simulation.checker.records import Exchange, Origin
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.defects import DefectInjector, corrupt_bytes
+from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection
+from splitrank.simulation.sampling import draw_log_normal
+
+_HANDSHAKE_DOWNLOAD_BYTES = 1000
+_IGNORED_BACKOFF_SECONDS = 0.1
+_MAX_STALL_SECONDS = 8.0
+
+
+class DeviceClock(Clock):
+    """Runs `time_scale` times as fast as the harness's clock."""
+
+    def __init__(self, time_scale: float, skew_seconds: float = 0.0) -> None:
+        self.time_scale = time_scale
+        self.skew_seconds = skew_seconds
+        self.skipped_seconds = 0.0
+
+    def get_monotonic_time(self) -> float:
+        return time.monotonic() * self.time_scale + self.skipped_seconds
+
+    def get_unix_time(self) -> float:
+        return time.time() * self.time_scale + self.skew_seconds
+
+
+class AccessLink:
+    """The network properties of one device, which outlive its app's process."""
+
+    __slots__ = (
+        "bytes_down_per_second",
+        "bytes_up_per_second",
+        "clock",
+        "context",
+        "device_index",
+        "eligible_time",
+        "ignores_backoff",
+        "is_online",
+        "rng",
+        "round_trip_seconds",
+        "validation_time",
+    )
+
+    def __init__(self, context: PartContext, device_index: int, rng: Random) -> None:
+        knobs, misbehaviour = context.workload.connectivity, context.workload.misbehaviour
+        self.context = context
+        self.device_index = device_index
+        self.rng = rng
+        self.is_online = True
+        self.validation_time = time.time()  # When the cache was copied or its last sync was sent.
+        self.eligible_time = 0.0  # No request was due before this time.
+        self.round_trip_seconds = draw_log_normal(rng, knobs.rtt_median_ms / 1000, knobs.rtt_sigma)
+        bytes_per_kbit = draw_log_normal(rng, 125, knobs.bandwidth_sigma)
+        self.bytes_down_per_second = knobs.downlink_median_kbit_s * bytes_per_kbit
+        self.bytes_up_per_second = knobs.uplink_median_kbit_s * bytes_per_kbit
+        self.ignores_backoff = self.draw_knob("ignore_backoff_fraction", misbehaviour.ignore_backoff_fraction)
+        is_skewed = self.draw_knob("clock_skew_fraction", misbehaviour.clock_skew_fraction)
+        skew_seconds = rng.uniform(-1, 1) * misbehaviour.clock_skew_sim_s * is_skewed
+        self.clock = DeviceClock(context.time_scale, skew_seconds)
+
+    def draw_knob(self, name: str, fraction: float) -> bool:
+        return fraction > 0 and self.context.draw_knob(name, fraction, self.rng.random())
+
+
+@dataclass(slots=True, eq=False)
+class _Leg:
+    """The use of one connection for one request. A hedged request has several."""
+
+    connection: "SimulatedConnection"
+    start_time: float
+    injected_seconds: float = 0.0
+    is_fault: bool = False
+    wire_request: bytes = b""
+    is_delayed_in_transit: bool = False
+    response: HttpResponse | None = None
+
+
+class SimulatedConnection(HarnessConnection):
+    leg: _Leg
+
+    def __init__(self, endpoint: Endpoint, link: AccessLink) -> None:
+        super().__init__(endpoint)
+        self._link = link
+        misbehaviour = link.context.workload.misbehaviour
+        self._is_slow = link.draw_knob("slow_reader_fraction", misbehaviour.slow_reader_fraction)
+
+    async def _inject_delay(self, seconds: float) -> None:
+        if seconds >= 0.0005:  # Half the resolution of the event loop's timers.
+            self.leg.injected_seconds += seconds
+            await asyncio.sleep(seconds)
+
+    async def _lose_message(self) -> None:
+        """Loss is silent: only a hedge or a timeout ends the wait."""
+        self.leg.is_fault = True
+        self.has_response_started = False
+        await asyncio.Future()
+
+    async def connect(self) -> None:
+        await self._inject_delay(self._link.round_trip_seconds)
+        await super().connect()
+
+    async def start_tls(self, context: ssl.SSLContext) -> None:
+        await super().start_tls(context)
+        link = self._link
+        await self._inject_delay(
+            link.round_trip_seconds + _HANDSHAKE_DOWNLOAD_BYTES / link.bytes_down_per_second
+        )
+
+    async def exchange(self, request: bytes) -> HttpResponse:
+        link, leg = self._link, self.leg
+        knobs = link.context.workload.connectivity
+        self.has_response_started = False
+        leg.wire_request = request
+        await self._inject_delay(link.round_trip_seconds + len(request) / link.bytes_up_per_second)
+        if link.draw_knob("request_loss_fraction", knobs.request_loss_fraction):
+            await self._lose_message()
+        if link.draw_knob("reorder_fraction", knobs.reorder_fraction):
+            leg.is_fault = leg.is_delayed_in_transit = True
+            await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
+            leg.is_delayed_in_transit = False
+        if self._is_slow:
+            leg.is_fault = True
+            self.stall_next_transfer(link.rng.uniform(0, _MAX_STALL_SECONDS))
+        response = await super().exchange(request)
+        if link.draw_knob("response_loss_fraction", knobs.response_loss_fraction):
+            await self._lose_message()
+        if link.draw_knob("reorder_fraction", knobs.reorder_fraction):
+            leg.is_fault, self.has_response_started = True, False
+            await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
+        await self._inject_delay(len(response.wire) / link.bytes_down_per_second)
+        leg.response = response
+        return response
+
+
+class SimulatedPooledConnection(SimulatedConnection, PooledConnection):
+    """The access network in front of a load balancer."""
+
+
+class SimulatedTransport(Transport):
+    """The SDK's transport, hedging included, over an `AccessLink`."""
+
+    def __init__(self, link: AccessLink) -> None:
+        context = link.context
+        connection_type = SimulatedPooledConnection if context.plan.is_pooled else SimulatedConnection
+        super().__init__(
+            context.tls_context, create_connection=lambda endpoint: connection_type(endpoint, link)
+        )
+        self.link = link
+        self.sync_attempt_count = 0
+        self.is_failing = False  # The last sync got no response.
+        self._legs: dict[Request, list[_Leg]] = {}
+        self._last_use_time = 0.0
+        self._defects = DefectInjector(context, link.device_index, link.rng)
+
+    def acquire_connection(self, request: Request, gateway: GatewayAddress) -> Connection:
+        connection = super().acquire_connection(request, gateway)
+        assert isinstance(connection, SimulatedConnection)
+        connection.leg = _Leg(connection, time.time())
+        self._legs[request].append(connection.leg)
+        return connection
+
+    def disconnect(self) -> None:
+        """Break every connection, as when the radio loses its signal."""
+        self.close_idle_connection()
+        for legs in self._legs.values():
+            for leg in legs:
+                leg.is_fault = True
+                leg.connection.close()
+
+    async def send(self, request: Request) -> Response:
+        link = self.link
+        overdue_seconds = (link.clock.get_monotonic_time() - request.due_time) / link.clock.time_scale
+        intended_time = max(time.time() - overdue_seconds, link.eligible_time)
+        while link.ignores_backoff and link.is_online:
+            try:
+                response = await self._send_once(request, intended_time)
+                if response.status not in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.TOO_MANY_REQUESTS):
+                    return response
+            except TransportError:
+                request = replace(request, gateways=(*request.gateways[1:], request.gateways[0]))
+            intended_time = time.time() + _IGNORED_BACKOFF_SECONDS
+            await asyncio.sleep(_IGNORED_BACKOFF_SECONDS)
+        return await self._send_once(request, intended_time)
+
+    async def _send_once(self, request: Request, intended_time: float) -> Response:
+        link, context = self.link, self.link.context
+        if not link.is_online:
+            raise TransportError("the device is offline")
+        idle_seconds = (time.time() - self._last_use_time) * context.time_scale
+        if idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
+            self.close_idle_connection()
+        self._defects.accompany_request(request)
+        legs = self._legs[request] = []
+        response = None
+        try:
+            response = await super().send(request)
+            if not link.is_online:
+                response = None
+                raise TransportError("the device is offline")
+        finally:
+            del self._legs[request]
+            self._last_use_time = time.time()
+            is_corrupt = self._record_legs(request, intended_time, legs, response)
+        self._defects.follow_response(request, response)
+        return response._replace(body=corrupt_bytes(response.body, link.rng)) if is_corrupt else response
+
+    def _record_legs(
+        self, request: Request, intended_time: float, legs: list[_Leg], response: Response | None
+    ) -> bool:
+        """Record each leg that sent bytes, the answered one last. Return True to corrupt the response."""
+        link, context = self.link, self.link.context
+        is_abandoned = bool((task := asyncio.current_task()) and task.cancelling())
+        last = next(
+            (leg for leg in legs if response and leg.response and leg.response.body is response.body),
+            legs[-1],
+        )
+        is_slate = request.path == SYNC_PATH and response is not None and response.status == HTTPStatus.OK
+        is_corrupt = is_slate and link.draw_knob(
+            "corrupt_download_fraction", context.workload.misbehaviour.corrupt_download_fraction
+        )
+        if request.path == SYNC_PATH:
+            self.sync_attempt_count += 1
+            self.is_failing = response is None
+            if is_slate and not is_corrupt:
+                link.validation_time = last.start_time
+        # A hedge starts one round trip after the leg that it replaces, and that wait is the network's.
+        earlier_seconds = sum(leg.injected_seconds for leg in legs[: legs.index(last)])
+        network_seconds = last.injected_seconds + min(earlier_seconds, last.start_time - legs[0].start_time)
+        is_fault = is_corrupt or is_abandoned or not link.is_online or any(leg.is_fault for leg in legs)
+        for leg in (*(leg for leg in legs if leg is not last and leg.wire_request), last):
+            answer = leg.response if leg is last and response is not None else None
+            context.checker.record(
+                Exchange(
+                    device=link.device_index,
+                    path=request.path,
+                    request=request.body,
+                    intended_time=intended_time,
+                    end_time=self._last_use_time,
+                    status=answer.status if answer else 0,
+                    response=answer.body if answer else b"",
+                    network_seconds=network_seconds if leg is last else 0.0,
+                    is_network_fault=is_fault,
+                    request_head=leg.wire_request[: -len(request.body)],
+                    response_head_size=len(answer.wire) - len(answer.body) if answer else 0,
+                )
+            )
+            if leg.is_delayed_in_transit and request.path == UPLOADS_PATH:
+                self._defects.send_later(request, request.body, Origin.REPLAY, link.rng.random())
+        for leg in legs:
+            leg.response = None  # An idle connection keeps its last leg.
+            del leg.connection  # Breaks a reference cycle.
+        return is_corrupt

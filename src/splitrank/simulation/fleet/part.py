@@ -1,0 +1,144 @@
+"""The phases of one part: preparation, traffic, drain and summary."""
+
+import asyncio
+import gc
+import math
+import time
+from collections.abc import Mapping, Sequence
+from typing import Self
+
+import msgspec
+import psutil
+
+from splitrank.model.weights import Weights
+from splitrank.simulation.checker.part import PartChecker
+from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
+from splitrank.simulation.checker.records import ItemRemoval, RunSettings
+from splitrank.simulation.checker.summary import encode_summary
+from splitrank.simulation.fleet.catalog_view import CatalogNotice
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.defects import run_flood
+from splitrank.simulation.fleet.events import DeviceEvent
+from splitrank.simulation.fleet.holdout import FIRST_HELD_OUT_USER, evaluate_versions, fetch_cache
+from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.population import Population
+from splitrank.simulation.fleet.statistics import FleetStatistics
+from splitrank.simulation.sampling import derive_uniform
+
+DRAIN_STOP_FRACTION = 0.3  # Sessions end, and withheld uploads leave, over this share of the drain.
+DRAIN_TRAFFIC_FRACTION = 0.7  # Devices then have until this point to finish their uploads.
+_INITIAL_CACHE_COUNT = 4
+_MIN_COLLECTED_GROWTH_BYTES = 500 << 20
+
+
+class PartResult(msgspec.Struct):
+    summary: bytes  # The checker's encoded summary.
+    statistics: FleetStatistics
+    usage_counts: dict[str, int]
+
+
+class FleetPart:
+    def __init__(self, plan: FleetPlan, part_index: int) -> None:
+        self._context = PartContext(plan, part_index)
+        self._population = Population(self._context)
+        self._gateway_urls = [gateway.url for gateway in plan.gateways]
+        self._summary = b""
+
+    @classmethod
+    async def create(cls, plan: FleetPlan, part_index: int) -> Self:
+        return cls(plan, part_index)
+
+    async def fetch_initial_caches(self) -> None:
+        context = self._context
+        for number in range(_INITIAL_CACHE_COUNT):
+            user_index = 2 * FIRST_HELD_OUT_USER + context.part_index * _INITIAL_CACHE_COUNT + number
+            context.recent_caches.append(await fetch_cache(context, user_index))
+
+    async def run_traffic(self, settings: RunSettings) -> None:
+        """Run the warm-up, the measured interval and the devices' share of the drain."""
+        context, population, plan = self._context, self._population, self._context.plan
+        history_path = (
+            plan.history_directory and plan.history_directory / f"part-{context.part_index}.history"
+        )
+        context.settings, context.checker = settings, PartChecker(settings, history_path)
+        gc.freeze()
+        gc.set_threshold(5000, 5, 1 << 30)  # Only `_monitor_load` starts a full collection.
+        population.start_sessions(settings.start_time - plan.lead_seconds)
+        await asyncio.sleep(settings.start_time - plan.lead_seconds - time.time())
+        misbehaviour = plan.workload.misbehaviour
+        if misbehaviour.flood_requests_per_s:
+            for number in range(context.part_index, misbehaviour.flood_device_count, plan.part_count):
+                context.start_task(run_flood(context, population.first_flood_index + number))
+        await self._monitor_load()
+        await self._drain()
+        await replay_indeterminate_uploads(context.checker, self._gateway_urls, context.tls_context)
+
+    async def _monitor_load(self) -> None:
+        context, process = self._context, psutil.Process()
+        settings, statistics = context.settings, context.statistics
+        await asyncio.sleep(settings.start_time - time.time())
+        start_cpu_seconds, collected_bytes = time.process_time(), process.memory_info().rss
+        for second in range(math.ceil(settings.end_time - settings.start_time - 1e-3)):
+            statistics.scrolling_counts[second] = len(self._population.scrolling)
+            if process.memory_info().rss > collected_bytes + max(
+                collected_bytes, _MIN_COLLECTED_GROWTH_BYTES
+            ):
+                gc.collect()
+                collected_bytes = process.memory_info().rss
+            await asyncio.sleep(min(settings.start_time + second + 1, settings.end_time) - time.time())
+        cpu_seconds = time.process_time() - start_cpu_seconds
+        statistics.add_total("simulator_cpu_seconds", cpu_seconds)
+        statistics.add_sample("part_load", cpu_seconds / (settings.end_time - settings.start_time))
+        statistics.add_sample("part_memory_bytes", process.memory_info().rss)
+
+    async def _drain(self) -> None:
+        context, installations = self._context, self._population.installations.values()
+        start_time, drain_seconds = context.settings.end_time, context.workload.run.drain_s
+        context.drain_started.set()
+        context.release_version_waiters(math.inf)
+        for installation in installations:
+            if installation.app is not None or installation.needs_upload:
+                offset = (
+                    derive_uniform("drain", installation.public_key) * DRAIN_STOP_FRACTION * drain_seconds
+                )
+                context.call_at(start_time + offset, installation.begin_drain)
+        await asyncio.sleep(start_time + DRAIN_STOP_FRACTION * drain_seconds - time.time() + 0.01)
+        deadline = start_time + DRAIN_TRAFFIC_FRACTION * drain_seconds
+        while context.tasks and time.time() < deadline:
+            await asyncio.sleep(0.1)
+        for installation in installations:
+            installation.shut_down()
+        for task in context.tasks:
+            task.cancel()
+        await asyncio.sleep(0.1)  # Lets the cancelled attempts write their records.
+
+    async def run_event(self, event_index: int) -> None:
+        await DeviceEvent(self._context, self._population, event_index).run()
+
+    async def wait_for_acknowledgment(self) -> None:
+        self._context.acknowledged.clear()
+        await self._context.acknowledged.wait()
+
+    async def apply_catalog_notice(self, notice: CatalogNotice) -> None:
+        context = self._context
+        context.catalog.apply_notice(notice)
+        if notice.removed_indexes:
+            item_ids = tuple(map(context.catalog.inventory.get_item_id, notice.removed_indexes))
+            context.checker.record(ItemRemoval(notice.time, item_ids))
+
+    async def summarize(self) -> None:
+        """Call it after the last publication."""
+        context = self._context
+        self._summary = encode_summary(
+            await summarize_part(context.checker, self._gateway_urls, context.tls_context)
+        )
+
+    async def evaluate_models(self, weights: Mapping[int, Weights], session_versions: Sequence[int]) -> None:
+        await evaluate_versions(self._context, weights, session_versions, is_late_cohort=False)
+        if self._context.workload.connectivity.late_upload_fraction:
+            await evaluate_versions(self._context, weights, session_versions, is_late_cohort=True)
+
+    async def get_result(self) -> PartResult:
+        context = self._context
+        context.statistics.totals["device_count"] = len(self._population.installations)
+        return PartResult(self._summary, context.statistics, dict(context.usage_counts))

@@ -1,0 +1,84 @@
+"""What a part needs to know about a run, and the quantities that follow from the workload."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+from splitrank.catalog.item import CatalogItem
+from splitrank.config.gateway import GatewayConfig
+from splitrank.protocol.messages import GatewayAddress
+from splitrank.simulation.shop.inventory import Inventory, create_inventory
+from splitrank.simulation.shop.synthetic import SyntheticCatalog
+from splitrank.simulation.workload import Workload
+
+_HANDSHAKES_PER_SERVER_CORE_SECOND = 500  # Leaves most of a core free while the initial sessions connect.
+_HANDSHAKES_PER_PART_SECOND = 250
+
+
+@dataclass(frozen=True, kw_only=True)
+class FleetPlan:
+    """Equal in every part of a run."""
+
+    workload: Workload
+    gateways: tuple[GatewayAddress, ...]
+    token_keys_path: Path
+    ca_certificate_path: Path
+    part_count: int
+    shop_items: list[CatalogItem] | None = None  # Replaces the synthetic catalog.
+    is_pooled: bool = False  # Devices share plaintext connections, as behind a load balancer.
+    holdout_session_count: int = 100
+    history_directory: Path | None = None
+
+    @property
+    def ramp_seconds(self) -> float:
+        """The time over which the initial sessions connect."""
+        workload = self.workload
+        core_count = workload.server.machine_count * workload.server.cores_per_machine
+        rate = min(
+            _HANDSHAKES_PER_SERVER_CORE_SECOND * core_count, _HANDSHAKES_PER_PART_SECOND * self.part_count
+        )
+        ramp_seconds = max(workload.population.scrolling_count / rate, workload.run.warmup_s / 2)
+        return min(ramp_seconds, compute_sync_interval(workload))
+
+    @property
+    def lead_seconds(self) -> float:
+        """The warm-up, extended if the initial sessions cannot connect within it."""
+        return max(self.workload.run.warmup_s, self.ramp_seconds + 1)
+
+    def get_share(self, count: int, part_index: int) -> int:
+        """Return how many of `count` things belong to one part."""
+        return len(range(part_index, count, self.part_count))
+
+    def create_inventory(self) -> Inventory:
+        if self.shop_items is not None:
+            return create_inventory(self.shop_items, self.workload.run.seed)
+        return create_catalog(self.workload).inventory
+
+
+def compute_sync_interval(workload: Workload) -> float:
+    """Return the shipped sync interval, in wall seconds."""
+    return GatewayConfig().sync_interval_seconds / workload.run.time_scale
+
+
+def compute_arrival_rate(workload: Workload) -> float:
+    """Return the steady number of session starts per wall second, by Little's law."""
+    behaviour = workload.behaviour
+    mean_seconds = behaviour.session_median_sim_s * math.exp(behaviour.session_sigma**2 / 2)
+    return workload.population.scrolling_count / mean_seconds * workload.run.time_scale
+
+
+def compute_churn_rate(workload: Workload) -> float:
+    """Return the number of changed items per wall second."""
+    catalog = workload.catalog
+    return catalog.churn_fraction_per_sim_hour * catalog.item_count * workload.run.time_scale / 3600
+
+
+def create_catalog(workload: Workload) -> SyntheticCatalog:
+    """Return the catalog, with enough items in reserve for every insertion of the run."""
+    insertion_count = sum(
+        math.ceil(event.get_fraction() * workload.catalog.item_count)
+        for event in workload.timeline
+        if event.kind == "item_insertion"
+    )
+    churn_count = math.ceil(compute_churn_rate(workload) * workload.run.duration_s / 3)
+    return SyntheticCatalog(workload.catalog, workload.run.seed, insertion_count + churn_count)

@@ -1,0 +1,177 @@
+"""The devices of one part, and the open-loop arrival of their sessions."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from splitrank.simulation.fleet.context import PartContext
+from splitrank.simulation.fleet.installation import Installation
+from splitrank.simulation.fleet.plan import compute_arrival_rate, compute_sync_interval
+from splitrank.simulation.sampling import draw_log_normal, draw_zipf_index
+
+_MAX_DRAW_COUNT = 50
+_RESTORE_DELAY_SECONDS = 120.0
+_PAIR_GAP_SECONDS = 10.0
+
+
+class Population:
+    """Device indexes: the registered devices, their restored copies, privacy pairs, then flooding devices.
+
+    A part owns the registered devices whose index is congruent to its own. Each exists from its first draw.
+    """
+
+    def __init__(self, context: PartContext) -> None:
+        self._context = context
+        plan, knobs = context.plan, context.workload.population
+        self.installations: dict[int, Installation] = {}
+        self.scrolling: dict[int, Installation] = {}
+        self.deferred: dict[int, Installation] = {}
+        self.session_hooks: list[Callable[[Installation], None]] = []  # Called before a session starts.
+        self.first_pair_index = 2 * knobs.registered_count
+        self.first_flood_index = self.first_pair_index + 2 * knobs.privacy_pair_count
+        self.steady_rate = compute_arrival_rate(context.workload) / plan.part_count
+        self._registered_count = plan.get_share(knobs.registered_count, context.part_index)
+        self._full_indexes: set[int] = set()
+        # Rounded up, because a part's light clients sample the deltas of its own full clients.
+        self._full_limit: float = math.ceil(knobs.full_client_count / plan.part_count)
+        if knobs.full_client_count >= knobs.scrolling_count:
+            self._full_limit = math.inf
+        self._rate_factors: list[float] = []
+        self._arrival_timer: asyncio.Handle | None = None
+
+    def start_sessions(self, start_time: float) -> None:
+        """Connect the steady-state population over the plan's ramp, and start the arrivals."""
+        context, rng = self._context, self._context.rng
+        workload, ramp_seconds = context.workload, context.plan.ramp_seconds
+        interval_seconds = compute_sync_interval(workload)
+        # Sessions in progress are biased toward long ones, and are at a uniform point of their duration.
+        length_bias = math.exp(workload.behaviour.session_sigma**2)
+        for _ in range(context.plan.get_share(workload.population.scrolling_count, context.part_index)):
+            end_time = start_time + self._draw_duration() * length_bias * rng.random()
+            phase = rng.random()
+            if (connect_time := start_time + phase * ramp_seconds) < end_time:
+                skipped_seconds = (interval_seconds - ramp_seconds) * (1 - phase)
+                context.call_at(connect_time, self._start_drawn_session, end_time, skipped_seconds)
+        for pair_index in range(
+            context.part_index, workload.population.privacy_pair_count, context.plan.part_count
+        ):
+            context.call_at(start_time + rng.random() * ramp_seconds, self._start_pair_session, pair_index)
+        self._plan_arrival(start_time)
+
+    def add_rate_factor(self, factor: float) -> None:
+        self._rate_factors.append(factor)
+        self._plan_arrival(time.time())
+
+    def remove_rate_factor(self, factor: float) -> None:
+        self._rate_factors.remove(factor)
+        self._plan_arrival(time.time())
+
+    def draw_idle_device(self, *, is_uniform: bool = False) -> Installation | None:
+        """Return None if nearly every registered device is in a session."""
+        context = self._context
+        skew = 0.0 if is_uniform else context.workload.population.activity_zipf_exponent
+        for exponent in (skew, 0.0) if self._registered_count else ():
+            for _ in range(_MAX_DRAW_COUNT):
+                rank = draw_zipf_index(context.rng, self._registered_count, exponent)
+                index = rank * context.plan.part_count + context.part_index
+                if index not in self.scrolling:
+                    return self._get_installation(index, index)
+        context.statistics.add_total("dropped_session_count")
+        return None
+
+    def _get_installation(self, index: int, public_key: int, pair_member: int | None = None) -> Installation:
+        if index not in self.installations:
+            self.installations[index] = Installation(
+                self._context, index, self._finish_session, public_key=public_key, pair_member=pair_member
+            )
+        return self.installations[index]
+
+    def _draw_duration(self) -> float:
+        context, behaviour = self._context, self._context.workload.behaviour
+        seconds = draw_log_normal(context.rng, behaviour.session_median_sim_s, behaviour.session_sigma)
+        return seconds / context.time_scale
+
+    def _plan_arrival(self, previous_time: float) -> None:
+        if self._arrival_timer is not None:
+            self._arrival_timer.cancel()
+        if rate := self.steady_rate * math.prod(self._rate_factors):
+            arrival_time = previous_time + self._context.rng.expovariate(rate)
+            if arrival_time < self._context.settings.end_time:
+                self._arrival_timer = self._context.call_at(arrival_time, self._handle_arrival, arrival_time)
+
+    def _handle_arrival(self, arrival_time: float) -> None:
+        self._start_drawn_session(arrival_time + self._draw_duration())
+        self._plan_arrival(arrival_time)
+
+    def _start_drawn_session(self, end_time: float, skipped_seconds: float | None = None) -> None:
+        if installation := self.draw_idle_device():
+            self._start_session(installation, end_time, skipped_seconds)
+
+    def _start_session(
+        self, installation: Installation, end_time: float, skipped_seconds: float | None = None
+    ) -> None:
+        if self._context.drain_started.is_set() or installation.session is not None:
+            return
+        is_full = installation.pair_member is not None
+        if not is_full and len(self._full_indexes) < self._full_limit and not installation.is_inverted:
+            self._full_indexes.add(installation.index)
+            is_full = True
+        for hook in self.session_hooks:
+            hook(installation)
+        self.scrolling[installation.index] = installation
+        self._context.statistics.add_total("full_session_count", is_full)
+        installation.start_session(end_time, is_full=is_full, skipped_seconds=skipped_seconds)
+
+    def _start_pair_session(self, pair_index: int) -> None:
+        context, end_time = self._context, time.time() + self._draw_duration()
+        for member in context.rng.sample((2 * pair_index, 2 * pair_index + 1), 2):
+            public_key = self.first_pair_index + 2 * pair_index
+            self._start_session(
+                self._get_installation(self.first_pair_index + member, public_key, member), end_time
+            )
+        context.usage_counts["privacy_pair_count"] += 1
+        next_time = end_time + max(_PAIR_GAP_SECONDS / context.time_scale, 1.0)
+        if next_time < context.settings.end_time:
+            context.call_at(next_time, self._start_pair_session, pair_index)
+
+    def _finish_session(self, installation: Installation) -> None:
+        context, link, now = self._context, installation.link, time.time()
+        del self.scrolling[installation.index]
+        self._full_indexes.discard(installation.index)
+        if context.drain_started.is_set():
+            installation.send_queued_uploads()
+            return
+        if installation.will_be_restored:
+            installation.will_be_restored = False
+            delay_seconds = context.rng.uniform(0, _RESTORE_DELAY_SECONDS) / context.time_scale
+            context.call_at(
+                now + delay_seconds, self._restore_backup, installation, installation.storage.create_backup()
+            )
+        if link.draw_knob("deferred_upload_fraction", context.workload.behaviour.deferred_upload_fraction):
+            installation.is_deferring = True
+            self.deferred[installation.index] = installation
+            context.call_at(
+                now + link.rng.uniform(0, context.workload.run.duration_s),
+                self.release_deferred,
+                installation,
+            )
+        else:
+            installation.send_queued_uploads()
+
+    def release_deferred(self, installation: Installation) -> None:
+        self.deferred.pop(installation.index, None)
+        installation.send_queued_uploads()
+
+    def _restore_backup(self, original: Installation, backup: dict[str, bytes]) -> None:
+        """Restore onto the same phone, or onto a second one while the first stays in use."""
+        context, restored = self._context, original
+        if context.drain_started.is_set():
+            return
+        context.usage_counts["backup_restore_fraction"] += 1
+        if original.session is not None or context.rng.random() < 0.5:
+            index = context.workload.population.registered_count + original.index
+            restored = self._get_installation(index, original.public_key)
+            restored.token, restored.will_be_restored = original.token, False
+        restored.restore_backup(backup)
+        self._start_session(restored, time.time() + self._draw_duration())

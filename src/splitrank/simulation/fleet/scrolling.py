@@ -1,0 +1,198 @@
+"""A full client's scrolling, and the tile and quality measurements made on it."""
+
+import time
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.device.cache import Cache
+from splitrank.device.device import Device
+from splitrank.device.feed import Tile
+from splitrank.device.observer import Ranking
+from splitrank.simulation.fleet.app import App
+from splitrank.simulation.fleet.reaction import check_reaction
+from splitrank.simulation.sampling import create_random, draw_log_normal
+from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, Reaction, ShopperSession
+
+if TYPE_CHECKING:
+    from splitrank.simulation.fleet.installation import Installation
+
+DEFAULT_SLATE_AGE_BOUND_SECONDS = 120.0
+_REACTION_SAMPLE_FRACTION = 0.1
+_PAIR_SPEED_FACTOR = 2.0
+
+
+def record_reaction(device: Device, tile: Tile, reaction: Reaction) -> None:
+    if reaction.kind == "tap":
+        device.record_tap(tile)
+    elif reaction.kind == "skip":
+        device.record_skip(tile)
+    else:
+        device.record_dwell(tile, 1000 * reaction.dwell_seconds)
+
+
+class Scroller:
+    """Shows one viewport after another at a fixed rate, whatever the server does.
+
+    Two counterfactual shoppers with the same intents view the same pool in server order, and the catalog in
+    popularity order.
+    """
+
+    def __init__(self, installation: "Installation", app: App, start_time: float) -> None:
+        self._context = context = installation.link.context
+        self._installation = installation
+        index, behaviour = installation.index, context.workload.behaviour
+        self._rng = create_random(context.workload.run.seed, "scrolling", index, installation.session_count)
+        self._shopper, self._server_order_shopper, self._popularity_shopper = (
+            ShopperSession(
+                context.preferences, index, installation.session_count, is_late_cohort=installation.is_late
+            )
+            for _ in range(3)
+        )
+        tile_rate = draw_log_normal(self._rng, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
+        if (installation.pair_member or 0) % 2:
+            tile_rate *= _PAIR_SPEED_FACTOR
+        self._step_seconds = VIEWPORT_TILE_COUNT / tile_rate / context.time_scale
+        self._age_bound_seconds = context.workload.bounds.get(
+            "max_slate_age_p99_sim_s", DEFAULT_SLATE_AGE_BOUND_SECONDS
+        )
+        self._intent = self._shopper.intent
+        self._popularity_position = 0
+        self._pool_ranking: Ranking | None = None
+        self._pool_indexes: NDArray[np.intp] = np.empty(0, np.intp)  # In server order.
+        self._server_order_queue: list[int] = []  # Reversed.
+        self._server_order_seen: set[int] = set()
+        self.attach_app(app)
+        self._timer = context.call_at(start_time, self._show_viewport, start_time)
+
+    def attach_app(self, app: App) -> None:
+        """Continue on `app`, for which a new session begins."""
+        assert app.device is not None
+        self._app, self._device = app, app.device
+        self._seen: set[int] = set()
+        self._visible: list[tuple[Tile, Reaction]] = []
+
+    def stop(self) -> None:
+        self._timer.cancel()
+        for tile, reaction in self._visible:
+            record_reaction(self._device, tile, reaction)
+
+    def shift_intent(self, category: int, probability: float) -> None:
+        if self._rng.random() < probability:
+            for shopper in (self._shopper, self._server_order_shopper, self._popularity_shopper):
+                shopper.intent = category
+
+    def count_new_items(self, cache: Cache) -> None:
+        context, catalog = self._context, self._context.catalog
+        if catalog.inserted_share and context.is_measured(time.time()):
+            indexes = catalog.get_item_indexes(cache.slates[0].item_numbers, cache)
+            context.statistics.add_total("new_items", int((indexes >= catalog.inventory.listed_count).sum()))
+            context.statistics.add_total("expected_new_items", len(indexes) * catalog.inserted_share)
+
+    def _show_viewport(self, intended_time: float) -> None:
+        context, app, statistics = self._context, self._app, self._context.statistics
+        next_time = intended_time + self._step_seconds
+        self._timer = context.call_at(next_time, self._show_viewport, next_time)
+        is_measured = context.is_measured(intended_time)
+        previous_ranking, previous_visible = app.last_ranking, self._visible
+        start_counter = time.perf_counter()
+        for tile, reaction in previous_visible:
+            start_counter = time.perf_counter()  # The order follows the last event.
+            record_reaction(self._device, tile, reaction)
+        tiles = self._device.get_next_tiles(VIEWPORT_TILE_COUNT)
+        rerank_seconds = time.perf_counter() - start_counter
+        app.record_rankings()
+        ranking = app.last_ranking if tiles else None
+        if ranking is not None:
+            self._follow_pool(ranking)
+        indexes = [context.catalog.inventory.get_item_index(tile.item_id) for tile in tiles]
+        if is_measured:
+            self._measure_tiles(tiles, indexes)
+        self._seen.update(indexes)
+
+        reactions = self._shopper.view_tiles(indexes)
+        self._visible = list(zip(tiles, reactions, strict=True))
+        server_order_reactions = self._server_order_shopper.view_tiles(self._take_server_order(len(tiles)))
+        popular_tiles = context.preferences.get_popular_tiles(self._popularity_position, len(tiles))
+        popularity_reactions = self._popularity_shopper.view_tiles(popular_tiles)
+        self._popularity_position += len(tiles)
+        previous_intent, self._intent = self._intent, self._shopper.intent
+        if not is_measured:
+            return
+        for name, shown in (
+            ("displayed_quality", reactions),
+            ("compared_quality", reactions[: len(server_order_reactions)]),
+            ("server_order_quality", server_order_reactions),
+            ("popularity_quality", popularity_reactions),
+        ):
+            statistics.add_total(name, sum(reaction.tap_probability for reaction in shown))
+        if self._shopper.intent != previous_intent:
+            is_related = context.catalog.inventory.categories[self._pool_indexes] == self._shopper.intent
+            statistics.add_total("intent_changes")
+            statistics.add_total(
+                "covered_intents", not self._seen.issuperset(self._pool_indexes[is_related].tolist())
+            )
+        if ranking is not None and previous_ranking is not None and previous_visible:
+            self._measure_rerank(intended_time, rerank_seconds)
+            if self._rng.random() < _REACTION_SAMPLE_FRACTION:
+                dwell_median = context.workload.behaviour.dwell_median_sim_s
+                has_moved = check_reaction(previous_ranking, ranking, previous_visible, dwell_median)
+                if has_moved is not None:
+                    statistics.add_total("strong_signals")
+                    statistics.add_total("reactions", has_moved)
+
+    def _follow_pool(self, ranking: Ranking) -> None:
+        if self._pool_ranking is None or ranking.candidates is not self._pool_ranking.candidates:
+            self._pool_ranking = ranking
+            item_numbers = ranking.candidates.items["item_number"]
+            self._pool_indexes = self._context.catalog.get_item_indexes(item_numbers, ranking.cache)
+            self._server_order_queue = self._pool_indexes[::-1].tolist()
+
+    def _take_server_order(self, count: int) -> list[int]:
+        indexes: list[int] = []
+        while len(indexes) < count and self._server_order_queue:
+            index = self._server_order_queue.pop()
+            if index not in self._server_order_seen:
+                self._server_order_seen.add(index)
+                indexes.append(index)
+        return indexes
+
+    def _measure_rerank(self, intended_time: float, rerank_seconds: float) -> None:
+        """An event that arrives during an install is assumed to wait for all of it."""
+        cpu_factor = self._installation.cpu_factor
+        install_time, install_seconds = self._app.install_interval
+        wait_seconds = install_time + cpu_factor * install_seconds - intended_time
+        wait_seconds = max(wait_seconds, 0.0) if intended_time >= install_time else 0.0
+        self._context.statistics.add_sample("rerank_seconds", cpu_factor * rerank_seconds + wait_seconds)
+
+    def _measure_tiles(self, tiles: list[Tile], indexes: list[int]) -> None:
+        context, statistics, transport = self._context, self._context.statistics, self._app.transport
+        is_online, now = self._installation.link.is_online, time.time()
+        reranked_count = sum(tile.is_reranked for tile in tiles)
+        statistics.add_total("displayed_tiles", len(tiles))
+        statistics.add_total("fallback_tiles", len(tiles) - reranked_count)
+        if not is_online or transport.is_failing:
+            unseen_count = len(set(self._pool_indexes.tolist()) - self._seen)
+            statistics.add_total("offline_tiles", max(min(unseen_count, VIEWPORT_TILE_COUNT), len(tiles)))
+            statistics.add_total("offline_reranked_tiles", reranked_count)
+        if not is_online:
+            return
+        is_fresh = True
+        if tiles and transport.sync_attempt_count:  # Otherwise the session's first request is in flight.
+            superseded_time = context.catalog.get_superseded_time(self._app.client.cache.catalog_revision)
+            validation_time = min(self._installation.link.validation_time, superseded_time)
+            age_seconds = (now - validation_time) * context.time_scale
+            statistics.add_sample("slate_age_sim_seconds", age_seconds)
+            is_fresh = age_seconds <= self._age_bound_seconds
+            for index in context.catalog.removal_times.keys() & indexes:
+                statistics.removal_delays[index] = now - context.catalog.removal_times[index]
+        repeats = [index in self._seen for index in indexes]
+        valid_count = sum(
+            tile.is_reranked and not is_repeat for tile, is_repeat in zip(tiles, repeats, strict=True)
+        )
+        statistics.add_total("online_demanded_tiles", VIEWPORT_TILE_COUNT)
+        statistics.add_total("online_displayed_tiles", len(tiles))
+        statistics.add_total("empty_tiles", VIEWPORT_TILE_COUNT - len(tiles))
+        statistics.add_total("repeated_tiles", sum(repeats))
+        statistics.add_total("valid_tiles", valid_count * is_fresh)

@@ -1,0 +1,1 @@
+"""A whole run: servers, fleet processes, the timeline and the report."""

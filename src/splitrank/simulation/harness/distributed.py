@@ -1,0 +1,144 @@
+"""A run on many machines against an existing cluster.
+
+The machines share only the workload, the start time and clocks that agree to about 0.1 s. Each writes a
+fragment, and `merge_fragments` turns all of them into the report.
+"""
+
+import asyncio
+import time
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from splitrank.config.node import NodeConfig
+from splitrank.protocol.versions import Manifest
+from splitrank.simulation.fleet.part import DRAIN_TRAFFIC_FRACTION, FleetPart, PartResult
+from splitrank.simulation.harness import phases
+from splitrank.simulation.harness.operations import Operations
+from splitrank.simulation.harness.report import Report, apply_bounds, build_report
+from splitrank.simulation.harness.timeline import EventRecord, Timeline, TimelineLog
+from splitrank.simulation.harness.workers import Worker, open_task_group
+from splitrank.simulation.workload import ServerFaultKind, Workload, WorkloadError
+
+FRAGMENT_FORMAT = 1
+_PUBLICATION_FRACTION = (1 + DRAIN_TRAFFIC_FRACTION) / 2  # Of the drain.
+
+
+class Fragment(msgspec.Struct):
+    machine_index: int | None  # None for the operator.
+    machine_count: int
+    start_time: float
+    log: TimelineLog
+    manifests: list[Manifest]  # All from the operator; from others, those published after the drain.
+    results: list[PartResult] = []
+
+
+def encode_fragment(fragment: Fragment) -> bytes:
+    return bytes([FRAGMENT_FORMAT]) + zlib.compress(msgspec.msgpack.encode(fragment))
+
+
+def read_fragment(path: Path) -> Fragment:
+    encoded = path.read_bytes()
+    if encoded[:1] != bytes([FRAGMENT_FORMAT]):
+        raise WorkloadError(f"{path} is not a fragment of format {FRAGMENT_FORMAT}")
+    try:
+        return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=Fragment)
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise WorkloadError(f"the fragment {path} is truncated or corrupt: {error}") from error
+
+
+async def import_catalog(workload: Workload, config: NodeConfig) -> None:
+    """Load the workload's synthetic catalog into a new cluster."""
+    async with Worker((), Operations.create, config, workload) as operations:
+        if await operations.call(Operations.get_latest_version):
+            raise WorkloadError("the cluster already has a catalog; a simulation needs a new cluster")
+        await operations.call(Operations.import_catalog, None)
+
+
+async def run_operator(workload: Workload, config: NodeConfig, start_time: float) -> Fragment:
+    """Apply the catalog and release events, and publish during the drain. Run it on a server."""
+    settings = phases.create_settings(workload, start_time)
+    async with Worker((), Operations.create, config, workload) as operations:
+        timeline = Timeline(workload, settings, operations=operations)
+        await timeline.run()
+        await asyncio.sleep(settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - time.time())
+        await operations.call(Operations.publish)
+    await asyncio.sleep(settings.end_time + workload.run.drain_s - time.time())
+    return Fragment(
+        None, 0, start_time, timeline.log, await phases.fetch_lineage(phases.create_plan(workload, config, 1))
+    )
+
+
+async def run_machine(
+    workload: Workload,
+    config: NodeConfig,
+    start_time: float,
+    *,
+    machine_index: int,
+    machine_count: int,
+    process_count: int,
+    is_pooled: bool,
+) -> Fragment:
+    """Run one machine's share of the devices and of the device events."""
+    plan = phases.create_plan(workload, config, machine_count * process_count, is_pooled=is_pooled)
+    settings = phases.create_settings(workload, start_time)
+    drain_end_time = settings.end_time + workload.run.drain_s
+    first_index = machine_index * process_count
+    async with phases.open_parts(plan, range(first_index, first_index + process_count)) as parts:
+        await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
+        if (late_seconds := time.time() + plan.lead_seconds - start_time) > 0:
+            raise WorkloadError(
+                f"the warm-up of {plan.lead_seconds:g} s should have begun {late_seconds:.0f} s ago; "
+                "give a later --start-time"
+            )
+        timeline = Timeline(workload, settings, parts)
+        async with open_task_group() as tasks:
+            for part in parts:
+                tasks.create_task(part.call(FleetPart.run_traffic, settings))
+            await timeline.run()
+        await asyncio.sleep(drain_end_time - time.time())
+        await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
+        manifests = await phases.fetch_lineage(plan)
+        results = await phases.collect_results(
+            parts, [each for each in manifests if each.published_at <= drain_end_time]
+        )
+    later_manifests = [each for each in manifests if each.published_at > settings.end_time]
+    return Fragment(machine_index, machine_count, start_time, timeline.log, later_manifests, results)
+
+
+def merge_fragments(workload: Workload, fragments: Sequence[Fragment]) -> Report:
+    operators = [each for each in fragments if each.machine_index is None]
+    machines = {each.machine_index: each for each in fragments if each.machine_index is not None}
+    machine_count = max((each.machine_count for each in fragments), default=0)
+    missing_indexes = [index + 1 for index in range(machine_count or 1) if index not in machines]
+    if len(operators) != 1 or missing_indexes or len({each.start_time for each in fragments}) != 1:
+        raise WorkloadError(
+            "the checks need the operator's fragment and every part's, all of one start time; "
+            f"got {len(operators)} of the operator, and none of the parts {missing_indexes[:10]}"
+        )
+    log = operators[0].log
+    log.events += machines[0].log.events
+    log.removed_item_count = 0  # Parts on other machines do not learn when an item was removed.
+    external_faults = [
+        EventRecord(index, event.kind, event.at_s, event.duration_s and event.at_s + event.duration_s)
+        for index, event in enumerate(workload.timeline)
+        if event.kind in get_args(ServerFaultKind)
+    ]
+    log.events += external_faults
+    manifests = {each.model.version: each for fragment in fragments for each in fragment.manifests}
+    report = build_report(
+        workload,
+        phases.create_settings(workload, operators[0].start_time),
+        [result for fragment in machines.values() for result in fragment.results],
+        [manifests[version] for version in sorted(manifests)],
+        log,
+    )
+    for record in external_faults:
+        report.not_exercised_reasons[f"timeline[{record.index}].{record.kind}"] = (
+            "the harness does not control these servers; the metrics assume that it was applied at at_s"
+        )
+    apply_bounds(report, workload)
+    return report

@@ -1,0 +1,223 @@
+"""A run on one host, which starts its own servers."""
+
+import asyncio
+import contextlib
+import math
+import tempfile
+import time
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from splitrank.catalog.item import CatalogItem
+from splitrank.simulation.fleet.part import FleetPart
+from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.harness import phases
+from splitrank.simulation.harness.operations import Operations
+from splitrank.simulation.harness.report import Report, apply_bounds, build_report
+from splitrank.simulation.harness.resources import assign_cores, choose_process_count, measure_servers
+from splitrank.simulation.harness.timeline import Timeline
+from splitrank.simulation.harness.workers import Worker, open_task_group
+from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.workload import MisbehaviourKnobs, Workload, WorkloadError
+
+_START_MARGIN_SECONDS = 0.5
+
+
+def _ignore_progress(stage: str, fraction: float) -> None:
+    """The default callback."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalOptions:
+    process_count: int | None = None  # Of the simulator. Default: as many as the workload needs.
+    directory: Path | None = None  # Keeps the cluster's files and logs. Default: a temporary directory.
+    keeps_history: bool = False  # Writes every record under `directory`.
+    is_pooled: bool = False
+    shop_items: list[CatalogItem] | None = None
+    holdout_session_count: int | None = None
+    curve_point_count: int = 2
+    report_progress: Callable[[str, float], None] = _ignore_progress
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalSimulation:
+    plan: FleetPlan
+    options: LocalOptions
+    faults: ServerFaults
+    operations: Worker[Operations]
+    parts: phases.Parts
+    limitations: dict[str, str]  # Knobs that this host cannot follow, with the reason.
+
+    def _list_node_processes(self) -> list[psutil.Process]:
+        return [process for node in self.faults.cluster.nodes for process in node.list_processes()]
+
+    def _measure_disk_bytes(self) -> int:
+        size = 0
+        for path in self.faults.cluster.config.data_directory.rglob("*"):
+            with contextlib.suppress(OSError):
+                size += path.stat().st_size
+        return size
+
+    async def _show_progress(self, start_time: float) -> None:
+        run = self.plan.workload.run
+        for stage, first_offset, seconds in (
+            ("Warming up", -self.plan.lead_seconds, self.plan.lead_seconds),
+            ("Measuring", 0.0, run.duration_s),
+            ("Draining", run.duration_s, run.drain_s),
+        ):
+            while (elapsed_seconds := time.time() - start_time - first_offset) < seconds:
+                self.options.report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
+                await asyncio.sleep(0.25)
+
+    async def run(self) -> Report:
+        """Run the workload once. The report's bounds are not yet applied."""
+        plan, workload, parts = self.plan, self.plan.workload, self.parts
+        settings = phases.create_settings(workload, time.time() + _START_MARGIN_SECONDS + plan.lead_seconds)
+        timeline = Timeline(workload, settings, parts, self.operations, self.faults)
+        batch_process = psutil.Process(self.operations.process.pid)
+        async with open_task_group() as tasks:
+            progress = tasks.create_task(self._show_progress(settings.start_time))
+            usage = tasks.create_task(
+                measure_servers(settings, self._list_node_processes, self._measure_disk_bytes, batch_process)
+            )
+            traffic = [tasks.create_task(part.call(FleetPart.run_traffic, settings)) for part in parts]
+            await timeline.run()
+            await asyncio.wait(traffic)
+            progress.cancel()
+        self.options.report_progress("Checking the history", 0.0)
+        final_version = await self.operations.call(Operations.publish)
+        await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
+        manifests = await phases.fetch_lineage(plan)
+        self.options.report_progress("Evaluating the models", 0.0)
+        evaluated = [manifest for manifest in manifests if manifest.model.version <= final_version]
+        results = await phases.collect_results(parts, evaluated, self.options.curve_point_count)
+        report = build_report(workload, settings, results, manifests, timeline.log, usage.result())
+        report.not_exercised_reasons |= self.limitations
+        report.details["server_faults"] = self.faults.records
+        report.details["warmup_s"] = plan.lead_seconds
+        return report
+
+
+def _create_server_settings(workload: Workload, *, is_pooled: bool) -> dict[str, Any]:
+    """The shipped configuration, except for topology, time scale and release interval."""
+    interval = workload.releases.interval_sim_s
+    intervals = {"min_publish_interval_seconds": interval, "max_publish_interval_seconds": interval}
+    return {
+        "time_scale": workload.run.time_scale,
+        "gateway": {
+            "worker_count": math.ceil(workload.server.cores_per_machine),
+            "tls_enabled": workload.connectivity.tls_enabled and not is_pooled,
+        },
+        "aggregation": {} if interval is None else intervals,
+    }
+
+
+@contextlib.asynccontextmanager
+async def open_simulation(workload: Workload, options: LocalOptions) -> AsyncIterator[LocalSimulation]:
+    """Yield a cluster that serves the catalog and a fleet that is ready. No process outlives the context."""
+    server, limitations = workload.server, {}
+    node_count = 3 if server.machine_count == 2 else server.machine_count
+    cores = assign_cores(workload, node_count)
+    if node_count != server.machine_count:
+        limitations["server.machine_count"] = "a quorum needs 3 nodes, so 3 shared the cores of 2 machines"
+    if not cores.simulator_cores:
+        limitations["server.cores_per_machine"] = "the host has too few cores, so no process was pinned"
+    elif server.cores_per_machine % 1:
+        limitations["server.cores_per_machine"] = "rounded up to whole cores"
+    process_count = options.process_count or choose_process_count(workload, cores.simulator_core_count)
+    async with contextlib.AsyncExitStack() as stack:
+        directory = options.directory or Path(
+            stack.enter_context(tempfile.TemporaryDirectory(prefix="splitrank-"))
+        )
+        try:
+            async with asyncio.timeout(workload.run.setup_timeout_s):
+                options.report_progress("Starting the servers", 0.0)
+                faults = await stack.enter_async_context(
+                    ServerFaults(
+                        directory,
+                        node_count=node_count,
+                        kinds={event.kind for event in workload.timeline},
+                        seed=workload.run.seed,
+                        settings=_create_server_settings(workload, is_pooled=options.is_pooled),
+                        cores=cores.node_cores,
+                    )
+                )
+                config = faults.cluster.config
+                history_directory = directory if options.keeps_history else None
+                plan = phases.create_plan(
+                    workload,
+                    config,
+                    process_count,
+                    is_pooled=options.is_pooled,
+                    history_directory=history_directory,
+                )
+                holdout_session_count = options.holdout_session_count or plan.holdout_session_count
+                plan = replace(
+                    plan, shop_items=options.shop_items, holdout_session_count=holdout_session_count
+                )
+                operations = await stack.enter_async_context(
+                    Worker(cores.server_cores, Operations.create, config, workload)
+                )
+                parts = await stack.enter_async_context(
+                    phases.open_parts(plan, range(process_count), cores.simulator_cores)
+                )
+                options.report_progress("Importing the catalog", 0.0)
+                await operations.call(Operations.import_catalog, options.shop_items)
+                await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
+                await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
+        except TimeoutError:
+            raise WorkloadError(
+                f"set-up exceeded run.setup_timeout_s={workload.run.setup_timeout_s:g}"
+            ) from None
+        yield LocalSimulation(
+            plan=plan,
+            options=options,
+            faults=faults,
+            operations=operations,
+            parts=parts,
+            limitations=limitations,
+        )
+
+
+def create_control_workload(workload: Workload) -> Workload:
+    """Return `workload` without late uploads, offline events and misbehaviour."""
+    return msgspec.structs.replace(
+        workload,
+        connectivity=msgspec.structs.replace(
+            workload.connectivity, late_upload_fraction=0.0, offline_fraction=0.0
+        ),
+        misbehaviour=MisbehaviourKnobs(),
+        timeline=tuple(event for event in workload.timeline if event.kind not in ("offline", "flapping")),
+    )
+
+
+async def run_workload(workload: Workload, options: LocalOptions) -> Report:
+    """Run `workload`, and its control too if a bound needs it."""
+    async with open_simulation(workload, options) as simulation:
+        report = await simulation.run()
+    if any(bound[4:] == "control_gain_ratio" for bound in workload.bounds):
+        control_options = replace(
+            options,
+            directory=options.directory and options.directory / "control",
+            report_progress=lambda stage, fraction: options.report_progress(
+                f"Control run: {stage}", fraction
+            ),
+        )
+        async with open_simulation(create_control_workload(workload), control_options) as simulation:
+            control_lift = (await simulation.run()).metrics.get("model_lift", 1.0)
+        report.details["control_model_lift"] = control_lift
+        if control_lift > 1 and "model_lift" in report.metrics:
+            report.metrics["control_gain_ratio"] = (report.metrics["model_lift"] - 1) / (control_lift - 1)
+        else:
+            report.not_exercised_reasons["control_gain_ratio"] = "the control run had no gain"
+    else:
+        report.not_exercised_reasons["control_gain_ratio"] = (
+            "the control runs only for a bound on this metric"
+        )
+    apply_bounds(report, workload)
+    return report

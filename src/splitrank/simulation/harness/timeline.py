@@ -1,0 +1,203 @@
+"""Starting each timeline event at its time and trigger, and recording what happened."""
+
+import asyncio
+import functools
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, get_args
+
+import msgspec
+
+from splitrank.errors import SplitRankError
+from splitrank.simulation.checker.records import Disturbance, Release, RunSettings
+from splitrank.simulation.fleet.part import FleetPart
+from splitrank.simulation.fleet.plan import compute_churn_rate
+from splitrank.simulation.harness.operations import Operations
+from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_group
+from splitrank.simulation.sampling import create_random, draw_rounded
+from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.workload import (
+    DeviceEventKind,
+    OperatorEventKind,
+    ServerFaultKind,
+    TimelineEvent,
+    Workload,
+)
+
+_CHANGE_INTERVAL_SECONDS = 1.0
+_RELEASE_METHODS: dict[str, Callable[[Operations], Awaitable[int]]] = {
+    "release_compatible": Operations.publish,
+    "release_incompatible": Operations.release_incompatible,
+    "release_defective": Operations.release_defective,
+    "rollback": Operations.roll_back,
+}
+
+
+class EventRecord(msgspec.Struct, omit_defaults=True):
+    """Offsets are seconds from the start of the measured interval."""
+
+    index: int
+    kind: str
+    start_s: float | None = None
+    end_s: float | None = None
+    version: int = 0
+    error: str = ""  # Why the event was not exercised.
+
+
+_Handler = Callable[[TimelineEvent, EventRecord], Awaitable[None]]
+
+
+class TimelineLog(msgspec.Struct):
+    events: list[EventRecord] = []
+    releases: list[Release] = []
+    removed_item_count: int = 0
+    churn_change_count: int = 0
+
+    def list_disturbances(self, workload: Workload, settings: RunSettings) -> list[Disturbance]:
+        disturbances = []
+        for record in self.events:
+            event = workload.timeline[record.index]
+            is_overload = event.kind in ("session_burst", "upload_burst") and event.get_factor() > 1
+            is_fault = event.kind in (*get_args(ServerFaultKind), "offline", "flapping")
+            if record.start_s is not None and not record.error and (is_overload or is_fault):
+                # A fault that only the drain ends is permanent as far as the measured interval can tell.
+                is_permanent = record.end_s is None or (
+                    is_fault and event.duration_s is None and event.kind != "rolling_restart"
+                )
+                end_time = None if is_permanent else settings.start_time + (record.end_s or 0)
+                disturbances.append(Disturbance(settings.start_time + record.start_s, end_time, is_overload))
+        return disturbances
+
+
+class Timeline:
+    """Runs the events for which it has the means: `parts`, `operations` and `faults` may each be absent."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        settings: RunSettings,
+        parts: Sequence[Worker[FleetPart]] = (),
+        operations: Worker[Operations] | None = None,
+        faults: ServerFaults | None = None,
+    ) -> None:
+        self.log = TimelineLog()
+        self._workload, self._settings = workload, settings
+        self._parts, self._operations, self._faults = parts, operations, faults
+
+    async def run(self) -> None:
+        """Return at the start of the drain, once the requests in progress have ended."""
+        async with open_task_group() as self._tasks:
+            if self._operations is not None:
+                self._tasks.create_task(self._run_churn(self._operations))
+            for index, event in enumerate(self._workload.timeline):
+                if apply_event := self._get_handler(event):
+                    self.log.events.append(record := EventRecord(index, event.kind))
+                    self._tasks.create_task(self._run_event(event, record, apply_event))
+            await asyncio.sleep(self._settings.end_time - time.time())
+            if self._faults is not None:
+                await self._faults.repair_all()
+
+    def _get_handler(self, event: TimelineEvent) -> _Handler | None:
+        if event.kind in get_args(DeviceEventKind):
+            return self._apply_to_devices if self._parts else None
+        if event.kind in get_args(OperatorEventKind):
+            return functools.partial(self._apply_as_operator, self._operations) if self._operations else None
+        return functools.partial(self._apply_fault, self._faults) if self._faults else None
+
+    def _get_offset(self) -> float:
+        return round(time.time() - self._settings.start_time, 3)
+
+    async def _run_event(
+        self,
+        event: TimelineEvent,
+        record: EventRecord,
+        apply_event: _Handler,
+    ) -> None:
+        duration_seconds = self._workload.run.duration_s
+        try:
+            if event.at_s >= duration_seconds:
+                raise SplitRankError(f"at_s is not within duration_s={duration_seconds:g}")
+            await asyncio.sleep(event.at_s - self._get_offset())
+            try:
+                if event.trigger is not None:
+                    await asyncio.wait_for(
+                        self._wait_for_trigger(event), duration_seconds - self._get_offset()
+                    )
+            except TimeoutError:
+                raise SplitRankError(f"the trigger {event.trigger} did not occur") from None
+            record.start_s = self._get_offset()
+            await apply_event(event, record)
+            record.end_s = self._get_offset()
+        except WorkerError:
+            raise
+        except SplitRankError as error:
+            record.error = str(error)
+
+    async def _wait_for_trigger(self, event: TimelineEvent) -> None:
+        if event.trigger == "between_model_and_slate" and event.kind in ("offline", "flapping"):
+            return  # Each device waits for its own download.
+        if event.trigger == "after_ack" and self._parts:
+            waits = [
+                asyncio.create_task(part.call(FleetPart.wait_for_acknowledgment)) for part in self._parts
+            ]
+            try:
+                await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for wait in waits:
+                    wait.cancel()
+        elif event.trigger == "after_ack" or self._operations is None:
+            raise SplitRankError(
+                f"the trigger {event.trigger} needs the servers and the fleet in one command"
+            )
+        elif event.trigger == "during_publication":
+            # The next periodic publication is not announced, so the event races a requested one.
+            start_time = time.monotonic()
+            await self._operations.call(Operations.publish)
+            publication_seconds = time.monotonic() - start_time
+            self._tasks.create_task(self._operations.call(Operations.publish))
+            rng = create_random(self._workload.run.seed, "trigger", event.at_s)
+            await asyncio.sleep(rng.uniform(0, 0.8) * publication_seconds)
+        else:
+            await self._operations.call(Operations.wait_for_publication)
+
+    async def _apply_to_devices(self, event: TimelineEvent, record: EventRecord) -> None:
+        await asyncio.gather(*(part.call(FleetPart.run_event, record.index) for part in self._parts))
+
+    async def _apply_fault(self, faults: ServerFaults, event: TimelineEvent, record: EventRecord) -> None:
+        await faults.inject(event)
+
+    async def _apply_as_operator(
+        self, operations: Worker[Operations], event: TimelineEvent, record: EventRecord
+    ) -> None:
+        request_time = time.time()
+        if event.kind in _RELEASE_METHODS:
+            record.version = await operations.call(_RELEASE_METHODS[event.kind])
+            self.log.releases.append(Release(request_time, record.version))
+            return
+        item_count = math.ceil(event.get_fraction() * self._workload.catalog.item_count)
+        spread_seconds = min(event.duration_s or 0, self._settings.end_time - request_time)
+        step_count = max(1, min(item_count, int(spread_seconds / _CHANGE_INTERVAL_SECONDS)))
+        argument = "insertion_count" if event.kind == "item_insertion" else "removal_count"
+        for step in range(step_count):
+            await asyncio.sleep(request_time + step * spread_seconds / step_count - time.time())
+            await self._change_catalog(
+                operations, target=event.target, **{argument: len(range(step, item_count, step_count))}
+            )
+
+    async def _run_churn(self, operations: Worker[Operations]) -> None:
+        rate, rng = compute_churn_rate(self._workload) / 3, create_random(self._workload.run.seed, "churn")
+        applied_until = self._settings.start_time
+        while rate and applied_until + _CHANGE_INTERVAL_SECONDS < self._settings.end_time:
+            await asyncio.sleep(applied_until + _CHANGE_INTERVAL_SECONDS - time.time())
+            previous_time, applied_until = applied_until, min(time.time(), self._settings.end_time)
+            if count := draw_rounded(rng, rate * (applied_until - previous_time)):
+                await self._change_catalog(
+                    operations, insertion_count=count, removal_count=count, repricing_count=count
+                )
+                self.log.churn_change_count += 3 * count
+
+    async def _change_catalog(self, operations: Worker[Operations], **arguments: Any) -> None:
+        notice = await operations.call(Operations.change_catalog, **arguments)
+        self.log.removed_item_count += len(notice.removed_indexes)
+        await asyncio.gather(*(part.call(FleetPart.apply_catalog_notice, notice) for part in self._parts))
