@@ -1,4 +1,4 @@
-"""A correct history for the checker's tests: real devices and the product's arithmetic, on a virtual clock."""
+"""A correct history for the checker: real devices and the product's arithmetic, on a virtual clock."""
 
 from collections import defaultdict
 from dataclasses import dataclass

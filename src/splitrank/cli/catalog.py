@@ -1,15 +1,35 @@
 """Commands that read catalog files and change the live catalog."""
 
+from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.files import read_catalog
-from splitrank.cli.common import DEFAULT_CONFIG_PATH, ConfigOption, console, run_operator, show_progress
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.catalog.readers.options import CatalogOptions
+from splitrank.cli.catalog_options import (
+    ColumnsOption,
+    DecimalSeparatorOption,
+    EncodingOption,
+    FormatOption,
+    create_catalog_options,
+)
+from splitrank.cli.common import (
+    DEFAULT_CONFIG_PATH,
+    ConfigOption,
+    JsonOption,
+    console,
+    print_json,
+    print_table,
+    run_operator,
+    show_progress,
+)
 
 if TYPE_CHECKING:
+    from splitrank.catalog.readers.files import CatalogFile
     from splitrank.catalog.writer import CatalogSummary
     from splitrank.cluster.operator import Operator
 
@@ -21,6 +41,72 @@ app = typer.Typer(
 
 FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/catalog-files.md.")]
 
+_SAMPLE_SIZE = 10
+_SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
+
+
+def _read_file(
+    path: Path, options: CatalogOptions, report_progress: Callable[[str, float], None]
+) -> "CatalogFile":
+    from splitrank.catalog.readers.files import read_catalog
+
+    report_progress(f"Reading {path}", 0)
+    return read_catalog(path, options)
+
+
+def _describe_counts(counts: Counter[str]) -> str:
+    return ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.most_common()) or "none"
+
+
+@app.command("check")
+def check_catalog(
+    path: FileArgument,
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    as_json: JsonOption = False,
+) -> None:
+    """Read the file and show what an import would take from it. Needs no cluster and changes nothing.
+
+    Example: splitrank catalog check products.csv --json
+    """
+    with show_progress() as report_progress:
+        catalog = _read_file(
+            path,
+            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
+            report_progress,
+        )
+    exclusion_counts = Counter(map(str, catalog.exclusions.values()))
+    missing_counts = +Counter(
+        {name: sum(not getattr(item, name) for item in catalog.items) for name in (*_SAMPLE_COLUMNS, "image")}
+    )
+    sample = [
+        {name: getattr(item, name) for name in (*_SAMPLE_COLUMNS, "image", "sales_rank", "regions")}
+        | {"vector_dimension": len(item.vector) // 4}
+        for item in catalog.items[:_SAMPLE_SIZE]
+    ]
+    if as_json:
+        print_json(
+            {
+                "format": catalog.format,
+                "item_count": len(catalog.items),
+                "excluded_count": catalog.excluded_count,
+                "exclusion_counts": exclusion_counts,
+                "missing_counts": missing_counts,
+                "columns": catalog.columns,
+                "ignored_columns": catalog.ignored_columns,
+                "sample": sample,
+            }
+        )
+        return
+    console.print(f"{path}: {len(catalog.items)} items, read as {catalog.format}")
+    console.print(f"Left out: {_describe_counts(exclusion_counts)}")
+    console.print(f"Empty fields: {_describe_counts(missing_counts)}")
+    if catalog.columns:
+        console.print("Columns: " + ", ".join(f"{field}={name!r}" for field, name in catalog.columns.items()))
+    print_table(_SAMPLE_COLUMNS, ([item[name] for name in _SAMPLE_COLUMNS] for item in sample))
+
 
 @app.command("import")
 def import_catalog(
@@ -28,6 +114,10 @@ def import_catalog(
     allow_shrink: Annotated[
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
     ] = False,
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
     """Make the file the whole catalog: items that it lacks are removed. The feature space is kept.
@@ -35,8 +125,11 @@ def import_catalog(
     Example: splitrank catalog import products.csv
     """
     with show_progress() as report_progress:
-        report_progress(f"Reading {path}", 0)
-        catalog = read_catalog(path)
+        catalog = _read_file(
+            path,
+            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
+            report_progress,
+        )
 
         async def import_items(operator: "Operator") -> "CatalogSummary":
             current = await operator.catalog.get_summary()
@@ -49,21 +142,40 @@ def import_catalog(
 
         summary = run_operator(config, import_items)
     console.print(
-        f"Imported {summary.item_count} items (revision {summary.revision}); left out {catalog.excluded_count}"
+        f"Imported {summary.item_count} items (revision {summary.revision});"
+        f" left out {catalog.excluded_count}"
     )
 
 
 @app.command("update")
-def update_items(path: FileArgument, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
-    """Add or replace the items in the file, and keep all others.
+def update_items(
+    path: FileArgument,
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Add or replace the file's available products, remove its unavailable ones, and keep all others.
 
     Example: splitrank catalog update changed-products.csv
     """
     with show_progress() as report_progress:
-        report_progress(f"Applying {path}", 0)
-        items = read_catalog(path).items
-        revision = run_operator(config, lambda operator: operator.apply_catalog_changes(upserts=items))
-    console.print(f"Revision {revision} holds the {len(items)} items.")
+        catalog = _read_file(
+            path,
+            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
+            report_progress,
+        )
+        report_progress("Applying the changes", 0)
+        revision = run_operator(
+            config,
+            lambda operator: operator.apply_catalog_changes(
+                upserts=catalog.items, removed_item_ids=list(catalog.exclusions)
+            ),
+        )
+    console.print(
+        f"Revision {revision} holds the {len(catalog.items)} items; left out {catalog.excluded_count}"
+    )
 
 
 @app.command("remove")

@@ -6,6 +6,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.cli.catalog_options import (
+    ColumnsOption,
+    DecimalSeparatorOption,
+    EncodingOption,
+    FormatOption,
+    create_catalog_options,
+)
 from splitrank.cli.common import DEFAULT_CLUSTER_DIRECTORY, console, show_progress
 from splitrank.config.node import DEFAULT_BASE_PORT, NodeAddress, load_node_config
 from splitrank.errors import SplitRankError
@@ -68,6 +76,10 @@ def start_local_cluster(
         int | None, typer.Option(help=f"The first node's first port.  [default: {DEFAULT_BASE_PORT}]")
     ] = None,
     settings: SettingsOption = None,
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
 ) -> None:
     """Run a cluster on this machine until Ctrl-C. A directory that holds one is started again.
 
@@ -77,7 +89,8 @@ def start_local_cluster(
     from splitrank.cluster.deployment import has_cluster_files, parse_settings
     from splitrank.cluster.launcher import LocalCluster
 
-    items = None if catalog is None else read_catalog(catalog).items
+    options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
+    items = None if catalog is None else read_catalog(catalog, options).items
     if has_cluster_files(directory):
         cluster = LocalCluster(directory)
         first_port = cluster.config.address.base_port

@@ -6,6 +6,15 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.cli.catalog_options import (
+    ColumnsOption,
+    DecimalSeparatorOption,
+    EncodingOption,
+    FormatOption,
+    create_catalog_options,
+    parse_columns,
+)
 from splitrank.cli.common import JsonOption, console, print_json, print_table, show_progress
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
@@ -13,12 +22,6 @@ from splitrank.errors import SplitRankError
 app = typer.Typer()
 
 _DEFAULT_BUFFER_SIZE = AggregationConfig().buffer_size
-
-
-def _parse_columns(option: str, assignments: list[str] | None) -> dict[str, str]:
-    if invalid := [assignment for assignment in assignments or () if "=" not in assignment]:
-        raise SplitRankError(f"{option} must have the form FIELD=NAME, got {invalid[0]!r}")
-    return dict(assignment.split("=", 1) for assignment in assignments or ())
 
 
 @app.command("evaluate")
@@ -48,20 +51,17 @@ def evaluate_log(
     timestamp_format: Annotated[
         str | None, typer.Option(help="A strptime pattern, such as %d/%m/%Y.")
     ] = None,
-    columns: Annotated[
-        list[str] | None, typer.Option("--column", help="FIELD=NAME: a column of the catalog.")
-    ] = None,
-    decimal_separator: Annotated[
-        str | None, typer.Option(help="Of the catalog's prices: '.' or ','.")
-    ] = None,
-    encoding: Annotated[str, typer.Option(help="Text encoding of both files.")] = "utf-8-sig",
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
     as_json: JsonOption = False,
 ) -> None:
     """Replay an event log through private federated training, and compare it with other rankers.
 
     Example: splitrank evaluate --catalog catalog.csv --events events.csv.gz --report report.json
     """
-    from splitrank.catalog.readers.files import CatalogOptions, read_catalog
+    from splitrank.catalog.readers.files import read_catalog
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
     from splitrank.protocol.versions import Mechanism
     from splitrank.simulation.replay.dataset import build_dataset
@@ -78,11 +78,9 @@ def evaluate_log(
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
         raise SplitRankError(f"--report would overwrite the input file {report_path}")
-    catalog_options = CatalogOptions(
-        columns=_parse_columns("--column", columns), decimal_separator=decimal_separator, encoding=encoding
-    )
+    catalog_options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
     log_options = EventLogOptions(
-        columns=_parse_columns("--event-column", event_columns),
+        columns=parse_columns("--event-column", event_columns),
         tap_events=tap_events or (),
         timestamp_format=timestamp_format,
         encoding=encoding,

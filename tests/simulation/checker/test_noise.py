@@ -19,7 +19,7 @@ GAUSSIAN_PRIVACY = replace(DEFAULT_PRIVACY, mechanism=Mechanism.GAUSSIAN)
 
 
 def audit_randomizer(privacy, randomize, upload_count=1500):
-    """Return the violation count and the lower bound on epsilon, for `randomize(delta, device_id, random)`."""
+    """Return the violation count and a lower bound on epsilon for `randomize(delta, device_id, random)`."""
     statistics, findings, random, generator = (
         NoiseStatistics(),
         Findings(),

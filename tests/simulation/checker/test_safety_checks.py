@@ -1,4 +1,4 @@
-"""Each test plants one violation in a correct history, and expects exactly the checks that it breaks to fail."""
+"""Each test plants one violation in a correct history, and expects the checks that it breaks to fail."""
 
 import numpy as np
 import pytest
@@ -356,7 +356,7 @@ def test_d2_fallback_order(run, indexes, expected):
         lambda exchange: change_request(exchange, token=bytes(126) + b"item-7"),
         lambda exchange: replace(
             exchange,
-            request_head=b"POST /v1/sync HTTP/1.1\r\nHost: a.test\r\nContent-Type: application/x-splitrank\r\n"
+            request_head=b"POST /v1/sync HTTP/1.1\r\nHost: a\r\nContent-Type: application/x-splitrank\r\n"
             b"Content-Length: 9\r\nX-Last-Tap: item-7\r\n\r\n",
         ),
     ],

@@ -24,19 +24,23 @@ def find_columns(table: Table, column_names: ColumnNames, overrides: Mapping[str
                 raise CatalogError(f"--column {field}={name}: the header has no such column")
             indexes[field] = index
     for field, names in column_names.items():
-        index = None if field in overrides else table.find_column(field, *names)
-        if index is not None and index not in indexes.values():
-            indexes[field] = index
+        for name in () if field in overrides else (field, *names):
+            index = table.find_column(name)
+            if index is not None and index not in indexes.values():
+                indexes[field] = index
+                break
     return indexes
 
 
 def select_columns(
-    rows: Iterable[tuple[int, list[str]]], column_names: ColumnNames, indexes: Mapping[str, int]
+    table: Table, column_names: ColumnNames, indexes: Mapping[str, int], defaults: Mapping[str, str]
 ) -> Iterator[tuple[int, Row]]:
-    """Yield each row's line number and its cells in field order, with an empty cell for an absent field."""
-    get_cells = itemgetter(*(indexes.get(field, -1) for field in column_names))
-    for line_number, cells in rows:
-        cells.append("")
+    """Yield each row's line number and its cells in field order. An absent field has its default or ""."""
+    appended_cells = ["", *defaults.values()]
+    indexes = {field: len(table.header) + 1 + offset for offset, field in enumerate(defaults)} | dict(indexes)
+    get_cells = itemgetter(*(indexes.get(field, len(table.header)) for field in column_names))
+    for line_number, cells in table:
+        cells += appended_cells
         yield line_number, get_cells(cells)
 
 

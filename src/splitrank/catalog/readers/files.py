@@ -1,30 +1,21 @@
 """Reading a catalog file of any supported format."""
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
-from enum import StrEnum
+from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers import flat, merchant_xml, shopify, woocommerce
 from splitrank.catalog.readers.columns import find_columns, select_columns
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
-from splitrank.catalog.readers.listings import fold_listings
-
-
-class CatalogFormat(StrEnum):
-    CSV = "csv"
-    SHOPIFY = "shopify"
-    WOOCOMMERCE = "woocommerce"
-    MERCHANT_TSV = "merchant_tsv"
-    MERCHANT_XML = "merchant_xml"
-
+from splitrank.catalog.readers.delimited import TableError, normalize_name, open_table
+from splitrank.catalog.readers.listings import Exclusion, fold_listings
+from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 
 _TABLE_READERS = {
-    CatalogFormat.CSV: (flat.COLUMN_NAMES, flat.read_listings),
-    CatalogFormat.MERCHANT_TSV: (flat.COLUMN_NAMES, flat.read_listings),
-    CatalogFormat.SHOPIFY: (shopify.COLUMN_NAMES, shopify.read_listings),
-    CatalogFormat.WOOCOMMERCE: (woocommerce.COLUMN_NAMES, woocommerce.read_listings),
+    CatalogFormat.CSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
+    CatalogFormat.MERCHANT_TSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
+    CatalogFormat.SHOPIFY: (shopify.COLUMN_NAMES, shopify.read_listings, shopify.DEFAULTS),
+    CatalogFormat.WOOCOMMERCE: (woocommerce.COLUMN_NAMES, woocommerce.read_listings, {}),
 }
 # A header has a format if it has a name from each of the format's sets.
 _SIGNATURES = {
@@ -54,28 +45,16 @@ _ITEM_ID_NAMES = {normalize_name(name) for name in ("item_id", "URL handle", *fl
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class CatalogOptions:
-    format: CatalogFormat | None = None  # None recognizes the format from the content.
-    columns: Mapping[str, str] = field(default_factory=dict)  # Column name by field; "" ignores the field.
-    decimal_separator: str | None = None
-    encoding: str = DEFAULT_ENCODING  # An XML file declares its own.
-
-    def __post_init__(self) -> None:
-        if self.decimal_separator not in (None, ".", ","):
-            raise CatalogError(f"decimal_separator must be '.' or ',', got {self.decimal_separator!r}")
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
 class CatalogFile:
     format: CatalogFormat
     items: list[CatalogItem]
-    exclusions: dict[str, int]  # The number of products left out, by reason.
+    exclusions: dict[str, Exclusion]  # Why each product was left out, by item_id.
     columns: dict[str, str]  # The column that supplied each field.
     ignored_columns: list[str]
 
     @property
     def excluded_count(self) -> int:
-        return sum(self.exclusions.values())
+        return len(self.exclusions)
 
 
 def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFile:
@@ -101,7 +80,7 @@ def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
     return CatalogFile(
         format=CatalogFormat.MERCHANT_XML,
         items=items,
-        exclusions={reason.value: count for reason, count in exclusions.items()},
+        exclusions=exclusions,
         columns={},
         ignored_columns=[],
     )
@@ -126,15 +105,17 @@ def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
         encoding=options.encoding,
     ) as table:
         catalog_format = options.format or _detect_format(table.normalized_header)
-        column_names, read_listings = _TABLE_READERS[catalog_format]
+        column_names, read_listings, defaults = _TABLE_READERS[catalog_format]
         indexes = find_columns(table, column_names, options.columns)
-        listings = read_listings(select_columns(table, column_names, indexes))
+        if "item_id" not in indexes and "sku" not in indexes:
+            raise CatalogError(f"no column identifies a {catalog_format} product; pass --column item_id=NAME")
+        listings = read_listings(select_columns(table, column_names, indexes, defaults))
         items, exclusions = fold_listings(listings, options.decimal_separator)
     used_indexes = set(indexes.values())
     return CatalogFile(
         format=catalog_format,
         items=items,
-        exclusions={reason.value: count for reason, count in exclusions.items()},
+        exclusions=exclusions,
         columns={name: table.header[index].strip() for name, index in indexes.items()},
         ignored_columns=[
             name for index, name in enumerate(table.header) if name and index not in used_indexes

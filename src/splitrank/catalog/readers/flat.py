@@ -1,8 +1,9 @@
 """Formats with one self-contained row per item or variant: plain CSV and Google Merchant feeds."""
 
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.validation import clean_text
@@ -18,14 +19,15 @@ from splitrank.catalog.readers.values import (
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {
-    "item_id": ("id", "g:id", "variant_id", "sku", "product_id", "product_code", "product_sku", "item_code",
-                "item_number", "item_no", "article_id", "article_number", "article_no", "stock_code",
-                "handle", "asin", "artikelnummer"),
-    "item_group_id": ("g:item_group_id", "parent_id", "parent_sku", "product_id", "handle"),
+    "item_id": ("id", "g:id", "product_id", "product_code", "item_code", "item_number", "item_no",
+                "article_id", "article_number", "article_no", "stock_code", "sku", "product_sku", "handle",
+                "asin", "artikelnummer"),
+    "variant_id": ("sku", "variant_sku"),  # Tells apart the rows of one item_id.
+    "item_group_id": ("g:item_group_id", "parent_id", "parent_sku"),
     "title": ("g:title", "name", "product_name", "product_title", "item_name", "item_title", "product",
               "produktname", "artikelname", "bezeichnung"),
-    "category": ("product_type", "g:product_type", "category_path", "product_category", "category_name",
-                 "categories", "department", "kategorie"),
+    "category": ("category_path", "product_category", "category_name", "categories", "product_type",
+                 "g:product_type", "department", "kategorie"),
     "google_product_category": ("g:google_product_category",),
     "brand": ("g:brand", "brand_name", "vendor", "manufacturer", "maker", "marke", "hersteller"),
     "price": ("g:price", "unit_price", "regular_price", "retail_price", "selling_price", "list_price",
@@ -35,7 +37,7 @@ COLUMN_NAMES: ColumnNames = {
     "image": ("image_link", "g:image_link", "image_url", "image_src", "picture", "photo", "thumbnail"),
     "sales_rank": ("rank", "best_seller_rank", "popularity_rank"),
     "vector": ("embedding",),
-    "regions": ("region", "countries"),
+    "regions": (),
     "published": ("active", "is_active", "enabled", "status"),
     "visible": ("is_visible",),
     "availability": ("g:availability", "in_stock", "stock_status", "available", "stock", "stock_quantity",
@@ -45,36 +47,45 @@ COLUMN_NAMES: ColumnNames = {
 
 
 def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
-    first_lines: dict[str, int] = {}
+    return convert_rows(rows, _convert_row)
 
-    def convert_row(line_number: int, row: Row) -> tuple[Listing]:
-        item_id, group_id, title, category, taxonomy_category, brand, price, sale_price, sale_dates = row[:9]
-        image, sales_rank, vector, regions, published, visible, availability = row[9:]
-        item_id = parse_item_id(item_id)
-        if item_id in first_lines:
-            raise CatalogError(f"item_id {item_id!r} is already on line {first_lines[item_id]}")
-        first_lines[item_id] = line_number
-        if sale_price:
-            sale_start, _, sale_end = sale_dates.partition("/")
-            price = choose_price(price, sale_price, sale_start, sale_end)
-        exclusion = None
-        if published and parse_flag("published", published) is False:
-            exclusion = Exclusion.UNPUBLISHED
-        elif visible and parse_flag("visible", visible) is False:
-            exclusion = Exclusion.HIDDEN
-        elif availability and parse_flag("availability", availability) is False:
-            exclusion = Exclusion.OUT_OF_STOCK
-        item = CatalogItem(
-            (group_id and clean_text("item_id", group_id)) or item_id,
-            clean_text("title", title),
-            choose_category(category, taxonomy_category),
-            clean_text("brand", brand),
-            price,
-            image and clean_text("image", image),
-            parse_sales_rank(sales_rank) if sales_rank else None,
-            parse_vector(vector) if vector else b"",
-            parse_regions(regions) if regions else (),
-        )
-        return (Listing(line_number, item, True, exclusion),)
 
-    return convert_rows(rows, convert_row)
+def _convert_row(line_number: int, row: Row) -> tuple[Listing]:
+    (
+        item_id, variant_id, group_id, title, category, taxonomy_category, brand, price, sale_price,
+        sale_dates, image, sales_rank, vector, regions, published, visible, availability,
+    ) = row  # fmt: skip
+    item_id = parse_item_id(item_id)
+    if sale_price:
+        sale_start, _, sale_end = sale_dates.partition("/")
+        price = choose_price(price, sale_price, sale_start, sale_end)
+    exclusion = None
+    if published and parse_flag("published", published) is False:
+        exclusion = Exclusion.UNPUBLISHED
+    elif visible and parse_flag("visible", visible) is False:
+        exclusion = Exclusion.HIDDEN
+    elif availability and parse_flag("availability", availability) is False:
+        exclusion = Exclusion.OUT_OF_STOCK
+    item = CatalogItem(
+        (group_id and _parse_group_id(group_id)) or item_id,
+        clean_text("title", title),
+        choose_category(category, taxonomy_category),
+        _clean_brand(brand),
+        price,
+        image and clean_text("image", image),
+        parse_sales_rank(sales_rank) if sales_rank else None,
+        parse_vector(vector) if vector else b"",
+        parse_regions(regions) if regions else (),
+    )
+    row_id = f"{item_id} ({variant_id.strip()})" if variant_id else item_id
+    return (Listing(line_number, item, True, exclusion, row_id),)
+
+
+def _parse_group_id(text: str) -> str:
+    """Database exports write 0 or NULL for a product without a parent."""
+    return "" if text.strip().casefold() in ("", "0", "null") else parse_item_id(text, "item_group_id")
+
+
+@lru_cache(maxsize=1 << 16)  # Also makes the items of a brand share one string.
+def _clean_brand(text: str) -> str:
+    return clean_text("brand", text)

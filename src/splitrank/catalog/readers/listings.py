@@ -1,6 +1,5 @@
 """The rows of every format in one shape, and how variants fold into products."""
 
-from collections import Counter
 from collections.abc import Iterable
 from enum import StrEnum
 
@@ -26,12 +25,13 @@ class Listing(msgspec.Struct, gc=False):
     item: CatalogItem
     is_variant: bool = True  # False for a row with product attributes only: a parent or an extra image.
     exclusion: Exclusion | None = None  # Excludes this variant or, if `is_variant` is false, the product.
+    row_id: str = ""  # If not empty, no other row of the product may have it.
 
 
 def fold_listings(
     listings: Iterable[Listing], decimal_separator: str | None
-) -> tuple[list[CatalogItem], Counter[Exclusion]]:
-    """Return the available products in file order, and the number of the others by reason."""
+) -> tuple[list[CatalogItem], dict[str, Exclusion]]:
+    """Return the available products in file order, and the reason for leaving out each other one."""
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Only products with several rows, which saves a list per item.
     price_lines: dict[str, int] = {}
@@ -54,20 +54,30 @@ def fold_listings(
 
     prices = parse_prices(price_lines, decimal_separator)
     items: list[CatalogItem] = []
-    exclusions: Counter[Exclusion] = Counter()
+    exclusions: dict[str, Exclusion] = {}
     for item_id, listing in first_listings.items():
         product = _fold_group(groups[item_id], prices) if item_id in groups else listing.exclusion
         if product is None:
             item, price = listing.item, prices[listing.item.price]
             items.append(item if price == item.price else msgspec.structs.replace(item, price=price))
         elif isinstance(product, Exclusion):
-            exclusions[product] += 1
+            exclusions[item_id] = product
         else:
             items.append(product)
     return items, exclusions
 
 
+def _check_distinct_rows(group: list[Listing]) -> None:
+    first_listings: dict[str, Listing] = {}
+    for listing in group:
+        first = first_listings.setdefault(listing.row_id, listing)
+        if listing.row_id and first is not listing:
+            cause = f"item_id {listing.row_id!r} is already on line {first.line_number}"
+            raise CatalogError(f"line {listing.line_number}: {cause}")
+
+
 def _fold_group(group: list[Listing], prices: dict[str, str]) -> CatalogItem | Exclusion:
+    _check_distinct_rows(group)
     parents = [listing for listing in group if not listing.is_variant]
     variants = [listing for listing in group if listing.is_variant]
     available_variants = [listing for listing in variants if listing.exclusion is None]

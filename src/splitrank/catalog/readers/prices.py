@@ -9,7 +9,7 @@ from splitrank.catalog.item import CatalogError
 _MAX_PRICE_CHARACTERS = 48
 _MAX_WHOLE_DIGITS = 12
 _MAX_FRACTION_DIGITS = 6
-_PRICE = re.compile(r"([^0-9]*?) ?([.,]?[0-9](?:[0-9.,' ]*[0-9])?)(?:[.,]-{1,2})? ?([^0-9]*)")
+_PRICE = re.compile(r"([^0-9]*?) ?((?:(?<![^\W\d])[.,])?[0-9](?:[0-9.,' ]*[0-9])?)(?:[.,]-{1,2})? ?([^0-9]*)")
 _GROUPED_DIGITS = re.compile(r"[1-9][0-9]{0,2}(?:([.,' ])[0-9]{3}(?:\1[0-9]{3})*|(?:,[0-9]{2})+,[0-9]{3})")
 _AMBIGUOUS_NUMBER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
 _CURRENCY_ABBREVIATIONS = frozenset(

@@ -29,6 +29,7 @@ COLUMN_NAMES: ColumnNames = {
     "inventory_quantity": ("Variant Inventory Qty",),
     "inventory_policy": ("Variant Inventory Policy", "Continue selling when out of stock"),
 }
+DEFAULTS = {"inventory_tracker": "shopify"}  # Without the column, a quantity is taken as tracked.
 
 
 def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:

@@ -67,6 +67,8 @@ def choose_category(*texts: str) -> str:
 def parse_sales_rank(text: str) -> int | None:
     if not text.strip():
         return None
+    if len(text) < 10 and text.isdecimal():
+        return check_sales_rank(int(text))
     match = _GROUPED_INTEGER.fullmatch(text.strip()) if len(text) < 32 else None
     if match is None:
         raise CatalogError(f"sales_rank must be a positive integer, got {text[:40]!r}")
@@ -74,8 +76,10 @@ def parse_sales_rank(text: str) -> int | None:
 
 
 def parse_vector(text: str) -> bytes:
-    """Read numbers that are separated by spaces, semicolons, bars or commas, in optional brackets."""
-    numbers = text.strip().strip("[](){}").replace(";", " ").replace("|", " ").replace(",", " ").split()
+    """Read numbers in optional brackets. Commas separate them, unless spaces, semicolons or bars do."""
+    spaced = text.strip().strip("[](){}").replace(";", " ").replace("|", " ")
+    has_decimal_commas = "," in spaced and re.search(r"[0-9] +[-+0-9]", spaced)
+    numbers = spaced.replace(",", "." if has_decimal_commas else " ").split()
     try:
         with np.errstate(over="ignore"):
             return check_vector(np.array(numbers, "<f4").tobytes())

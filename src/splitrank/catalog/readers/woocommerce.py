@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.validation import clean_text
@@ -37,7 +37,6 @@ _LIST_SEPARATOR = re.compile(r"(?<!\\),")
 
 
 def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
-    first_lines: dict[str, int] = {}
     item_ids: dict[str, str] = {}  # By each form of reference.
     variations: list[Listing] = []  # Resolved last, because a variation may precede its product.
 
@@ -48,9 +47,6 @@ def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
             variations.append(_create_listing(line_number, parent or f"line {line_number}", True, row[4:]))
             return
         item_id = parse_item_id(product_id or sku, "ID")
-        if item_id in first_lines:
-            raise CatalogError(f"ID {item_id!r} is already on line {first_lines[item_id]}")
-        first_lines[item_id] = line_number
         item_ids.update({sku: item_id, f"id:{product_id}": item_id})
         yield _create_listing(line_number, item_id, False, row[4:])
 
@@ -59,6 +55,8 @@ def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
         if item_id := item_ids.get(variation.item.item_id):
             variation.item = msgspec.structs.replace(variation.item, item_id=item_id)
         else:
+            # Not under the parent's identifier, which `catalog update` would remove.
+            variation.item = CatalogItem(f"variation of {variation.item.item_id}")
             variation.exclusion = Exclusion.PARENT_MISSING
         yield variation
 
@@ -86,4 +84,4 @@ def _create_listing(line_number: int, item_id: str, is_variant: bool, row: Row) 
         price=choose_price(price, sale_price, sale_start, sale_end),
         image=clean_text("image", re.split(r",\s+|,(?=http)", images, maxsplit=1)[0]),
     )
-    return Listing(line_number, item, is_variant, exclusion)
+    return Listing(line_number, item, is_variant, exclusion, row_id="" if is_variant else item_id)
