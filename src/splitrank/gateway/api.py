@@ -26,7 +26,7 @@ from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims, TokenVerifier
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
-_MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,8})")
+_MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,8}|latest)")
 _MAX_PENDING_MODEL_READS = 32
 _SHED_UPLOAD_RETRY_MS = 10_000
 
@@ -142,7 +142,7 @@ class DeviceApi:
                 # Reads need no token and may reach the store, so their number is bounded.
                 if len(self._model_reads) >= _MAX_PENDING_MODEL_READS:
                     raise RefusalError(RefusalCode.OVERLOADED, "too many model reads are pending", 1000)
-                task = self._loop.create_task(self._read_manifest(int(match[1])))
+                task = self._loop.create_task(self._read_manifest(match[1]))
                 self._model_reads.add(task)
                 task.add_done_callback(self._model_reads.discard)
                 return task
@@ -152,8 +152,11 @@ class DeviceApi:
             f"use POST {SYNC_PATH}, POST {UPLOADS_PATH} or GET {MODELS_PATH}VERSION",
         )
 
-    async def _read_manifest(self, version: int) -> Response:
+    async def _read_manifest(self, name: str) -> Response:
         try:
+            if name == "latest":
+                await self._versions.refresh()
+            version = self._versions.latest_version if name == "latest" else int(name)
             manifest = await self._versions.get_manifest(version)
             if manifest is None:
                 raise RefusalError(RefusalCode.NOT_FOUND, f"version {version} has not been published")
