@@ -40,7 +40,7 @@ error_console = Console(stderr=True, markup=False, highlight=False, emoji=False,
 
 
 def print_json(result: object) -> None:
-    sys.stdout.write(msgspec.json.format(msgspec.json.encode(result)).decode() + "\n")
+    typer.echo(msgspec.json.format(msgspec.json.encode(result)))  # UTF-8 bytes, whatever the locale.
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

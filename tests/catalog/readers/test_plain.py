@@ -26,6 +26,7 @@ PLAIN_ITEMS = [
         PLAIN,
         "\N{BYTE ORDER MARK}" + PLAIN.replace("\n", "\r\n"),
         PLAIN.replace("\n", "\r"),
+        "```csv\n" + PLAIN + "Total,,,,129.99\n```\n",
         "Products, spring export\n\n" + PLAIN + ",,,,\n  \n",
         PLAIN.replace("NA,,,,", "item_id,title,category,brand,price\nNA"),
         "sep=;\nItem ID;TITLE;Category;Brand;Price;\n"
@@ -35,10 +36,14 @@ PLAIN_ITEMS = [
         "price | id | name | category | manufacturer\n"
         '129.99 | 007 | "Rain\n jacket, blue"| Apparel > Jackets | Nörd\n|NA',
     ],
-    ids=["plain", "windows", "mac", "title", "repeated_header", "semicolons", "tabs", "bars"],
+    ids=["plain", "windows", "mac", "totals", "title", "repeated_header", "semicolons", "tabs", "bars"],
 )
 def test_spreadsheet_spellings_give_the_same_items(read_text, content):
     assert read_text(content).items == PLAIN_ITEMS
+
+
+def test_product_named_total_is_kept(read_text):
+    assert read_text("item_id,title\ntotal,Total Care shampoo\n").items[0].item_id == "total"
 
 
 def test_gzip_and_a_named_encoding(read_text):

@@ -14,7 +14,8 @@ EARLIER_SHOPIFY_HEADER = (
 )
 CURRENT_SHOPIFY_HEADER = (
     "URL handle,Title,Description,Vendor,Product category,Type,Published on online store,Status,"
-    "Option1 value,Inventory tracker,Inventory quantity,Continue selling when out of stock,Price,Product image URL\n"
+    "Option1 value,Inventory tracker,Inventory quantity,Continue selling when out of stock,Price,"
+    "Product image URL\n"
 )
 SHOPIFY_ROWS = """\
 jacket,Rain jacket,"<p>Dry,
@@ -64,7 +65,7 @@ WOOCOMMERCE = r"""ID,Type,SKU,Name,Published,Visibility in catalog,Date sale pri
 12,"variation, virtual",,Tee - M,1,visible,,,0,,5,,,id:10,,,
 13,variation,,Tee - L,0,visible,,,1,,6,,,id:10,,,
 20,simple,,'-50% mug,1,catalog,2001-01-01 0:00:00,2999-01-01,backorder,4,8,Uncategorized,,,,Brand,Clay
-21,simple,,Cap,1,visible,,2001-01-01,1,4,8,,,,,,
+21.0,simple,,Cap,1,visible,,2001-01-01,1,4,8,,,,,,
 30,simple,,Draft,'-1,visible,,,1,,8,,,,,,
 31,simple,,Hidden,1,hidden,,,1,,8,,,,,,
 32,simple,,Sold out,1,visible,,,0,,8,,,,,,

@@ -20,6 +20,7 @@ MAX_COLUMN_COUNT = 8192
 
 # Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
 _LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
+_FILLER_LABELS = frozenset({"", "```", "total", "totals", "total:", "subtotal", "grand total", "sum"})
 
 
 class TableError(SplitRankError):
@@ -53,7 +54,7 @@ class Table:
     def __iter__(self) -> Iterator[tuple[int, list[str]]]:
         """Yield each row's first line number and its cells, one for each column, not stripped.
 
-        Empty rows and repetitions of the header are skipped.
+        Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped.
         """
         header, column_count = self.header, len(self.header)
         reader = csv.reader(self._lines, delimiter=self.separator, skipinitialspace=True, strict=True)
@@ -67,7 +68,9 @@ class Table:
                             f" quote values that contain {self.separator!r}"
                         )
                     cells = (cells + [""] * column_count)[:column_count]
-                if (cells[0].strip() or "".join(cells).strip()) and cells != header:
+                if cells != header and not (
+                    cells[0].strip().casefold() in _FILLER_LABELS and _is_filler(cells)
+                ):
                     yield line_number, cells
                 line_number = self._header_line + reader.line_num + 1
         except csv.Error as error:
@@ -119,6 +122,12 @@ def _read_lines(text_file: io.TextIOBase) -> Iterator[str]:
         if len(line) > MAX_LINE_CHARACTERS:
             raise TableError(f"line {line_number}: a line has at most {MAX_LINE_CHARACTERS} characters")
         yield line
+
+
+def _is_filler(cells: list[str]) -> bool:
+    """Return whether a row that starts with one of _FILLER_LABELS is empty, or has only numbers after it."""
+    other_text = "".join(cells[1:])
+    return not any(map(str.isalpha, other_text)) if cells[0].strip() else not other_text.strip()
 
 
 def _quote_literal_fields(line: str) -> str:

@@ -33,7 +33,6 @@ _SIGNATURES = {
     ],
     CatalogFormat.WOOCOMMERCE: [
         {"type"},
-        {"name"},
         {"regularprice", "visibilityincatalog", "visibilityincatalogue", "isfeatured"},
     ],
     CatalogFormat.MERCHANT_TSV: [

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections.abc import Mapping
+from decimal import Decimal
 
 from splitrank.catalog.item import CatalogError
 
@@ -12,6 +13,7 @@ _MAX_FRACTION_DIGITS = 6
 _PRICE = re.compile(r"([^0-9]*?) ?((?:(?<![^\W\d])[.,])?[0-9](?:[0-9.,' ]*[0-9])?)(?:[.,]-{1,2})? ?([^0-9]*)")
 _GROUPED_DIGITS = re.compile(r"[1-9][0-9]{0,2}(?:([.,' ])[0-9]{3}(?:\1[0-9]{3})*|(?:,[0-9]{2})+,[0-9]{3})")
 _AMBIGUOUS_NUMBER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
+_SCIENTIFIC_NOTATION = re.compile(r"[0-9](\.[0-9]{1,17})?[Ee][-+][0-9]{2}")
 _CURRENCY_ABBREVIATIONS = frozenset(
     {"kr", "zł", "kč", "ft", "lei", "лв", "руб", "грн", "rs", "rp", "rm", "r", "fr", "tl", "円", "元", "원"}  # noqa: RUF001
 )
@@ -67,6 +69,8 @@ def _is_currency(word: str) -> bool:
 
 def _split_currency(text: str) -> tuple[str, str]:
     normalized = unicodedata.normalize("NFKC", text).replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").strip()
+    if _SCIENTIFIC_NOTATION.fullmatch(normalized):  # Padded, so that its point is never ambiguous.
+        return f"{Decimal(normalized):.{_MAX_FRACTION_DIGITS + 1}f}", ""
     match = _PRICE.fullmatch(normalized) if len(normalized) <= _MAX_PRICE_CHARACTERS else None
     words = f"{match[1]} {match[3]}".upper().split() if match else []
     if not match or not all(map(_is_currency, words)):

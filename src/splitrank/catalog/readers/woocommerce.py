@@ -43,6 +43,7 @@ def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
     def convert_row(line_number: int, row: Row) -> Iterator[Listing]:
         row = [_FORMULA_ESCAPE.sub("", cell.strip()) for cell in row]
         product_id, sku, product_type, parent = row[:4]
+        product_id = product_id.removesuffix(".0")  # An integer that a spreadsheet saved as a decimal.
         if "variation" in product_type.casefold():
             variations.append(_create_listing(line_number, parent or f"line {line_number}", True, row[4:]))
             return
