@@ -152,9 +152,8 @@ def simulate(
                 directory=directory,
                 keeps_history=keeps_history,
                 is_pooled=is_pooled,
-                report_progress=report_progress,
             )
-            report = asyncio.run(run_workload(workload, options))
+            report = asyncio.run(run_workload(workload, options, report_progress))
     if report_path is not None:
         report_path.write_bytes(encode_report(report))
     if is_json:

@@ -5,7 +5,7 @@ import contextlib
 import math
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ import msgspec
 import psutil
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.operator import ProgressCallback
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.harness import phases
@@ -28,20 +29,16 @@ from splitrank.simulation.workload import MisbehaviourKnobs, Workload, WorkloadE
 _START_MARGIN_SECONDS = 0.5
 
 
-def _ignore_progress(stage: str, fraction: float) -> None:
-    """The default callback."""
-
-
 @dataclass(frozen=True, kw_only=True)
 class LocalOptions:
     process_count: int | None = None  # Of the simulator. Default: as many as the workload needs.
     directory: Path | None = None  # Keeps the cluster's files and logs. Default: a temporary directory.
     keeps_history: bool = False  # Writes every record under `directory`.
+    is_pinned: bool = True
     is_pooled: bool = False
     shop_items: list[CatalogItem] | None = None
     holdout_session_count: int | None = None
     curve_point_count: int = 2
-    report_progress: Callable[[str, float], None] = _ignore_progress
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,7 +60,7 @@ class LocalSimulation:
                 size += path.stat().st_size
         return size
 
-    async def _show_progress(self, start_time: float) -> None:
+    async def _show_progress(self, start_time: float, report_progress: ProgressCallback) -> None:
         run = self.plan.workload.run
         for stage, first_offset, seconds in (
             ("Warming up", -self.plan.lead_seconds, self.plan.lead_seconds),
@@ -71,17 +68,17 @@ class LocalSimulation:
             ("Draining", run.duration_s, run.drain_s),
         ):
             while (elapsed_seconds := time.time() - start_time - first_offset) < seconds:
-                self.options.report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
+                report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
                 await asyncio.sleep(0.25)
 
-    async def run(self) -> Report:
+    async def run(self, report_progress: ProgressCallback) -> Report:
         """Run the workload once. The report's bounds are not yet applied."""
         plan, workload, parts = self.plan, self.plan.workload, self.parts
         settings = phases.create_settings(workload, time.time() + _START_MARGIN_SECONDS + plan.lead_seconds)
         timeline = Timeline(workload, settings, parts, self.operations, self.faults)
         batch_process = psutil.Process(self.operations.process.pid)
         async with open_task_group() as tasks:
-            progress = tasks.create_task(self._show_progress(settings.start_time))
+            progress = tasks.create_task(self._show_progress(settings.start_time, report_progress))
             usage = tasks.create_task(
                 measure_servers(settings, self._list_node_processes, self._measure_disk_bytes, batch_process)
             )
@@ -89,11 +86,11 @@ class LocalSimulation:
             await timeline.run()
             await asyncio.wait(traffic)
             progress.cancel()
-        self.options.report_progress("Checking the history", 0.0)
+        report_progress("Checking the history", 0.0)
         final_version = await self.operations.call(Operations.publish)
         await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
         manifests = await phases.fetch_lineage(plan)
-        self.options.report_progress("Evaluating the models", 0.0)
+        report_progress("Evaluating the models", 0.0)
         evaluated = [manifest for manifest in manifests if manifest.model.version <= final_version]
         results = await phases.collect_results(parts, evaluated, self.options.curve_point_count)
         report = build_report(workload, settings, results, manifests, timeline.log, usage.result())
@@ -118,11 +115,13 @@ def _create_server_settings(workload: Workload, *, is_pooled: bool) -> dict[str,
 
 
 @contextlib.asynccontextmanager
-async def open_simulation(workload: Workload, options: LocalOptions) -> AsyncIterator[LocalSimulation]:
+async def open_simulation(
+    workload: Workload, options: LocalOptions, report_progress: ProgressCallback
+) -> AsyncIterator[LocalSimulation]:
     """Yield a cluster that serves the catalog and a fleet that is ready. No process outlives the context."""
     server, limitations = workload.server, {}
     node_count = 3 if server.machine_count == 2 else server.machine_count
-    cores = assign_cores(workload, node_count)
+    cores = assign_cores(workload, node_count, is_pinned=options.is_pinned)
     if node_count != server.machine_count:
         limitations["server.machine_count"] = "a quorum needs 3 nodes, so 3 shared the cores of 2 machines"
     if not cores.simulator_cores:
@@ -136,7 +135,7 @@ async def open_simulation(workload: Workload, options: LocalOptions) -> AsyncIte
         )
         try:
             async with asyncio.timeout(workload.run.setup_timeout_s):
-                options.report_progress("Starting the servers", 0.0)
+                report_progress("Starting the servers", 0.0)
                 faults = await stack.enter_async_context(
                     ServerFaults(
                         directory,
@@ -166,7 +165,7 @@ async def open_simulation(workload: Workload, options: LocalOptions) -> AsyncIte
                 parts = await stack.enter_async_context(
                     phases.open_parts(plan, range(process_count), cores.simulator_cores)
                 )
-                options.report_progress("Importing the catalog", 0.0)
+                report_progress("Importing the catalog", 0.0)
                 await operations.call(Operations.import_catalog, options.shop_items)
                 await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
                 await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
@@ -196,20 +195,22 @@ def create_control_workload(workload: Workload) -> Workload:
     )
 
 
-async def run_workload(workload: Workload, options: LocalOptions) -> Report:
+async def run_workload(
+    workload: Workload, options: LocalOptions, report_progress: ProgressCallback
+) -> Report:
     """Run `workload`, and its control too if a bound needs it."""
-    async with open_simulation(workload, options) as simulation:
-        report = await simulation.run()
+    async with open_simulation(workload, options, report_progress) as simulation:
+        report = await simulation.run(report_progress)
     if any(bound[4:] == "control_gain_ratio" for bound in workload.bounds):
-        control_options = replace(
-            options,
-            directory=options.directory and options.directory / "control",
-            report_progress=lambda stage, fraction: options.report_progress(
-                f"Control run: {stage}", fraction
-            ),
-        )
-        async with open_simulation(create_control_workload(workload), control_options) as simulation:
-            control_lift = (await simulation.run()).metrics.get("model_lift", 1.0)
+        control_options = replace(options, directory=options.directory and options.directory / "control")
+
+        def report_control(stage: str, fraction: float) -> None:
+            report_progress(f"Control run: {stage}", fraction)
+
+        async with open_simulation(
+            create_control_workload(workload), control_options, report_control
+        ) as control:
+            control_lift = (await control.run(report_control)).metrics.get("model_lift", 1.0)
         report.details["control_model_lift"] = control_lift
         if control_lift > 1 and "model_lift" in report.metrics:
             report.metrics["control_gain_ratio"] = (report.metrics["model_lift"] - 1) / (control_lift - 1)

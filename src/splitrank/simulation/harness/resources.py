@@ -39,12 +39,12 @@ class CoreAssignment(NamedTuple):
         return sorted({core for cores in self.node_cores for core in cores})
 
 
-def assign_cores(workload: Workload, node_count: int) -> CoreAssignment:
+def assign_cores(workload: Workload, node_count: int, *, is_pinned: bool) -> CoreAssignment:
     """Give the least busy cores to the servers. On a host with too few, nothing is pinned."""
     cores = get_available_cores()
     cores_per_node = math.ceil(workload.server.cores_per_machine)
     server_core_count = workload.server.machine_count * cores_per_node
-    if len(cores) <= server_core_count or sys.platform != "linux":
+    if not is_pinned or len(cores) <= server_core_count or sys.platform != "linux":
         return CoreAssignment([[]] * node_count, [], max(1, len(cores) // 2))
     loads = psutil.cpu_percent(interval=0.2, percpu=True)
     cores.sort(key=lambda core: (loads[core] if core < len(loads) else 0) // 20)

@@ -1,0 +1,31 @@
+"""`splitrank demo`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from splitrank.cli.common import console, show_progress
+from splitrank.errors import SplitRankError
+
+app = typer.Typer()
+
+
+@app.command()
+def demo(
+    node_count: Annotated[int, typer.Option("--nodes", min=1, help="1 uses SQLite; 3 or more use etcd.")] = 1,
+    catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
+) -> None:
+    """Show re-ranking, offline use and private learning on a temporary cluster, in about a minute.
+
+    Example: splitrank demo --nodes 3 --catalog products_export.csv
+    """
+    from splitrank.catalog.readers.files import read_catalog
+    from splitrank.simulation.demo.tour import run_demo
+
+    if node_count == 2:
+        raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")
+    shop_items = None if catalog_path is None else read_catalog(catalog_path).items
+    has_passed = asyncio.run(run_demo(console, show_progress, node_count, shop_items))
+    raise typer.Exit(0 if has_passed else 1)

@@ -1,0 +1,159 @@
+"""One shopper skips three sneakers and lingers on a rain jacket, on a real device."""
+
+import asyncio
+import contextlib
+import re
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from statistics import fmean
+
+from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
+from splitrank.device.connection import Connection
+from splitrank.device.device import Device
+from splitrank.device.feed import Tile
+from splitrank.device.runner import ClientRunner
+from splitrank.device.storage import MemoryStorage
+from splitrank.device.transport import Transport, create_tls_context
+from splitrank.errors import SplitRankError
+from splitrank.protocol.tokens import issue_token
+from splitrank.runtime.secrets import load_token_keys
+from splitrank.simulation.fleet.plan import FleetPlan
+
+SKIP_COUNT = 3
+DWELL_SECONDS = 9
+SHOWN_TILE_COUNT = 8
+_SKIP_KEYWORDS = ("sneaker", "trainer", "shoe", "footwear", "boot")
+_DWELL_KEYWORDS = ("rain jacket", "raincoat", "jacket", "coat", "outerwear", "hoodie")
+_SYNC_TIMEOUT_SECONDS = 60.0
+
+
+@dataclass(frozen=True, slots=True)
+class ProductGroup:
+    name: str
+    item_ids: tuple[str, ...]  # Best seller first.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Scene:
+    """`before` and `after` are the rest of the pool, in display order, without and with the events."""
+
+    skipped: list[Tile]
+    dwelled: Tile
+    before: list[Tile]
+    after: list[Tile]
+    rerank_seconds: float  # From the last event to the next SHOWN_TILE_COUNT tiles.
+
+    def compute_mean_positions(self, group: ProductGroup) -> tuple[float, float] | None:
+        """Return the mean position of the group's remaining tiles before and after; None if there is none."""
+        item_ids = set(group.item_ids)
+        before, after = (
+            [position for position, tile in enumerate(tiles, 1) if tile.item_id in item_ids]
+            for tiles in (self.before, self.after)
+        )
+        return (fmean(before), fmean(after)) if before else None
+
+
+def _find_group(items: Sequence[CatalogItem], keywords: Sequence[str], min_count: int) -> ProductGroup:
+    """Prefer a category named like a keyword, then titles, then the largest category, then any items."""
+    categories = [name for name, _ in Counter(item.category for item in items).most_common() if name]
+
+    def select_category(category: str) -> ProductGroup:
+        name = category.rpartition(CATEGORY_SEPARATOR)[2].lower()
+        return ProductGroup(name, tuple(item.item_id for item in items if item.category == category))
+
+    def list_groups() -> Iterator[ProductGroup]:
+        for keyword in keywords:
+            pattern = re.compile(rf"\b{keyword}", re.IGNORECASE)
+            yield from map(select_category, filter(pattern.search, categories))
+            yield ProductGroup(
+                f"{keyword}s", tuple(item.item_id for item in items if pattern.search(item.title))
+            )
+        yield from map(select_category, categories[:1])
+
+    fallback = ProductGroup("products", tuple(item.item_id for item in items[: min_count - 1]))
+    return next((group for group in list_groups() if len(group.item_ids) >= min_count), fallback)
+
+
+def choose_groups(items: Sequence[CatalogItem]) -> tuple[ProductGroup, ProductGroup]:
+    """Return the catalog's closest products to sneakers and to rain jackets."""
+    if len(items) < SKIP_COUNT + 3:
+        raise SplitRankError(f"the demo needs at least {SKIP_COUNT + 3} products, got {len(items)}")
+    items = sorted(items, key=lambda item: item.sales_rank or len(items))
+    dwelled = _find_group(items, _DWELL_KEYWORDS, 2)
+    if len(items) - len(dwelled.item_ids) < SKIP_COUNT:
+        dwelled = ProductGroup("products", dwelled.item_ids[:1])
+    dwelled_ids = set(dwelled.item_ids)
+    others = [item for item in items if item.item_id not in dwelled_ids]
+    return _find_group(others, _SKIP_KEYWORDS, SKIP_COUNT + 1), dwelled
+
+
+class _CutConnection(Connection):
+    async def connect(self) -> None:
+        raise OSError("the network is unreachable")
+
+
+class DemoPhone:
+    """A shopper who has bought from both groups, so that her slate holds both."""
+
+    def __init__(self, plan: FleetPlan, skipped: ProductGroup, dwelled: ProductGroup) -> None:
+        self._gateways = plan.gateways
+        self._tls_context = create_tls_context(plan.ca_certificate_path)
+        self._skipped_ids, self._dwelled_ids = set(skipped.item_ids), set(dwelled.item_ids)
+        orders = [*skipped.item_ids[:2], *dwelled.item_ids[:2]]
+        self._token = issue_token(load_token_keys(plan.token_keys_path), "demo", recent_orders=orders)
+
+    def _launch_app(self, storage: MemoryStorage) -> Device:
+        device = Device(gateways=self._gateways, token=self._token, storage=storage)
+        device.start_session()
+        return device
+
+    async def play_online(self) -> Scene:
+        storage = MemoryStorage()
+        device = self._launch_app(storage)
+        with contextlib.closing(ClientRunner(device.client, Transport(self._tls_context))):
+            if not await asyncio.to_thread(device.wait_for_slate, _SYNC_TIMEOUT_SECONDS):
+                raise SplitRankError(f"no slate arrived within {_SYNC_TIMEOUT_SECONDS:g} s")
+            self._records = storage.load()
+            return self._play_scene(device)
+
+    async def play_offline(self) -> Scene:
+        """Restart the app from the storage that `play_online` had before its events, without a network."""
+        device = self._launch_app(MemoryStorage(self._records))
+        with contextlib.closing(ClientRunner(device.client, Transport(create_connection=_CutConnection))):
+            await asyncio.sleep(0.1)  # Lets the sync fail.
+            return self._play_scene(device)
+
+    def _scroll_to_groups(self, device: Device) -> tuple[list[Tile], Tile]:
+        skipped: list[Tile] = []
+        dwelled: list[Tile] = []
+        while len(skipped) < SKIP_COUNT or not dwelled:
+            tiles = device.get_next_tiles(1)
+            if not tiles:
+                break
+            skipped += (tile for tile in tiles if tile.item_id in self._skipped_ids)
+            dwelled += (tile for tile in tiles if tile.item_id in self._dwelled_ids)
+        if not (skipped and dwelled):
+            raise SplitRankError("the slate holds nothing related to the shopper's orders")
+        return skipped[:SKIP_COUNT], dwelled[0]
+
+    def _play_scene(self, device: Device) -> Scene:
+        """A second device with the same storage scrolls as far without reacting; it gives `before`."""
+        passive_device = self._launch_app(MemoryStorage(self._records))
+        self._scroll_to_groups(passive_device)
+        skipped, dwelled = self._scroll_to_groups(device)
+        for tile in skipped:
+            device.record_skip(tile)
+        start_time = time.perf_counter()
+        device.record_dwell(dwelled, 1000 * DWELL_SECONDS)
+        next_tiles = device.get_next_tiles(SHOWN_TILE_COUNT)
+        rerank_seconds = time.perf_counter() - start_time
+        return Scene(
+            skipped=skipped,
+            dwelled=dwelled,
+            before=passive_device.get_next_tiles(sys.maxsize),
+            after=next_tiles + device.get_next_tiles(sys.maxsize),
+            rerank_seconds=rerank_seconds,
+        )
