@@ -68,7 +68,7 @@ class Experiment:
     is_reranking_enabled: bool = True
 
     def run_user(self, user_index: int, totals: Counter[str]) -> Iterator[SessionExamples]:
-        """Yield the training examples of each of the user's sessions, and add its measurements to `totals`."""
+        """Yield the training examples of each session of the user, and add measurements to `totals`."""
         shop, knobs = self.shop, self.shop.preferences.knobs
         claims = create_claims(shop, user_index)
         weights = encode_weights(self.weights)

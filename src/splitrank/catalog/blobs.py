@@ -11,16 +11,23 @@ import logging
 import mmap
 import os
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import IO
+from typing import IO, TypeVar
 
 import msgspec
 
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import MAX_COMMIT_BYTES, CorruptRecordError, Store, get_prefix_range
+from splitrank.store.interface import (
+    MAX_COMMIT_BYTES,
+    CorruptRecordError,
+    Store,
+    StoreUnavailableError,
+    get_prefix_range,
+)
 
 MARKER_PREFIX = "catalog/blobs/"
 PENDING = b"pending"
@@ -30,6 +37,9 @@ _CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _CHUNKS_PER_COMMIT = 3
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
+_RETRY_TIMEOUT_SECONDS = 10
+
+_Result = TypeVar("_Result")
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +78,16 @@ def _compute_digest(content: bytes | mmap.mmap) -> str:
     return hashlib.sha256(content).hexdigest()[:32]
 
 
+async def _retry_call(call_store: Callable[[], Awaitable[_Result]]) -> _Result:
+    """Outlast a leader election, which would otherwise discard minutes of work on a large catalog."""
+    deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(StoreUnavailableError):
+            return await call_store()
+        await asyncio.sleep(0.2)
+    return await call_store()
+
+
 class BlobStore:
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
@@ -77,16 +97,16 @@ class BlobStore:
         """Upload `content` as a pending blob."""
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, os.urandom(4).hex(), len(content))
+        marker = {reference.marker_key: PENDING}
+        # A failed comparison here means that an attempt with an unknown outcome has created the marker.
+        await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         offsets = range(0, len(content), _CHUNK_BYTES)
         for index in range(0, len(offsets), _CHUNKS_PER_COMMIT):
             chunks = {
                 _get_chunk_key(reference, offset): content[offset : offset + _CHUNK_BYTES]
                 for offset in offsets[index : index + _CHUNKS_PER_COMMIT]
             }
-            if not await self._store.commit(
-                expected={reference.marker_key: PENDING if index else None},
-                puts={reference.marker_key: PENDING, **chunks},
-            ):
+            if not await _retry_call(partial(self._store.commit, expected=marker, puts=chunks)):
                 raise MissingBlobError(f"the upload of catalog blob {reference.name} timed out; repeat it")
         if len(content) >= _MIN_CACHED_BYTES:
             await asyncio.to_thread(self._write_cached_file, reference, content)
@@ -124,7 +144,8 @@ class BlobStore:
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
         end_key = get_chunk_range(reference.name)[1]
         while content.tell() < reference.size:
-            chunks = await self._store.get_range(_get_chunk_key(reference, content.tell()), end_key, limit=2)
+            start_key = _get_chunk_key(reference, content.tell())
+            chunks = await _retry_call(partial(self._store.get_range, start_key, end_key, limit=2))
             if not chunks:
                 raise MissingBlobError(f"catalog blob {reference.name} was replaced while it was being read")
             for _, chunk in chunks:

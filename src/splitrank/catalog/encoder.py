@@ -31,7 +31,6 @@ POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
 UNRANKED_POPULARITY = 128
 
 _PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
-_CATEGORY_BUCKET_COUNT = 1 << 16
 _SAMPLE_SIZE = 50_000
 _BATCH_SIZE = 20_000
 _MAX_VOCABULARY_SIZE = 20_000
@@ -51,7 +50,8 @@ class ItemEncoder:
     vocabulary: dict[str, int]
     token_vectors: Matrix  # One row for each vocabulary entry.
     shop_projection: Matrix  # One row for each coordinate of the shop's vectors; none if it has none.
-    category_means: Matrix  # Indexed by [has a shop vector, category bucket].
+    category_rows: dict[int, int]  # By category bucket. Any other category has the last row.
+    category_means: Matrix  # Indexed by [has a shop vector, category row].
 
     def encode_items(self, items: Sequence[CatalogItem]) -> ItemArray:
         """Return the records of `items`, with `item_number` left 0."""
@@ -79,7 +79,8 @@ class ItemEncoder:
     def _compute_vectors(self, items: Sequence[CatalogItem], categories: NDArray[np.uint16]) -> Matrix:
         vectors, sources = self.project_items(items)
         undescribed = np.flatnonzero(~vectors.any(axis=1)).tolist()
-        vectors -= self.category_means[sources, categories]
+        rows = [self.category_rows.get(category, -1) for category in categories.tolist()]
+        vectors -= self.category_means[sources, rows]
         # An item with nothing to describe it is similar only to items with the same title.
         texts = [items[index].title or items[index].item_id for index in undescribed]
         noise = b"".join(
@@ -91,22 +92,24 @@ class ItemEncoder:
 
 def serialize_encoder(encoder: ItemEncoder) -> bytes:
     matrices = encoder.token_vectors, encoder.shop_projection, encoder.category_means
-    fields = encoder.seed, list(encoder.vocabulary), [matrix.astype("<f4").tobytes() for matrix in matrices]
+    matrix_bytes = [matrix.astype("<f4").tobytes() for matrix in matrices]
+    fields = encoder.seed, encoder.vocabulary, encoder.category_rows, matrix_bytes
     return zlib.compress(msgspec.msgpack.encode(fields), 1)
 
 
 def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
-    seed, tokens, matrices = msgspec.msgpack.decode(
-        zlib.decompress(serialized), type=tuple[bytes, list[str], list[bytes]]
+    seed, vocabulary, category_rows, matrices = msgspec.msgpack.decode(
+        zlib.decompress(serialized), type=tuple[bytes, dict[str, int], dict[int, int], list[bytes]]
     )
     token_vectors, shop_projection, category_means = (
         np.frombuffer(matrix, "<f4").reshape(-1, VECTOR_DIMENSION) for matrix in matrices
     )
     return ItemEncoder(
         seed=seed,
-        vocabulary={token: index for index, token in enumerate(tokens)},
+        vocabulary=vocabulary,
         token_vectors=token_vectors,
         shop_projection=shop_projection,
+        category_rows=category_rows,
         category_means=category_means.reshape(2, -1, VECTOR_DIMENSION),
     )
 
@@ -130,19 +133,22 @@ def compute_numbering_key(item: CatalogItem) -> str:
 def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
     rng = np.random.default_rng([len(seed), *seed])
     sample = [items[index] for index in rng.permutation(len(items))[:_SAMPLE_SIZE]]
-    categories = np.array([compute_bucket(item.category) for item in sample], np.intp)
+    buckets, categories = np.unique([compute_bucket(item.category) for item in sample], return_inverse=True)
     vocabulary, token_vectors = _fit_token_vectors(sample, categories, rng)
     encoder = ItemEncoder(
         seed=seed,
         vocabulary=vocabulary,
         token_vectors=token_vectors,
         shop_projection=_fit_shop_projection(sample, categories, rng),
-        category_means=np.zeros((2, _CATEGORY_BUCKET_COUNT, VECTOR_DIMENSION), np.float32),
+        category_rows={bucket: row for row, bucket in enumerate(buckets.tolist())},
+        category_means=np.zeros((2, len(buckets) + 1, VECTOR_DIMENSION), np.float32),
     )
     vectors, sources = encoder.project_items(sample)
     for source in (0, 1):
         selected = sources == source
-        encoder.category_means[source] = _compute_category_means(vectors[selected], categories[selected])
+        encoder.category_means[source] = _compute_category_means(
+            vectors[selected], categories[selected], len(buckets) + 1
+        )
     return encoder
 
 
@@ -233,18 +239,22 @@ def _fit_components(
     for _ in range(_POWER_ITERATION_COUNT):
         projected = matrix @ basis
         basis = np.linalg.qr(
-            matrix.T @ (projected - _compute_category_means(projected, categories)[categories])
+            matrix.T
+            @ (
+                projected
+                - _compute_category_means(projected, categories, categories.max(initial=0) + 1)[categories]
+            )
         ).Q
     rotation = np.linalg.qr(rng.standard_normal((VECTOR_DIMENSION, VECTOR_DIMENSION))).Q
     return np.asarray(basis @ rotation[: basis.shape[1]], np.float32)
 
 
-def _compute_category_means(vectors: Matrix, categories: NDArray[np.intp]) -> Matrix:
-    """Return the mean of each category bucket, shrunk toward the overall mean."""
+def _compute_category_means(vectors: Matrix, categories: NDArray[np.intp], row_count: int) -> Matrix:
+    """Return the mean of each category, shrunk toward the overall mean."""
     overall_mean = vectors.sum(axis=0) / (len(vectors) + 1)
-    sums = np.tile(overall_mean * _MEAN_SHRINKAGE_COUNT, (_CATEGORY_BUCKET_COUNT, 1))
+    sums = np.tile(overall_mean * _MEAN_SHRINKAGE_COUNT, (row_count, 1))
     np.add.at(sums, categories, vectors)
-    counts = np.bincount(categories, minlength=_CATEGORY_BUCKET_COUNT) + _MEAN_SHRINKAGE_COUNT
+    counts = np.bincount(categories, minlength=row_count) + _MEAN_SHRINKAGE_COUNT
     return np.asarray(sums / counts[:, None], np.float32)
 
 

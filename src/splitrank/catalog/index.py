@@ -6,7 +6,7 @@ import numpy as np
 
 from splitrank.catalog.grouping import MAX_GROUP_SIZE
 from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.pages import SLATE_SIZE
+from splitrank.catalog.pages import CORE_SIZES, FILLER_SIZES, SLATE_SIZE
 from splitrank.catalog.segments import OTHER_REGION, Page
 from splitrank.catalog.view import SpaceView
 from splitrank.protocol.messages import NO_CATALOG_CHANGES, CatalogChanges
@@ -19,7 +19,8 @@ EXPLORATION_SCORE = 24
 PERSONAL_GROUP_COUNT = 4
 PERSONAL_WALK_LENGTH = 16  # Groups of best sellers that a device cycles through for one order.
 _MAX_NEW_GROUP_COUNT = 6
-_MIN_PAGE_GROUP_SIZE = 8
+_MAX_EXCESS_COUNT = min(FILLER_SIZES) - 1
+_MIN_CORE_SIZE = min(CORE_SIZES)
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every group of a range once before repeating.
 _REPLACE_POOL = CatalogChanges(replace_pool=True, evicted_item_numbers=b"", price_changes=())
 
@@ -48,9 +49,8 @@ class CandidateIndex:
 
     def build_slate(self, claims: TokenClaims, slate_counter: int) -> Slate:
         """Return new items, relatives of the orders, an exploration group and a page of best sellers."""
+        page = self._get_page(claims, slate_counter)
         step = int.from_bytes(claims.device_id[4:8], "little") + slate_counter
-        pages = self._pages.get(claims.region, self._other_pages)
-        page = pages[step % len(pages)]
         overlapping = page.overlapping_group_ids
         scores_by_group: dict[int, int] = {}
         for slot in self._new_slots:
@@ -64,9 +64,8 @@ class CandidateIndex:
         view = self._view
         scores, groups = bytearray(), []
         missing_count = SLATE_SIZE
-        core_count = page.item_counts[0] if page.item_counts else 0
         for group_id, score in scores_by_group.items():
-            if group_id in overlapping or missing_count <= core_count:
+            if group_id in overlapping or missing_count <= _MIN_CORE_SIZE:
                 continue
             group, region_set, item_count = view.get_group(group_id)
             if item_count and (not region_set or claims.region.decode() in view.region_sets[region_set]):
@@ -77,9 +76,7 @@ class CandidateIndex:
 
     def build_generic_slate(self, claims: TokenClaims, slate_counter: int) -> Slate:
         """Return only the page of `build_slate`."""
-        step = int.from_bytes(claims.device_id[4:8], "little") + slate_counter
-        pages = self._pages.get(claims.region, self._other_pages)
-        return _fill_slate(pages[step % len(pages)], SLATE_SIZE, bytearray(), [])
+        return _fill_slate(self._get_page(claims, slate_counter), SLATE_SIZE, bytearray(), [])
 
     def get_changes(self, since_revision: int) -> CatalogChanges:
         if not self._change_log.oldest_revision <= since_revision <= self.revision:
@@ -96,6 +93,10 @@ class CandidateIndex:
                 price_changes=tuple(change for number, change in prices.items() if number not in evicted),
             )
         return changes
+
+    def _get_page(self, claims: TokenClaims, slate_counter: int) -> Page:
+        pages = self._pages.get(claims.region, self._other_pages)
+        return pages[(claims.device_id[8] + slate_counter) % len(pages)]
 
     def _add_personal_groups(
         self,
@@ -124,12 +125,22 @@ class CandidateIndex:
 
 def _fill_slate(page: Page, missing_count: int, scores: bytearray, groups: list[memoryview]) -> Slate:
     """Add the groups of `page` that supply `missing_count` items with the least excess."""
-    remaining_count = len(page.item_numbers) // 4
-    for group, item_count in zip(page.groups, page.item_counts, strict=True):
+    remaining_count = page.item_count - page.cores[0][1] if page.cores else 0  # In the fillers.
+    core = None
+    for candidate in page.cores:
+        if core is None or (
+            core[1] > missing_count + _MAX_EXCESS_COUNT and candidate[1] + remaining_count >= missing_count
+        ):
+            core = candidate
+    if core:
+        scores.append(PAGE_SCORE)
+        groups.append(core[0])
+        missing_count -= core[1]
+    for group, item_count in page.fillers:
         if missing_count <= 0:
             break
         remaining_count -= item_count
-        if item_count < missing_count + _MIN_PAGE_GROUP_SIZE or remaining_count < missing_count:
+        if item_count <= missing_count + _MAX_EXCESS_COUNT or remaining_count < missing_count:
             scores.append(PAGE_SCORE)
             groups.append(group)
             missing_count -= item_count

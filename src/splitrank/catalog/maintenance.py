@@ -127,4 +127,5 @@ class _Indexer:
         head = await read_head(self._store)
         if head and head.changed_item_count > COMPACTION_CHANGED_FRACTION * head.item_count:
             await self._writer.compact()
+            self._planned_at = -math.inf  # The snapshot's pages are for the model at its start.
             logger.info("compacted the catalog after %d item changes", head.changed_item_count)

@@ -5,7 +5,7 @@ fit, so that the device holds relatives of whatever its shopper turns to. The sh
 choose the items within a category and set their server scores.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache
 from itertools import accumulate, pairwise
 
@@ -19,18 +19,20 @@ from splitrank.catalog.segments import OTHER_REGION, Page
 from splitrank.catalog.view import SpaceView
 from splitrank.model.ranking import compute_item_priors
 from splitrank.model.weights import Weights
-from splitrank.protocol.groups import DisplayFields, get_record_bytes
+from splitrank.protocol.groups import DisplayFields, read_records
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
 SLATE_SIZE = 300
-# The core is in every slate. The others fill what personal groups leave, or replace removed items.
-PAGE_GROUP_SIZES = (172, 64, 32, 16, 8, 8, 16)
-PAGE_SIZE = sum(PAGE_GROUP_SIZES)
+CORE_SIZES = (252, 220, 188)
+FILLER_SIZES = (32, 16, 8, 8)
+PAGE_SIZE = CORE_SIZES[0] + sum(FILLER_SIZES)  # The excess over a slate replaces removed items.
 MAX_PAGE_COUNT = 16
+MIN_INTERLEAVED_PAGE_COUNT = 12  # With fewer pages, interleaving would make every group overlap every page.
 MAX_REGION_COUNT = 256
-COVERAGE_FRACTION = 0.4  # Of a page; spread evenly over the most demanded categories.
+COVERAGE_FRACTION = 0.2  # Of a page; spread evenly over the most demanded categories.
 COVERAGE_RATE = 0.5  # Items a page for each covered category; a device's pool holds three slates.
 SHORTLIST_FACTOR = 8  # Best sellers that the model scores for each item that it selects.
+LEARNED_DEMAND_GAIN = 2.0  # Logarithm of a category's demand factor for each unit of learned log odds.
 _MAX_TOTAL_PAGE_COUNT = 1024
 _DEMAND_RANK_OFFSET = 200  # Keeps a few top ranks from deciding a category's demand.
 _DEMAND_EXPONENT = 1.3
@@ -44,7 +46,7 @@ def plan_pages(view: SpaceView, weights: Weights, regions: Collection[str] | Non
     """Return new pages for `regions`, by default for all."""
     all_regions = list_regions(view)
     groups = [view.get_group(group_id) for group_id in range(view.group_count)]
-    records = np.frombuffer(b"".join(get_record_bytes(group[0]) for group in groups if group[2]), ITEM_DTYPE)
+    records = read_records(group[0] for group in groups if group[2])
     item_counts = [group[2] for group in groups]
     group_ids = np.repeat(np.arange(len(groups), dtype=np.uint32), item_counts)
     region_set_ids = np.array([group[1] for group in groups], np.intp)[group_ids]
@@ -83,7 +85,7 @@ def repair_pages(view: SpaceView, weights: Weights, changed_item_numbers: Collec
             is_affected = is_changed.take(item_numbers, mode="clip").any()
             group_ids = np.frombuffer(page.source_group_ids, "<u4")
             repaired.append(encode_page(item_numbers, group_ids) if is_affected else None)
-        sizes = [sum((new or old).item_counts) for new, old in zip(repaired, old_pages, strict=True)]
+        sizes = [(new or old).item_count for new, old in zip(repaired, old_pages, strict=True)]
         if min(sizes, default=0) < SLATE_SIZE:
             incomplete_regions.append(region)
         elif any(repaired):
@@ -108,15 +110,22 @@ def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max
     if page_count <= 1:
         return [best_sellers]
     selected = _select_items(records, best_sellers, weights, page_count * PAGE_SIZE)
-    # Each category's items are spaced evenly around the cycle of pages, from a starting point of its own.
     categories = records["category"][selected]
+    order = np.arange(len(selected))
+    if page_count >= MIN_INTERLEAVED_PAGE_COUNT:  # Every page gets some of each category's best items.
+        order = np.argsort(_hash_values(count_earlier_occurrences(categories)), kind="stable")
+    # Each category's items are spaced evenly around the cycle of pages, from a starting point of its own.
+    categories = categories[order]
     spacings = (count_earlier_occurrences(categories) + 0.5) / np.bincount(categories)[categories]
-    cycle = selected[np.argsort((spacings + _hash_values(categories) / 2**32) % 1)]
+    cycle = order[np.argsort((spacings + _hash_values(categories) / 2**32) % 1)]
     pages = []
     for page_index in range(page_count):
-        page = cycle.take(np.arange(PAGE_SIZE) + page_index * len(cycle) // page_count, mode="wrap")
-        # The core takes one item of every category before a second of any.
-        pages.append(page[np.argsort(count_earlier_occurrences(records["category"][page]), kind="stable")])
+        positions = np.arange(PAGE_SIZE) + page_index * len(cycle) // page_count
+        page = selected[np.sort(cycle.take(positions, mode="wrap"))]
+        # A prefix of the page keeps an item of every category, and otherwise the categories' proportions.
+        categories = records["category"][page]
+        priorities = count_earlier_occurrences(categories) / np.bincount(categories)[categories]
+        pages.append(page[np.argsort(priorities, kind="stable")])
     return pages
 
 
@@ -125,20 +134,26 @@ def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, c
     categories = records["category"][best_sellers]
     sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
     rank_demands = (sales_ranks + _DEMAND_RANK_OFFSET) ** -_DEMAND_EXPONENT
-    demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]])
-    shares = (1 - COVERAGE_FRACTION) * demands / demands.sum()
+    demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]]).astype(np.float64)
+    coverage_shares = np.zeros(len(demands))
     covered_count = min(int(np.count_nonzero(demands)), int(COVERAGE_FRACTION * PAGE_SIZE / COVERAGE_RATE))
-    shares[np.argsort(-demands, kind="stable")[:covered_count]] += COVERAGE_FRACTION / covered_count
+    coverage_shares[np.argsort(-demands, kind="stable")[:covered_count]] = COVERAGE_FRACTION / covered_count
 
-    def apportion(indexes: Indexes, total: int) -> Indexes:
+    def apportion(indexes: Indexes, demands: NDArray[np.floating], total: int) -> Indexes:
         """Sainte-Laguë apportionment, which passes the share of an exhausted category to the others."""
+        shares = coverage_shares + (1 - COVERAGE_FRACTION) * demands / demands.sum()
         categories = records["category"][indexes]
         divisors = (count_earlier_occurrences(categories) + 0.5) / shares[categories]
         return indexes[np.sort(np.argpartition(divisors, min(total, len(indexes)) - 1)[:total])]
 
-    shortlist = apportion(best_sellers, SHORTLIST_FACTOR * count)
-    priors = compute_item_priors(weights, records[shortlist])
-    return apportion(shortlist[np.argsort(-priors, kind="stable")], count)
+    shortlist = apportion(best_sellers, demands, SHORTLIST_FACTOR * count)
+    log_odds = _compute_learned_log_odds(weights, records[shortlist])
+    categories = records["category"][shortlist]
+    item_counts = np.maximum(np.bincount(categories, minlength=len(demands)), 1)
+    mean_log_odds = np.bincount(categories, log_odds, len(demands)) / item_counts
+    demands *= np.exp(np.clip(LEARNED_DEMAND_GAIN * mean_log_odds, -1, 1))
+    scores = records["popularity"][shortlist] + _SCORES_PER_LOG_ODDS * log_odds
+    return apportion(shortlist[np.argsort(-scores, kind="stable")], demands, count)
 
 
 def _create_page_encoder(
@@ -164,22 +179,21 @@ def _create_page_encoder(
         is_listed = np.array([item is not None for item in found], np.bool_)
         records = np.frombuffer(b"".join(item[0] for item in found if item), ITEM_DTYPE)
         displays = [item[1] for item in found if item]
-        scores = _compute_learned_scores(weights, records)
-        groups, item_counts = [], []
-        for start, end in pairwise(accumulate(PAGE_GROUP_SIZES, initial=0)):
-            # Neighbours with equal categories and brands compress better.
-            order = sorted(range(len(records))[start:end], key=lambda index: displays[index][2:4])
-            if order:
-                group_displays = [displays[index] for index in order]
-                groups.append(
-                    memoryview(
-                        encode_scored_group(view.layout, records[order], group_displays, scores[order])
-                    )
-                )
-                item_counts.append(len(order))
+        scores = records["popularity"] + _SCORES_PER_LOG_ODDS * _compute_learned_log_odds(weights, records)
+
+        def encode_ranges(ranges: Iterable[tuple[int, int]]) -> tuple[tuple[memoryview, int], ...]:
+            groups = []
+            for indexes in dict.fromkeys(range(len(records))[start:end] for start, end in ranges):
+                # Neighbours with equal categories and brands compress better.
+                if order := sorted(indexes, key=lambda index: displays[index][2:4]):
+                    group_displays = [displays[index] for index in order]
+                    encoded = encode_scored_group(view.layout, records[order], group_displays, scores[order])
+                    groups.append((memoryview(encoded), len(order)))
+            return tuple(groups)
+
         return Page(
-            groups=tuple(groups),
-            item_counts=tuple(item_counts),
+            cores=encode_ranges((0, size) for size in CORE_SIZES),
+            fillers=encode_ranges(pairwise(accumulate(FILLER_SIZES, initial=CORE_SIZES[0]))),
             item_numbers=item_numbers[is_listed].tobytes(),
             source_group_ids=group_ids[is_listed].tobytes(),
         )
@@ -187,11 +201,11 @@ def _create_page_encoder(
     return encode_page
 
 
-def _compute_learned_scores(weights: Weights, records: ItemArray) -> NDArray[np.float32]:
-    """Return the model's priors on the scale of popularity, with the same mean."""
+def _compute_learned_log_odds(weights: Weights, records: ItemArray) -> NDArray[np.float32]:
+    """Return what the model adds to the sales ranks: its centred priors at equal popularity."""
     if not len(records):
         return np.zeros(0, np.float32)
-    priors = compute_item_priors(weights, records)
-    return np.asarray(
-        records["popularity"].mean() + _SCORES_PER_LOG_ODDS * (priors - priors.mean()), np.float32
-    )
+    unranked_records = records.copy()
+    unranked_records["popularity"] = 0
+    priors = compute_item_priors(weights, unranked_records)
+    return np.asarray(priors - priors.mean())

@@ -28,12 +28,19 @@ EncodedGroup = tuple[bytes | memoryview, int, int]  # Content, region set and it
 
 
 class Page(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    """One slate's worth of items in order of priority, encoded as a core group and optional groups."""
+    """A little more than one slate of items, in order of priority. A slate takes one core and some fillers.
 
-    groups: tuple[memoryview, ...]
-    item_counts: tuple[int, ...]
+    One large group compresses better than several small ones, so the cores are prefixes of several lengths.
+    """
+
+    cores: tuple[tuple[memoryview, int], ...]  # Encoded groups and their item counts, longest first.
+    fillers: tuple[tuple[memoryview, int], ...]  # Disjoint groups of the items after the longest core.
     item_numbers: bytes  # Little-endian u32.
     source_group_ids: bytes  # Little-endian u32: the group that holds each item.
+
+    @property
+    def item_count(self) -> int:
+        return len(self.item_numbers) // 4
 
     @cached_property
     def overlapping_group_ids(self) -> frozenset[int]:
