@@ -92,7 +92,9 @@ async def compare_corrupt_value(group):
     """A's copy of the head has a flipped bit, and a transaction sent to A compares the head by value."""
     member = group.client.members[0]
     await member.kv.Put(rpc.PutRequest(key=b"head", value=VALUE))
-    await asyncio.sleep(0.5)
+    for _ in range(2):  # Later writes move the head from etcd's read buffer to its file.
+        await asyncio.sleep(0.5)
+        await group.write_value("later")
     with (group.members[0].directory / "member/snap/db").open("r+b") as file:
         content = file.read().replace(VALUE, b"A" + VALUE[1:])
         file.seek(0)

@@ -45,6 +45,8 @@ async def corrupt_first_member(cluster):
     """Flip a bit in the database file of the running member, which has that file mapped."""
     database_path = cluster.get_store_directory(0) / "group-0/member/snap/db"
     await wait_until(lambda: VALUE in database_path.read_bytes())
+    await cluster.stores.control.commit(expected={}, puts={"zz": b"evicts the read buffer"})
+    await wait_until(lambda: b"evicts the read buffer" in database_path.read_bytes())
     (process,) = cluster.list_processes(0)
     process.suspend()
     with database_path.open("r+b") as file:

@@ -16,6 +16,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.runtime.files import sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
+from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.decision_table import GroupMember
 from splitrank.store.etcd import WRITE_BARRIER_KEY
@@ -26,6 +27,7 @@ from splitrank.store.raft_log import RaftLog, commit_whole_log, list_segments, r
 from splitrank.store.records import STORE_FORMAT_VERSION
 
 _STOP_TIMEOUT_SECONDS = 3.0
+_MAX_THREAD_COUNT = 2  # More only adds idle spinning; see journal/store-etcd-client.md.
 _MIN_FREE_BYTES = 160 << 20  # etcd preallocates two WAL segments of 64 MB.
 # Without it, etcd 3.4 refuses to run on ARM.
 _ARCHITECTURE_OPT_IN = (
@@ -174,13 +176,14 @@ class EtcdProcess:
         # An orphaned member would run on while the next supervisor takes it for stopped.
         prefix: Sequence[str] = ("setpriv", "--pdeathsig=KILL") if sys.platform == "linux" else ()
         environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+        thread_count = min(len(get_available_cores()), _MAX_THREAD_COUNT)
         self._process = await asyncio.create_subprocess_exec(
             *prefix,
             find_etcd(),
             *(f"--{name}={value}" for name, value in flags.items()),
             stdin=asyncio.subprocess.DEVNULL,
             cwd=working_directory,
-            env={**environment, **_ARCHITECTURE_OPT_IN, "NO_PROXY": "*"},
+            env={"GOMAXPROCS": str(thread_count), **environment, **_ARCHITECTURE_OPT_IN, "NO_PROXY": "*"},
         )
 
     async def wait_for_exit(self) -> None:

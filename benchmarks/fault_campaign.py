@@ -1,0 +1,129 @@
+"""Random server faults under an upload-heavy fleet, judged by the checker. It needs root on Linux.
+
+Usage: python -m benchmarks.fault_campaign --seeds 1 2 3 --directory OUTPUT [--seconds 300] [--uploads 2000]
+
+Seeds that already have a report in OUTPUT are only summarized, so a campaign can be split across machines.
+"""
+
+import argparse
+import asyncio
+import json
+import random
+import shutil
+import sys
+from collections import Counter
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitrank.simulation.fleet.plan import compute_arrival_rate
+from splitrank.simulation.harness.local import LocalOptions, run_workload
+from splitrank.simulation.harness.report import encode_report
+from splitrank.simulation.workload import TimelineEvent, Workload, load_workload
+
+WORKLOAD_PATH = Path(__file__).parent.parent / "workloads" / "fault_campaign.toml"
+DISK_LOSS_KINDS = ["empty_disk", "old_disk", "machine_loss"]
+OTHER_FAULTS = [
+    *(
+        (kind, target)
+        for kind in ("process_kill", "process_pause", "power_loss")
+        for target in ("random", "all")
+    ),
+    *((kind, "random") for kind in ("partition", "partition_one_way", "disk_full", "disk_slow")),
+    ("server_clock_step", "random"),
+    ("process_kill", "busiest"),
+    ("rolling_restart", "all"),
+]
+FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
+MEAN_GAP_SECONDS = 12
+# The promises assume that a majority of the disks is not lost before the first of them is rebuilt.
+FAULTS_PER_DISK_LOSS = 4
+
+
+def draw_timeline(seed: int, duration_seconds: float) -> list[TimelineEvent]:
+    """Return faults that sometimes overlap, and releases in between."""
+    rng, events, pending = random.Random(seed), [], []
+    at_s = 8.0
+    while at_s < duration_seconds - MEAN_GAP_SECONDS:
+        pending = pending or rng.sample(OTHER_FAULTS, len(OTHER_FAULTS))
+        is_disk_loss = len(events) % FAULTS_PER_DISK_LOSS == FAULTS_PER_DISK_LOSS - 1
+        kind, target = (rng.choice(DISK_LOSS_KINDS), "random") if is_disk_loss else pending.pop()
+        # Some faults outlast the 20 s after which a member is removed from its group.
+        seconds = rng.uniform(0.5, 4) if target == "all" else rng.choice([0.5, 2, 4, 6, 10, 26])
+        events.append(
+            TimelineEvent(
+                at_s,
+                kind,
+                duration_s=min(seconds, 10) if kind == "old_disk" else seconds,
+                target=target,
+                factor=rng.choice(FACTORS.get(kind, [None])),
+                trigger=rng.choice([None, "after_ack", "during_publication", "after_publication"]),
+            )
+        )
+        at_s += MEAN_GAP_SECONDS * rng.uniform(0.4, 1.6)
+    for kind, fraction in [("release_incompatible", 0.3), ("release_defective", 0.55), ("rollback", 0.7)]:
+        events.append(TimelineEvent(duration_seconds * (fraction + rng.uniform(0, 0.05)), kind))
+    return events
+
+
+def create_workload(seed: int, duration_seconds: float, upload_rate: float, machine_count: int) -> Workload:
+    workload = load_workload(WORKLOAD_PATH)
+    burst = TimelineEvent(
+        0, "upload_burst", duration_seconds, factor=upload_rate / compute_arrival_rate(workload)
+    )
+    return replace(
+        workload,
+        run=replace(workload.run, seed=seed, duration_s=duration_seconds),
+        server=replace(workload.server, machine_count=machine_count),
+        timeline=(burst, *draw_timeline(seed, duration_seconds)),
+    )
+
+
+def summarize_reports(reports: dict[int, dict]) -> bool:
+    """Print a table, and return whether every run passed."""
+    totals, kinds = Counter(), Counter()
+    for seed, report in reports.items():
+        details, metrics = report["details"], report["metrics"]
+        row = {
+            "faults": len(details["server_faults"]),
+            "acknowledged": details["acknowledged_upload_count"],
+            "versions": details["version_count"],
+            "violations": int(metrics["safety_violation_count"]),
+            "unresolved": int(metrics["unresolved_upload_count"]),
+        }
+        totals.update(row)
+        kinds.update(fault["kind"] for fault in details["server_faults"])
+        print(f"seed {seed}: {row}")
+        for name, check in report["checks"].items():
+            for example in check["examples"]:
+                print(f"  {name}: {example}")
+        for name, reason in report["not_exercised_reasons"].items():
+            if name.startswith("timeline"):
+                print(f"  not exercised: {name}: {reason}")
+    print(f"total of {len(reports)} seeds: {dict(totals)}\nfaults by kind: {dict(sorted(kinds.items()))}")
+    return not any(report["failed_bounds"] for report in reports.values())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
+    parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--uploads", type=float, default=2000, help="offered uploads a second")
+    parser.add_argument("--machines", type=int, default=3)
+    parser.add_argument("--processes", type=int, default=5, help="of the simulator")
+    arguments = parser.parse_args()
+    reports = {}
+    for seed in arguments.seeds:
+        report_path, cluster_directory = (arguments.directory / name for name in (f"{seed}.json", str(seed)))
+        if not report_path.exists():
+            shutil.rmtree(cluster_directory, ignore_errors=True)
+            workload = create_workload(seed, arguments.seconds, arguments.uploads, arguments.machines)
+            options = LocalOptions(process_count=arguments.processes, directory=cluster_directory)
+            report_path.write_bytes(encode_report(asyncio.run(run_workload(workload, options))))
+        reports[seed] = json.loads(report_path.read_bytes())
+    sys.exit(0 if summarize_reports(reports) else 1)
+
+
+if __name__ == "__main__":
+    main()
