@@ -44,7 +44,8 @@ class ClientRunner:
 
     def _handle_change(self) -> None:
         for request in list(self._tasks):
-            if self._is_closed or not self._client.is_in_flight(request):
+            # `handle_failure` calls this method again, which may have ended the other requests already.
+            if request in self._tasks and (self._is_closed or not self._client.is_in_flight(request)):
                 self._tasks.pop(request).cancel()
                 self._client.handle_failure(request)
         if self._timer is not None:
