@@ -134,7 +134,7 @@ async def test_refused_connection_moves_to_the_next_gateway(start_server, unserv
         await Transport(config=NO_HEDGING).send(create_request(get_address(unserved_socket)))
 
 
-async def test_silent_connect_is_hedged_without_credit(start_server):
+async def test_silent_connect_is_always_hedged(start_server):
     silent, healthy = await start_server(), await start_server()
 
     class DroppedConnection(Connection):
@@ -144,7 +144,7 @@ async def test_silent_connect_is_hedged_without_credit(start_server):
             await super().connect()
 
     transport = Transport(config=HEDGING, create_connection=DroppedConnection)
-    transport.hedge_credit = 0
+    transport.is_hedging_allowed = False
     assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
 
 
@@ -164,6 +164,14 @@ async def test_silent_kept_alive_connection_is_hedged(start_server):
     transport.config = HEDGING
     assert (await transport.send(create_request(first.address, second.address))).gateway == second.address
     assert first.connection_count == 1
+
+
+async def test_silent_gateway_is_hedged_slowly_after_a_late_response(start_server):
+    silent, healthy = await start_server(), await start_server()
+    silent.is_answering.clear()
+    transport = Transport(config=TransportConfig(timeout_seconds=120, slow_hedge_seconds=0.1))
+    transport.is_hedging_allowed = False
+    assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
 
 
 async def test_hedging_stops_when_every_gateway_is_slow(start_server):

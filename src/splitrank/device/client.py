@@ -96,6 +96,7 @@ class ProtocolClient:
         self.clock = options.clock
         self.has_consent = has_consent
         self.is_in_session = False
+        self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore
         self.on_install: Callable[[Cache], None] = _ignore
         self.get_extra_records: Callable[[], Changes] = dict  # Saved with every commit.
@@ -239,16 +240,19 @@ class ProtocolClient:
             else:
                 self._acknowledge(response)
         except ProtocolError as error:
-            _logger.info("discarding a response from %s: %s", response.gateway.url, error)
+            self._log_error(f"invalid response from {response.gateway.url}: {error}")
             self._schedule_retry(request, response.gateway, None)
         except StorageError as error:
-            _logger.warning("%s", error)
+            self._log_error(str(error), logging.WARNING)
             self._schedule_retry(request, None, _MAX_BACKOFF_SECONDS)
         self.on_change()
 
-    def handle_failure(self, request: Request, *, is_overload: bool = False) -> None:
+    def handle_failure(
+        self, request: Request, *, is_overload: bool = False, cause: str = "no response"
+    ) -> None:
         """No response arrived. With `is_overload`, even the first retry waits."""
         if self.is_in_flight(request):
+            self._log_error(cause)
             self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
             self.on_change()
 
@@ -310,6 +314,7 @@ class ProtocolClient:
 
     def _handle_refusal(self, request: Request, response: Response) -> None:
         refusal = _parse_refusal(response)
+        self._log_error(f"status {response.status}: {refusal.message if refusal else 'not from a gateway'}")
         if refusal is None:
             self._schedule_retry(request, response.gateway, 0.0)
         elif request.path == UPLOADS_PATH and refusal.code in PERMANENT_UPLOAD_REFUSALS:
@@ -344,6 +349,10 @@ class ProtocolClient:
                 self._is_sync_requested = False
             else:
                 self._may_upload = False
+
+    def _log_error(self, message: str, level: int = logging.INFO) -> None:
+        self.last_error = message
+        _logger.log(level, "%s", message)
 
     def _commit(self, changes: Changes) -> None:
         self._storage.commit({**changes, **self.get_extra_records(), FORMAT_KEY: FORMAT_RECORD})

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import math
 import ssl
 import threading
@@ -12,8 +11,6 @@ from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
 from splitrank.device.transport import Transport, TransportError
-
-_logger = logging.getLogger(__name__)
 
 
 class ClientRunner:
@@ -69,9 +66,8 @@ class ClientRunner:
         try:
             response = await self._transport.send(request)
         except TransportError as error:
-            _logger.info("%s failed: %s", request.path, error)
             del self._tasks[request]
-            self._client.handle_failure(request, is_overload=error.is_overload)
+            self._client.handle_failure(request, is_overload=error.is_overload, cause=str(error))
         else:
             del self._tasks[request]
             self._client.handle_response(request, response)

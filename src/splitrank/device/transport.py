@@ -13,11 +13,10 @@ from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
-from splitrank.protocol.messages import UPLOADS_PATH, GatewayAddress
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
-_MAX_ATTEMPT_COUNT = 3
-_HEDGE_CREDIT_PER_RESPONSE = 0.1
-_MAX_HEDGE_CREDIT = 2.0
+_MAX_CONNECT_COUNT = 3
+_ROUND_TRIP_FACTOR = 1.2
 
 
 class TransportError(SplitRankError):
@@ -34,7 +33,7 @@ class TransportConfig:
 
     timeout_seconds: float = 10.0
     hedge_margin_seconds: float = 0.04  # How much later than the round trip a step may complete.
-    upload_hedge_margin_seconds: float = 2.0  # An acknowledgment waits for a replicated write.
+    slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
 
 
 class _Stage(IntEnum):
@@ -48,7 +47,7 @@ class _Attempt:
     gateway: GatewayAddress
     connection: Connection
     stage: _Stage
-    stage_time: float
+    is_late: bool = False
 
 
 @cache
@@ -63,9 +62,8 @@ class Transport:
     """Sends a request to the first gateway, and to the next one too if a step of the first is late.
 
     A late TCP connect is always hedged, because a second one costs a server almost nothing and only the first
-    to complete is used. A late handshake or response may mean overload, so hedging it costs one credit. A
-    hedge that is itself on time proves that the other gateway had capacity, and is refunded; otherwise ten
-    responses earn a credit back.
+    to complete is used. A late handshake or response may mean overload, so it is hedged at once only if the
+    previous sync was on time. Sustained overload therefore costs one hedge a device. See journal/hedging.md.
     """
 
     def __init__(
@@ -77,7 +75,7 @@ class Transport:
     ) -> None:
         self.config = config
         self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
-        self.hedge_credit = 1.0
+        self.is_hedging_allowed = True
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
@@ -91,6 +89,11 @@ class Transport:
             raise TransportError(f"no response within {self.config.timeout_seconds} s") from None
         finally:
             race.cancel()
+            if request.path == SYNC_PATH:
+                self.record_sync(is_on_time=race.is_on_time, is_hedged=race.is_hedged)
+
+    def record_sync(self, *, is_on_time: bool, is_hedged: bool) -> None:
+        self.is_hedging_allowed = is_on_time
 
     def close_idle_connection(self) -> None:
         if self._idle is not None:
@@ -111,8 +114,9 @@ class Transport:
     ) -> Response:
         connection, gateway_url = attempt.connection, attempt.gateway.url
         if attempt.stage is _Stage.CONNECTING:
+            start_time = asyncio.get_running_loop().time()
             await connection.connect()
-            sample_seconds = asyncio.get_running_loop().time() - attempt.stage_time
+            sample_seconds = asyncio.get_running_loop().time() - start_time
             # A retransmitted SYN gives a sample of a second or more, so the estimate rises slowly.
             limit_seconds = 1.5 * self.round_trip_seconds + self.config.hedge_margin_seconds
             self.round_trip_seconds = (
@@ -141,8 +145,8 @@ class _Race:
         self._tasks: dict[_Attempt, asyncio.Task[None]] = {}
         self._attempt_count = 0
         self._timer: asyncio.TimerHandle | None = None
-        self._paid_hedge: _Attempt | None = None
-        self._is_hedge_late = False
+        self.is_hedged = False  # A handshake or response was hedged, which happens at most once.
+        self.is_on_time = False  # The response is a success, and no step of its attempt was late.
         self.result: asyncio.Future[Response] = self._loop.create_future()
         self._start_attempt()
 
@@ -156,19 +160,21 @@ class _Race:
         self._tasks.pop(attempt).cancel()
         attempt.connection.close()
 
-    def _start_attempt(self) -> _Attempt:
+    def _has_untried_gateway(self) -> bool:
+        return self._attempt_count < min(_MAX_CONNECT_COUNT, len(self._request.gateways))
+
+    def _start_attempt(self) -> None:
         gateways = self._request.gateways
         gateway = gateways[self._attempt_count % len(gateways)]
         self._attempt_count += 1
         connection = self._transport.acquire_connection(self._request, gateway)
         stage = _Stage.SENT if connection.is_open else _Stage.CONNECTING
-        attempt = _Attempt(gateway=gateway, connection=connection, stage=stage, stage_time=self._loop.time())
+        attempt = _Attempt(gateway=gateway, connection=connection, stage=stage)
         self._tasks[attempt] = self._loop.create_task(self._run_attempt(attempt))
         self._restart_timer(attempt)
-        return attempt
 
     def _enter_stage(self, attempt: _Attempt, stage: _Stage) -> None:
-        attempt.stage, attempt.stage_time = stage, self._loop.time()
+        attempt.stage = stage
         for other in [other for other in self._tasks if other.stage < stage]:
             self._cancel_attempt(other)
         self._restart_timer(attempt)
@@ -176,26 +182,30 @@ class _Race:
     def _restart_timer(self, attempt: _Attempt) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        config = self._transport.config
-        is_upload_sent = attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH
-        margin_seconds = config.upload_hedge_margin_seconds if is_upload_sent else config.hedge_margin_seconds
-        if not self._transport.round_trip_seconds:
+        round_trip_seconds = self._transport.round_trip_seconds
+        margin_seconds = self._transport.config.hedge_margin_seconds
+        if not round_trip_seconds:
             margin_seconds *= self._attempt_count**2  # The round trip is unknown, and may be long.
-        self._timer = self._loop.call_later(
-            1.2 * self._transport.round_trip_seconds + margin_seconds, self._hedge
-        )
+        delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + margin_seconds
+        self._timer = self._loop.call_later(delay_seconds, self._handle_late_step, attempt)
+
+    def _handle_late_step(self, attempt: _Attempt) -> None:
+        if attempt.stage is _Stage.CONNECTING:
+            if self._has_untried_gateway():
+                self._start_attempt()
+        elif not (attempt.stage is _Stage.SENT and attempt.connection.has_response_started):
+            attempt.is_late = True
+            # An acknowledgment waits for a replicated write, so it is always late by this measure.
+            is_upload_sent = attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH
+            if self._transport.is_hedging_allowed and not is_upload_sent:
+                self._hedge()
+            elif self._request.failure_count == 0:
+                self._timer = self._loop.call_later(self._transport.config.slow_hedge_seconds, self._hedge)
 
     def _hedge(self) -> None:
-        if self._paid_hedge is not None:
-            self._is_hedge_late = True
-        is_connecting = all(attempt.stage is _Stage.CONNECTING for attempt in self._tasks)
-        is_receiving = any(attempt.connection.has_response_started for attempt in self._tasks)
-        if is_connecting:
-            if self._attempt_count < min(_MAX_ATTEMPT_COUNT, len(self._request.gateways)):
-                self._start_attempt()
-        elif not is_receiving and self._paid_hedge is None and self._transport.hedge_credit >= 1:
-            self._transport.hedge_credit -= 1
-            self._paid_hedge = self._start_attempt()
+        if not self.is_hedged:
+            self.is_hedged = True
+            self._start_attempt()
 
     async def _run_attempt(self, attempt: _Attempt) -> None:
         try:
@@ -206,24 +216,16 @@ class _Race:
             self._handle_error(attempt, error)
         else:
             del self._tasks[attempt]
-            self._handle_response(attempt, response)
-
-    def _handle_response(self, attempt: _Attempt, response: Response) -> None:
-        if response.status == HTTPStatus.OK:
-            is_refunded = attempt is self._paid_hedge and not self._is_hedge_late
-            credit = self._transport.hedge_credit + (1 if is_refunded else _HEDGE_CREDIT_PER_RESPONSE)
-            self._transport.hedge_credit = min(credit, _MAX_HEDGE_CREDIT)
-        if not self.result.done():
-            self.result.set_result(response)
+            if not self.result.done():
+                self.is_on_time = response.status == HTTPStatus.OK and not attempt.is_late
+                self.result.set_result(response)
 
     def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
         if self.result.done():
             return
         if not isinstance(error, OSError | UnicodeError):  # UnicodeError: an invalid host name.
             self.result.set_exception(error)
-        elif attempt.stage is _Stage.CONNECTING and self._attempt_count < min(
-            _MAX_ATTEMPT_COUNT, len(self._request.gateways)
-        ):
+        elif attempt.stage is _Stage.CONNECTING and self._has_untried_gateway():
             self._start_attempt()
         elif not self._tasks:
             message = f"{attempt.connection.endpoint.authority}: {error!r}"

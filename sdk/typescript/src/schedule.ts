@@ -1,0 +1,38 @@
+/** When to send: the timer and retry backoff of one kind of request. Both depend on presence only. */
+
+const SYNC_JITTER_FRACTION = 0.25;
+const MIN_INTERVAL_MS = 1000;
+const MAX_DELAY_MS = 3_600_000;
+const FIRST_BACKOFF_MS = 1000;
+
+const drawBetween = (low: number, high: number) => low + (high - low) * Math.random();
+
+export class Schedule {
+  dueTime = -Infinity; // On the clock of `performance.now`.
+  failureCount = 0;
+  inFlight?: AbortController;
+
+  /** Schedule the next request a jittered `intervalMs` from now, or at once. */
+  recordSuccess(intervalMs?: number): void {
+    const meanMs =
+      intervalMs === undefined ? 0 : Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_DELAY_MS);
+    this.failureCount = 0;
+    this.dueTime =
+      performance.now() + meanMs * drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
+  }
+
+  /** Without `retryAfterMs`, another gateway may succeed, so the first retry is immediate. */
+  recordFailure(maxBackoffMs: number, retryAfterMs?: number): void {
+    const exponent = ++this.failureCount - (retryAfterMs === undefined ? 2 : 1);
+    const backoffMs = exponent < 0 ? 0 : Math.min(FIRST_BACKOFF_MS * 2 ** exponent, maxBackoffMs);
+    const minimumMs = Math.min(retryAfterMs ?? 0, MAX_DELAY_MS) * drawBetween(1, 1.5);
+    this.dueTime = performance.now() + Math.max(backoffMs * drawBetween(0.5, 1), minimumMs);
+  }
+
+  /** Retry within a second. The jitter spreads out devices that leave a tunnel together. */
+  shortenBackoff(): void {
+    if (this.failureCount === 0) return;
+    this.dueTime = Math.min(this.dueTime, performance.now() + drawBetween(0, FIRST_BACKOFF_MS));
+    this.failureCount = 0;
+  }
+}

@@ -1,0 +1,135 @@
+/** Checksummed MessagePack frames, and the schemas that validate their content. */
+
+import { decode, encode } from "@msgpack/msgpack";
+import { shake128 } from "@noble/hashes/sha3.js";
+
+export const FRAME_HEADER_SIZE = 8;
+
+/** Bytes that are truncated, corrupt or outside the schema. */
+export class ProtocolError extends Error {
+  override name = "ProtocolError";
+}
+
+export interface Schema<T> {
+  parse(value: unknown): T;
+  format(value: T): unknown;
+}
+export type Parsed<S> = S extends Schema<infer T> ? T : never;
+
+export function check(condition: unknown, message: string): asserts condition {
+  if (!condition) throw new ProtocolError(message);
+}
+
+/** Return the result of `read`, or undefined if it finds its input invalid. */
+export function readOrSkip<T>(read: () => T): T | undefined {
+  try {
+    return read();
+  } catch (error) {
+    if (error instanceof ProtocolError) return undefined;
+    throw error;
+  }
+}
+
+function defineScalar<T>(description: string, isValid: (value: unknown) => boolean): Schema<T> {
+  return {
+    parse(value) {
+      check(isValid(value), `expected ${description}, got ${typeof value}`);
+      return value as T;
+    },
+    format: (value) => value,
+  };
+}
+
+export const defineInteger = (maximum: number) =>
+  defineScalar<number>(
+    `an integer in [0, ${maximum}]`,
+    (value) => Number.isInteger(value) && (value as number) >= 0 && (value as number) <= maximum,
+  );
+export const uint8 = defineInteger(255);
+export const uint32 = defineInteger(2 ** 32 - 1);
+export const uint53 = defineInteger(Number.MAX_SAFE_INTEGER);
+export const float = defineScalar<number>("a number", (value) => typeof value === "number");
+export const boolean = defineScalar<boolean>("a boolean", (value) => typeof value === "boolean");
+export const text = defineScalar<string>("a string", (value) => typeof value === "string");
+export const bytes = defineScalar<Uint8Array>("bytes", (value) => value instanceof Uint8Array);
+
+export function defineOptional<T>(schema: Schema<T>): Schema<T | null> {
+  return {
+    parse: (value) => (value === null ? null : schema.parse(value)),
+    format: (value) => (value === null ? null : schema.format(value)),
+  };
+}
+
+export function defineList<T>(schema: Schema<T>): Schema<T[]> {
+  return {
+    parse(value) {
+      check(Array.isArray(value), `expected an array, got ${typeof value}`);
+      return value.map(schema.parse);
+    },
+    format: (values) => values.map(schema.format),
+  };
+}
+
+/** A record is encoded as an array of its fields, in declaration order. */
+export function defineRecord<T extends object>(fields: { [K in keyof T]: Schema<T[K]> }): Schema<T> {
+  const names = Object.keys(fields) as (keyof T)[];
+  return {
+    parse(value) {
+      check(Array.isArray(value) && value.length === names.length, `expected ${names.length} fields`);
+      return Object.fromEntries(names.map((name, index) => [name, fields[name].parse(value[index])])) as T;
+    },
+    format: (value) => names.map((name) => fields[name].format(value[name])),
+  };
+}
+
+const CRC_TABLE = Int32Array.from({ length: 256 }, (_, value) => {
+  for (let bit = 0; bit < 8; bit++) value = (value >>> 1) ^ (value & 1 ? 0xedb88320 : 0);
+  return value;
+});
+
+export function computeCrc32(content: Uint8Array, previous = 0): number {
+  let crc = ~previous;
+  for (let index = 0; index < content.length; index++)
+    crc = CRC_TABLE[(crc ^ content[index]) & 255] ^ (crc >>> 8);
+  return ~crc >>> 0;
+}
+
+export const computeDigest = (content: Uint8Array, size = 16) => shake128(content, { dkLen: size });
+
+export const createView = (array: Uint8Array) => new DataView(array.buffer, array.byteOffset, array.length);
+
+export const areBytesEqual = (first: Uint8Array, second: Uint8Array) =>
+  first.length === second.length && first.every((byte, index) => byte === second[index]);
+
+export function encodeFrame<T>(schema: Schema<T>, message: NoInfer<T>): Uint8Array<ArrayBuffer> {
+  const encoded = encode(schema.format(message));
+  const frame = new Uint8Array(FRAME_HEADER_SIZE + encoded.length);
+  createView(frame).setUint32(0, encoded.length, true);
+  createView(frame).setUint32(4, computeCrc32(encoded), true);
+  frame.set(encoded, FRAME_HEADER_SIZE);
+  return frame;
+}
+
+/** Return the verified message and the trailer of `frame`. */
+export function splitFrame<T>(schema: Schema<T>, frame: Uint8Array): [T, Uint8Array] {
+  check(frame.length >= FRAME_HEADER_SIZE, `truncated frame of ${frame.length} bytes`);
+  const end = FRAME_HEADER_SIZE + createView(frame).getUint32(0, true);
+  const encoded = frame.subarray(FRAME_HEADER_SIZE, end);
+  check(
+    end <= frame.length && computeCrc32(encoded) === createView(frame).getUint32(4, true),
+    "truncated frame, or CRC-32 mismatch",
+  );
+  let value: unknown;
+  try {
+    value = decode(encoded, { maxArrayLength: encoded.length, maxMapLength: 0 });
+  } catch (error) {
+    throw new ProtocolError(`invalid MessagePack: ${error}`);
+  }
+  return [schema.parse(value), frame.subarray(end)];
+}
+
+export function decodeFrame<T>(schema: Schema<T>, frame: Uint8Array): T {
+  const [message, trailer] = splitFrame(schema, frame);
+  check(trailer.length === 0, `${trailer.length} unexpected bytes after the message`);
+  return message;
+}

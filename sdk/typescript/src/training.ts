@@ -1,0 +1,140 @@
+/** Local training on one session, and the comparison of two versions. docs/model.md is the specification. */
+
+import {
+  type BehaviourEvent,
+  CATEGORY_BIAS_SCALE,
+  Candidates,
+  FEATURE_COUNT,
+  type History,
+  POSITION_FEATURE_INDEX,
+  WEIGHT_COUNT,
+  addEvents,
+  computeDotProduct,
+  getBiasIndex,
+} from "./model.js";
+import type { Item } from "./slate.js";
+
+export const MAX_SESSION_EVENT_COUNT = 512;
+
+const TILES_PER_LIST = 8;
+const MAX_TAP_LIST_COUNT = 32;
+const MAX_NEGATIVE_COUNT = 300;
+const DAMPING = 1;
+
+/** The training examples of one session, all from one feature space. They exist only in memory. */
+export interface Session {
+  history: History; // Before the first event.
+  events: BehaviourEvent[];
+  pool: Item[]; // The negatives if `events` holds only taps.
+}
+
+interface Example {
+  features: number[];
+  biasIndex: number;
+  label: number;
+}
+
+function createList(items: Item[], history: History, getLabel: (item: Item) => number): Example[] {
+  const columns = new Candidates(items).computeFeatures(history);
+  return items.map((item, index) => ({
+    features: columns.map((column) => column[index]),
+    biasIndex: getBiasIndex(item),
+    label: getLabel(item),
+  }));
+}
+
+function buildLists({ history, events, pool }: Session): Example[][] {
+  const getEvents = (item: Item) => events.filter((event) => event.item.itemNumber === item.itemNumber);
+  const getHistoryBefore = (event: BehaviourEvent) =>
+    addEvents(history, events.slice(0, events.indexOf(event)));
+  const firstEvents = events.filter((event) => getEvents(event.item)[0] === event);
+  if (events.every((event) => event.isTap)) {
+    const stride = Math.ceil(pool.length / MAX_NEGATIVE_COUNT);
+    const negatives = pool.filter((_, index) => index % stride === 0);
+    return firstEvents.slice(0, MAX_TAP_LIST_COUNT).map((tap) => {
+      const items = [tap.item, ...negatives.filter((item) => item.itemNumber !== tap.item.itemNumber)];
+      return createList(items, getHistoryBefore(tap), (item) => Number(item === tap.item));
+    });
+  }
+  return Array.from({ length: Math.ceil(firstEvents.length / TILES_PER_LIST) }, (_, listIndex) => {
+    const tiles = firstEvents.slice(listIndex * TILES_PER_LIST, (listIndex + 1) * TILES_PER_LIST);
+    const getLabel = (item: Item) => Math.max(...getEvents(item).map((event) => event.strength));
+    const list = createList(
+      tiles.map((tile) => tile.item),
+      getHistoryBefore(tiles[0]),
+      getLabel,
+    );
+    list.forEach(
+      ({ features }, index) => (features[POSITION_FEATURE_INDEX] = -Math.log1p(tiles[index].position)),
+    );
+    return list;
+  });
+}
+
+const scoreExample = (weights: number[], { features, biasIndex }: Example) =>
+  computeDotProduct(features, weights) + CATEGORY_BIAS_SCALE * weights[biasIndex];
+
+const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
+
+/** Gauss-Jordan elimination, in place. A positive definite `matrix` needs no pivoting. */
+function solveLinearSystem(matrix: number[][], values: number[]): number[] {
+  matrix.forEach((pivotRow, pivot) => {
+    matrix.forEach((row, index) => {
+      if (index === pivot) return;
+      const factor = row[pivot] / pivotRow[pivot];
+      pivotRow.forEach((value, column) => (row[column] -= factor * value));
+      values[index] -= factor * values[pivot];
+    });
+  });
+  return values.map((value, index) => value / matrix[index][index]);
+}
+
+/** Return the unclipped weight delta: one damped Newton step. Zero without an example. */
+export function trainSession(weights: number[], session: Session): number[] {
+  const gradient: number[] = Array(WEIGHT_COUNT).fill(0);
+  const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
+  const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
+    Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
+  );
+  for (const list of buildLists(session)) {
+    const scores = list.map((example) => scoreExample(weights, example));
+    const maxScore = Math.max(...scores);
+    const odds = scores.map((score) => Math.exp(score - maxScore));
+    const [oddsSum, labelSum] = [computeSum(odds), computeSum(list.map(({ label }) => label))];
+    const means = curvature.map(
+      (_, row) =>
+        computeDotProduct(
+          odds,
+          list.map(({ features }) => features[row]),
+        ) / oddsSum,
+    );
+    list.forEach(({ features, biasIndex, label }, index) => {
+      const expectedLabel = (labelSum * odds[index]) / oddsSum;
+      const centred = features.map((value, row) => value - means[row]);
+      gradient[biasIndex] += CATEGORY_BIAS_SCALE * (label - expectedLabel);
+      biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabel;
+      for (let row = 0; row < FEATURE_COUNT; row++) {
+        gradient[row] += (label - expectedLabel) * centred[row];
+        for (let column = 0; column < FEATURE_COUNT; column++) {
+          curvature[row][column] += expectedLabel * centred[row] * centred[column];
+        }
+      }
+    });
+  }
+  const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
+  return gradient.map((value, index) => featureDelta[index] ?? value / biasCurvature[index]);
+}
+
+/** Return the discounted cumulative gain of `weights` on `session` minus that of `referenceWeights`. */
+export function compareModels(weights: number[], referenceWeights: number[], session: Session): number {
+  const lists = buildLists(session);
+  for (const { features } of lists.flat()) features[POSITION_FEATURE_INDEX] = 0;
+  const computeGain = (rankingWeights: number[], list: Example[]) =>
+    computeSum(
+      list
+        .map((example) => ({ label: example.label, score: scoreExample(rankingWeights, example) }))
+        .sort((first, second) => second.score - first.score)
+        .map(({ label }, index) => label / Math.log2(2 + index)),
+    );
+  return computeSum(lists.map((list) => computeGain(weights, list) - computeGain(referenceWeights, list)));
+}

@@ -1,0 +1,120 @@
+/** Where to send: the ordered list of gateways, and a hedged POST over `fetch`. */
+
+import { type GatewayAddress, MAX_RESPONSE_BYTES, SYNC_PATH } from "./messages.js";
+import type { Schedule } from "./schedule.js";
+
+const MAX_GATEWAY_COUNT = 16;
+const TIMEOUT_MS = 10_000;
+const HEDGE_MARGIN_MS = 40;
+const SLOW_HEDGE_MS = 1500;
+const INITIAL_RESPONSE_MS = 500;
+
+export interface GatewayResponse {
+  status: number;
+  body: Uint8Array;
+  gateway: GatewayAddress;
+}
+
+const hasScheme = (gateway: GatewayAddress, scheme: RegExp) =>
+  scheme.test(gateway.url) && scheme.test(gateway.firstSlateUrl);
+
+export class Transport {
+  /** In order of preference: the gateways that the last response listed, then the app's own. */
+  ordered: GatewayAddress[];
+  private readonly configured: GatewayAddress[];
+  private listed: GatewayAddress[] = [];
+  private responseMs?: number; // Smoothed time to the headers of a sync response.
+  private wasSyncOnTime = true;
+
+  constructor(
+    gateways: (GatewayAddress | string)[],
+    private readonly fetchResponse: typeof fetch,
+  ) {
+    const addresses = Array.from(gateways, (each) =>
+      typeof each === "string" ? { url: each, firstSlateUrl: each } : each,
+    );
+    if (addresses.length === 0 || !addresses.every((each) => hasScheme(each, /^https?:\/\/./))) {
+      throw new TypeError(
+        `gateways must be a non-empty list of https:// URLs, got ${JSON.stringify(gateways)}`,
+      );
+    }
+    const start = Math.floor(Math.random() * addresses.length);
+    this.ordered = this.configured = [...addresses.slice(start), ...addresses.slice(0, start)];
+  }
+
+  /** Adopt a server's list, which cannot downgrade TLS. `current` stays first while it is listed. */
+  setListed(listed = this.listed, current?: GatewayAddress): void {
+    const scheme = this.configured.every((each) => hasScheme(each, /^https:/)) ? /^https:/ : /^https?:/;
+    this.listed = listed.filter((each) => hasScheme(each, scheme)).slice(0, MAX_GATEWAY_COUNT);
+    this.ordered = [
+      ...this.listed.filter(({ url }) => url === current?.url),
+      ...this.listed.filter(({ url }) => url !== current?.url),
+      ...this.configured.filter(({ url }) => !this.listed.some((each) => each.url === url)),
+    ];
+  }
+
+  demote(failed: GatewayAddress): void {
+    this.ordered = [
+      ...this.ordered.filter(({ url }) => url !== failed.url),
+      ...this.ordered.filter(({ url }) => url === failed.url),
+    ];
+  }
+
+  /**
+   * Return the first response, or undefined if none arrives. A late request also goes to the second gateway:
+   * at once if the previous sync was on time, otherwise after a further wait, and then not for a retry.
+   */
+  async send(
+    path: string,
+    body: Uint8Array<ArrayBuffer>,
+    isFirstSlate: boolean,
+    schedule: Schedule,
+  ): Promise<GatewayResponse | undefined> {
+    const [primary, secondary] = this.ordered;
+    const controller = (schedule.inFlight = new AbortController());
+    const isSync = path === SYNC_PATH;
+    // `fetch` hides whether a connection is new, which triples the time to the response.
+    const expectedMs = 3 * (this.responseMs ?? INITIAL_RESPONSE_MS) + HEDGE_MARGIN_MS;
+    const isHedgeImmediate = isSync && this.wasSyncOnTime;
+    const timers = [setTimeout(() => controller.abort(), TIMEOUT_MS)];
+    let hasResponseStarted = false;
+    if (isSync) this.wasSyncOnTime = false;
+    const post = async (gateway: GatewayAddress): Promise<GatewayResponse> => {
+      const startTime = performance.now();
+      const url = (isFirstSlate ? gateway.firstSlateUrl : gateway.url).replace(/\/$/, "") + path;
+      const response = await (0, this.fetchResponse)(url, {
+        method: "POST",
+        body,
+        signal: controller.signal,
+        credentials: "omit",
+        referrerPolicy: "no-referrer",
+        redirect: "error",
+      });
+      hasResponseStarted = true;
+      if (Number(response.headers.get("content-length")) > MAX_RESPONSE_BYTES) {
+        throw new RangeError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+      }
+      if (isSync && response.ok) {
+        const elapsedMs = performance.now() - startTime;
+        this.wasSyncOnTime = elapsedMs < expectedMs;
+        this.responseMs = ((this.responseMs ?? elapsedMs) + elapsedMs) / 2;
+      }
+      return { status: response.status, body: new Uint8Array(await response.arrayBuffer()), gateway };
+    };
+    return new Promise<GatewayResponse | undefined>((resolve) => {
+      let pendingCount = 0;
+      const startAttempt = (gateway: GatewayAddress) => {
+        pendingCount++;
+        post(gateway).then(resolve, () => --pendingCount === 0 && resolve(undefined));
+      };
+      startAttempt(primary);
+      if (secondary && (isHedgeImmediate || schedule.failureCount === 0)) {
+        const delayMs = expectedMs + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
+        timers.push(setTimeout(() => hasResponseStarted || startAttempt(secondary), delayMs));
+      }
+    }).finally(() => {
+      timers.forEach(clearTimeout);
+      controller.abort();
+    });
+  }
+}

@@ -1,0 +1,270 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { BUDGET_KEY, Device, type DeviceEvent, MemoryStorage, type Records } from "../src/index.js";
+import { SyncRequest, SyncResponse, UploadRequest, UploadResponse } from "../src/messages.js";
+import { computeCrc32, createView, decodeFrame, encodeFrame, splitFrame, uint32 } from "../src/schema.js";
+import { getResponse, toHex, vectors } from "./support.js";
+
+const TOKEN: string = vectors.sync_requests[0].input.token;
+const OTHER_TOKEN: string = vectors.sync_requests[1].input.token;
+
+type Answer = (url: string, body: Uint8Array, signal: AbortSignal) => Response | Promise<Response>;
+
+const refuse = (status: number, code: string, retry_after_ms = 0) =>
+  Response.json({ code, retry_after_ms }, { status });
+const failNetwork = () => Promise.reject(new TypeError("Failed to fetch"));
+
+class Phone {
+  device!: Device;
+  storage = new MemoryStorage();
+  slate = getResponse("first slate");
+  sent: { time: number; url: string; body: Uint8Array }[] = [];
+  events: DeviceEvent[] = [];
+
+  serve: Answer = (url, body) => {
+    if (url.endsWith("/uploads")) {
+      const { uploadId } = decodeFrame(UploadRequest, body);
+      return new Response(encodeFrame(UploadResponse, { uploadId, receipt: uploadId }));
+    }
+    const [response, groups] = splitFrame(SyncResponse, this.slate);
+    response.outcomes = decodeFrame(SyncRequest, body).receipts.map(() => ({ status: 1, version: 9 }));
+    response.serverTime = Math.floor(Date.now() / 1000);
+    return new Response(Uint8Array.of(...encodeFrame(SyncResponse, response), ...groups));
+  };
+  answer = this.serve;
+
+  get uploads() {
+    return this.sent.filter(({ url }) => url.endsWith("/uploads")).map(({ body }) => toHex(body));
+  }
+
+  countEvents(type: DeviceEvent["type"]) {
+    return this.events.filter((event) => event.type === type).length;
+  }
+
+  async restart(hasConsent = true) {
+    await this.device?.close();
+    const origin = performance.now();
+    this.device = await Device.open({
+      gateways: ["https://a.test"],
+      token: TOKEN,
+      storage: this.storage,
+      hasConsent,
+      onEvent: (event) => this.events.push(event),
+      fetch: async (url, options) => {
+        this.sent.push({
+          time: performance.now() - origin,
+          url: String(url),
+          body: options!.body as Uint8Array,
+        });
+        return this.answer(String(url), options!.body as Uint8Array, options!.signal!);
+      },
+    });
+    return this;
+  }
+
+  async runSession(seconds = 5, tileCount = 4) {
+    this.device.startSession();
+    await runFor(seconds);
+    this.device.getNextTiles(tileCount).forEach((tile, index) => this.device.recordDwell(tile, 3000 * index));
+    await this.device.endSession();
+  }
+
+  async uploadInBackground() {
+    this.device.allowBackgroundUpload();
+    await runFor(100);
+  }
+}
+
+/** Reading a response body takes real event loop turns, so virtual time advances one timer at a time. */
+async function runFor(seconds: number) {
+  let isDone = false;
+  setTimeout(() => (isDone = true), 1000 * seconds);
+  do {
+    for (let turn = 0; turn < 5; turn++) await new Promise(setImmediate);
+    if (!isDone) await vi.advanceTimersToNextTimerAsync();
+  } while (!isDone);
+}
+
+let phone: Phone;
+
+beforeEach(async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
+  phone = await new Phone().restart();
+});
+
+afterEach(async () => {
+  await phone.device.close();
+  vi.useRealTimers();
+  vi.restoreAllMocks();
+});
+
+test("syncs follow a jittered timer only while the feed is open", async () => {
+  await phone.runSession(3000);
+  const gaps = phone.sent.slice(1).map(({ time }, index) => time - phone.sent[index].time);
+  expect(Math.min(...gaps)).toBeGreaterThanOrEqual(45_000);
+  expect(Math.max(...gaps)).toBeLessThanOrEqual(75_001);
+  await runFor(3000);
+  expect(phone.sent).toHaveLength(gaps.length + 1);
+});
+
+test("an upload is retried with the same bytes across restarts, and its outcome is reported", async () => {
+  await phone.runSession();
+  phone.answer = failNetwork;
+  await phone.uploadInBackground();
+  phone.answer = phone.serve;
+  await phone.restart();
+  phone.device.startSession();
+  await runFor(100);
+  expect(phone.uploads).toHaveLength(7);
+  expect(new Set(phone.uploads).size).toBe(1);
+  expect(phone.events).toContainEqual(
+    expect.objectContaining({ type: "outcome", status: "counted", version: 9 }),
+  );
+});
+
+test.each([
+  [410, "stale", 1],
+  [409, "conflict", 1],
+  [502, "stale", 0],
+  [401, "invalid_token", 0],
+  [503, "unavailable", 0],
+  [200, "not a frame", 0],
+])("status %i with %s deletes %i uploads", async (status, code, deletedCount) => {
+  await phone.runSession();
+  phone.answer = () => refuse(status, code);
+  await phone.uploadInBackground();
+  phone.answer = phone.serve;
+  await phone.uploadInBackground();
+  expect([phone.countEvents("refused"), phone.countEvents("acknowledged")]).toEqual([
+    deletedCount,
+    1 - deletedCount,
+  ]);
+  expect(phone.countEvents("tokenRefused") > 0).toBe(status === 401);
+});
+
+test("an overload refusal is never retried before retry_after_ms", async () => {
+  phone.answer = () => refuse(503, "overloaded", 20_000);
+  await phone.runSession(39);
+  expect(phone.sent).toHaveLength(2);
+  expect(phone.sent[1].time).toBeGreaterThanOrEqual(20_000);
+});
+
+test("a silent gateway is hedged, once if every gateway is silent", async () => {
+  const stall: Answer = (_url, _body, signal) =>
+    new Promise((_, reject) => signal.addEventListener("abort", reject));
+  await (await phone.restart(false)).runSession();
+  phone.answer = (url, body, signal) => (url.includes("a.test") ? stall : phone.serve)(url, body, signal);
+  phone.device.requestSync();
+  await runFor(2);
+  expect(phone.sent.slice(1).map(({ url }) => url)).toEqual([
+    "https://a.test/v1/sync",
+    "https://b.test/v1/sync",
+  ]);
+  expect(phone.countEvents("install")).toBe(2);
+  phone.answer = stall;
+  phone.device.requestSync();
+  await runFor(200);
+  expect(phone.sent).toHaveLength(3 + 6 + 1);
+});
+
+test.each([
+  ["withdrawal", () => phone.device.setConsent(false)],
+  ["a start without consent", () => phone.restart(false)],
+  ["another identity", () => phone.device.setToken(OTHER_TOKEN)],
+])("%s deletes the queue", async (_, change) => {
+  await phone.runSession();
+  await change();
+  await phone.uploadInBackground();
+  await phone.restart();
+  await phone.uploadInBackground();
+  expect([phone.countEvents("queued"), phone.uploads]).toEqual([1, []]);
+});
+
+test("the budget holds across restarts and a restore, and refills after a day", async () => {
+  await phone.runSession();
+  const { [BUDGET_KEY]: _, ...backup } = phone.storage.records;
+  for (let session = 0; session < 3; session++) await (await phone.restart()).runSession();
+  phone.storage = new MemoryStorage(backup);
+  await (await phone.restart()).runSession();
+  expect(phone.countEvents("queued")).toBe(2);
+  await runFor(86_500);
+  await phone.runSession();
+  expect(phone.countEvents("queued")).toBe(3);
+});
+
+test("nothing is activated or sent unless its commit succeeded", async () => {
+  await phone.runSession();
+  phone.slate = getResponse("newer version");
+  const commit = vi.spyOn(phone.storage, "commit").mockRejectedValue(new Error("disk full"));
+  await phone.runSession(200);
+  expect(phone.device.modelVersion).toBe(1);
+  commit.mockRestore();
+  await phone.runSession(200);
+  expect([phone.device.modelVersion, phone.uploads.length]).toEqual([2, 1]);
+});
+
+test("an offline restart keeps the pair and the history", async () => {
+  await phone.runSession(5, 0);
+  phone.device.startSession();
+  const initialOrder = phone.device.getNextTiles(100);
+  phone.device.recordTap(initialOrder[0]);
+  phone.answer = failNetwork;
+  await phone.restart();
+  phone.device.startSession();
+  const tiles = phone.device.getNextTiles(100);
+  expect(tiles.every((tile) => tile.isReranked)).toBe(true);
+  expect(new Set(tiles.map((tile) => tile.itemId)).size).toBe(10);
+  expect(tiles[0].itemId).not.toBe(initialOrder[0].itemId);
+  expect(phone.device.getNextTiles(1)).toEqual([]);
+});
+
+test("devices with equal presence and different behaviour send equal traffic", async () => {
+  vi.spyOn(Math, "random").mockReturnValue(0.3);
+  vi.spyOn(crypto, "getRandomValues").mockImplementation((array: any) => array.fill(2 ** 32 - 1));
+  const traffics = [];
+  for (const tileCount of [0, 100]) {
+    phone = await new Phone().restart();
+    for (const seconds of [70, 10, 200]) await phone.runSession(seconds, tileCount);
+    await phone.uploadInBackground();
+    expect(phone.uploads).toHaveLength(2);
+    traffics.push(phone.sent);
+  }
+  expect(traffics[1]).toEqual(traffics[0]);
+});
+
+/** Yield frames with one byte replaced and the checksum repaired, so that they reach the parsers. */
+function* generateMutations(frame: Uint8Array, count: number) {
+  const length = createView(frame).getUint32(0, true);
+  for (let index = 0; index < count; index++) {
+    const mutated = frame.slice();
+    mutated[8 + ((index * 7919) % length)] = [0, 0x7f, 0x91, 0xc0, 0xc3, 0xc6, 0xcb, 0xdd, 0xff][index % 9];
+    createView(mutated).setUint32(4, computeCrc32(mutated.subarray(8, 8 + length)), true);
+    yield mutated;
+  }
+}
+
+test("mutated records and responses never break the app's calls", async () => {
+  await phone.runSession();
+  const { format: _, ...records } = phone.storage.records;
+  const variants: Records[] = Object.entries(records).flatMap(([key, record]) =>
+    [new Uint8Array(), ...generateMutations(record, 40)].map((mutated) => ({ ...records, [key]: mutated })),
+  );
+  const responses = [...generateMutations(getResponse("newer version"), variants.length)];
+  for (const [index, variant] of variants.entries()) {
+    phone.storage = new MemoryStorage(variant);
+    phone.answer = () => new Response(responses[index]);
+    await (await phone.restart()).runSession(0.1);
+  }
+  const errors = phone.events.flatMap((event) =>
+    event.type === "error" ? [(event.error as Error).name] : [],
+  );
+  expect(new Set(errors)).toEqual(new Set(["ProtocolError"]));
+  expect(phone.countEvents("install")).toBeGreaterThan(5);
+}, 120_000);
+
+test("invalid options and an unknown storage format are clear errors", async () => {
+  const options = { gateways: ["https://a.test"], token: TOKEN, storage: new MemoryStorage() };
+  await expect(Device.open({ ...options, token: "abc" })).rejects.toThrow("token must be 168 characters");
+  await expect(Device.open({ ...options, gateways: ["a.test"] })).rejects.toThrow("gateways must be");
+  const storage = new MemoryStorage({ format: encodeFrame(uint32, 2) });
+  await expect(Device.open({ ...options, storage })).rejects.toThrow("format 2");
+});

@@ -1,0 +1,1 @@
+"""A browser feed on the TypeScript SDK, for `splitrank demo --web`."""

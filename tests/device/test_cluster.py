@@ -1,0 +1,66 @@
+"""The SDK as an app uses it, on its background thread, against a real node over TLS."""
+
+import asyncio
+import re
+import sys
+from pathlib import Path
+
+from splitrank.aggregation.audit import audit_version
+from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
+from splitrank.protocol.messages import Outcome, OutcomeStatus
+from tests.support.cluster import run_cluster
+from tests.support.scripted_gateway import RecordingObserver
+from tests.support.waiting import wait_until
+
+GUIDE_PATH = Path(__file__).parents[2] / "docs" / "device-sdk.md"
+
+
+async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
+    observer = RecordingObserver()
+    async with run_cluster(tmp_path / "cluster", settings={"gateway": {"tls_enabled": True}}) as (
+        cluster,
+        operator,
+    ):
+        tls_context = create_tls_context(cluster.secret_files.ca_certificate)
+        arguments = {
+            "gateways": cluster.gateways,
+            "token": operator.issue_token("phone"),
+            "storage": SqliteStorage(tmp_path / "device.db"),
+            "has_consent": True,
+            "options": DeviceOptions(observer=observer),
+        }
+        device = Device(**arguments)
+        with BackgroundRunner(device, tls_context, drain_timeout_seconds=120):
+            device.start_session()
+            assert await asyncio.to_thread(device.wait_for_slate, 120)
+            device.record_tap(device.get_next_tiles(4)[0])
+            device.end_session()
+            await wait_until(
+                lambda: device.allow_background_upload() or device.client.uploader.queue.receipts
+            )
+        version = (await operator.publish()).model.version
+        device = Device(**arguments)
+        with BackgroundRunner(device, tls_context):
+            await wait_until(
+                lambda: device.request_sync() or (observer.outcomes and device.model_version == version)
+            )
+        assert list(observer.outcomes.values()) == [Outcome(OutcomeStatus.COUNTED, version)]
+        assert (await audit_version(operator.stores, version)).counted_upload_count == 1
+    device = Device(**arguments)
+    with BackgroundRunner(device, tls_context):
+        device.start_session()
+        assert {(tile.is_reranked, tile.model_version) for tile in device.get_next_tiles(4)} == {
+            (True, version)
+        }
+
+
+async def test_example_in_the_guide_runs(tmp_path):
+    [example] = re.findall(r"## Example.*?```python\n(.*?)```", GUIDE_PATH.read_text(), re.DOTALL)
+    async with run_cluster(tmp_path / "cluster") as (cluster, operator):
+        process = await asyncio.create_subprocess_exec(
+            *[sys.executable, "-c", example, cluster.gateway_urls[0], operator.issue_token("phone")],
+            cwd=tmp_path,
+            stdout=asyncio.subprocess.PIPE,
+        )
+        output, _ = await process.communicate()
+    assert process.returncode == 0 and output.count(b"Product ") == 4

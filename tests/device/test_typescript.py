@@ -1,0 +1,77 @@
+"""The conformance vectors against the Python SDK, and the TypeScript SDK's bundle against a real cluster."""
+
+import asyncio
+import gzip
+import hashlib
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from sdk.conformance.evaluate import evaluate_case
+from sdk.conformance.generate import VECTORS_PATH
+from splitrank.aggregation.audit import audit_version
+from splitrank.simulation.storefront.server import STATIC_DIRECTORY
+from tests.support.cluster import create_items, run_cluster
+
+BUNDLE_PATH = STATIC_DIRECTORY / "splitrank.js"
+SDK_DIRECTORY = Path(__file__).parents[2] / "sdk" / "typescript"
+VECTORS = json.loads(VECTORS_PATH.read_text())
+
+
+def approximate(expected):
+    if isinstance(expected, dict):
+        return {key: approximate(value) for key, value in expected.items()}
+    if isinstance(expected, list):
+        return [approximate(value) for value in expected]
+    return pytest.approx(expected, abs=2e-4) if isinstance(expected, float) else expected
+
+
+@pytest.mark.parametrize("section", VECTORS)
+def test_python_sdk_matches_the_conformance_vectors(section):
+    for case in VECTORS[section]:
+        assert evaluate_case(section, case["input"]) == approximate(case["expected"]), (
+            "run `python -m sdk.conformance.generate`, then update sdk/typescript to match"
+        )
+
+
+def test_bundle_is_current_and_under_25_kb_gzipped():
+    inputs = [SDK_DIRECTORY / "package-lock.json", *sorted((SDK_DIRECTORY / "src").iterdir())]
+    digest = hashlib.sha256(b"".join(path.read_bytes() for path in inputs)).hexdigest()
+    assert digest in BUNDLE_PATH.read_text().partition("\n")[0], "run `npm run build` in sdk/typescript"
+    assert len(gzip.compress(BUNDLE_PATH.read_bytes())) < 25_000
+
+
+@pytest.mark.skipif(shutil.which("node") is None, reason="node is not on PATH")
+async def test_retried_upload_of_the_typescript_sdk_is_counted_exactly_once(tmp_path):
+    module_path = Path(shutil.copy(BUNDLE_PATH, tmp_path / "splitrank.mjs"))
+    events = {}
+    async with run_cluster(tmp_path / "cluster", node_count=3) as (cluster, operator):
+        process = await asyncio.create_subprocess_exec(
+            *["node", Path(__file__).with_name("typescript_client.mjs"), module_path.as_uri()],
+            *[operator.issue_token("phone"), *cluster.gateway_urls],
+            stdout=asyncio.subprocess.PIPE,
+        )
+        try:
+            async with asyncio.timeout(240):
+                async for line in process.stdout:
+                    event = json.loads(line)
+                    events[event["type"]] = event
+                    if event["type"] == "acknowledged":
+                        await operator.publish()
+                assert await process.wait() == 0
+        finally:
+            if process.returncode is None:
+                process.kill()
+        await operator.publish()
+        versions = range(2, await operator.get_latest_version() + 1)
+        reports = {version: await audit_version(operator.stores, version) for version in versions}
+    assert len(set(events["tiles"]["titles"]) & {item.title for item in create_items()}) == 8
+    assert events["acknowledged"]["uploadAttemptCount"] >= 2 and events["outcome"]["status"] == "counted"
+    counts = {
+        version: report.counted_upload_count
+        for version, report in reports.items()
+        if report.counted_upload_count
+    }
+    assert counts == {events["outcome"]["version"]: 1}
