@@ -12,7 +12,7 @@ from splitrank.simulation.checker.reference_learning import Vector
 
 SCORE_TOLERANCE = 1e-3  # The device computes in single precision.
 
-_INTEREST_KERNELS = ("category", "department", "brand", "similarity", "high_similarity", "price")
+_INTEREST_KERNELS = ("category", "department", "brand", "similarity", "price")
 _INTEREST_RATES = (0.875, 0.25, 0.0625)
 
 
@@ -46,14 +46,16 @@ def _compute_attention_features(
     return [average for name in kernel_names for average in averages[name]]
 
 
-def _compute_numbering_features(items: ItemArray, interests: EventArray) -> list[Vector]:
+def _compute_latest_features(items: ItemArray, interests: EventArray) -> list[Vector]:
     if not len(interests):
-        return [np.zeros(len(items))] * 4
+        return [np.zeros(len(items))] * 5
     offsets = items["item_number"].astype(np.int64) - int(interests[-1]["item"]["item_number"])
-    return [
-        float(interests[-1]["strength"]) * np.maximum(1 - (distances - 1) / width, 0) * (distances > 0)
+    kernels = [
+        np.maximum(1 - (distances - 1) / width, 0) * (distances > 0)
         for distances, width in ((offsets, 4), (offsets, 32), (-offsets, 32), (np.abs(offsets), 512))
     ]
+    kernels.append(_compute_kernels(items, _unpack_vectors(items), interests[-1])["high_similarity"])
+    return [float(interests[-1]["strength"]) * kernel for kernel in kernels]
 
 
 def compute_scores(weights: Vector, sample: RankSample) -> Vector:
@@ -64,7 +66,7 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
         (np.frombuffer(sample.server_scores, "<i4") - popularity) / 32,
         np.zeros(len(items)),
         np.isin(items["item_number"], history.interests["item"]["item_number"]),
-        *_compute_numbering_features(items, history.interests),
+        *_compute_latest_features(items, history.interests),
         *_compute_attention_features(items, history.interests, _INTEREST_KERNELS, _INTEREST_RATES),
         *_compute_attention_features(items, history.skips, _INTEREST_KERNELS[:4], _INTEREST_RATES[1:]),
     ]
