@@ -28,6 +28,7 @@ async def test_slate_has_300_distinct_items_or_the_whole_catalog(tmp_path, item_
             for build_slate in (index.build_slate, index.build_generic_slate):
                 slate = decode_slate(feature_space, index, build_slate(claims, counter))
                 assert min(item_count, 300) <= len(slate) <= 316
+        assert item_count > 1000 or len(await catalog.get_served_items(4)) == item_count
 
 
 async def test_counter_walks_through_new_items_and_exploration_reaches_the_rest(tmp_path):

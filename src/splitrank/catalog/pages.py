@@ -106,9 +106,9 @@ def _hash_values(values: NDArray[np.integer]) -> NDArray[np.uint32]:
 
 def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max_count: int) -> list[Indexes]:
     """Return each page's indexes into `records`, in order of priority."""
-    page_count = min(max_count, -(-len(best_sellers) // PAGE_SIZE))
-    if page_count <= 1:
+    if len(best_sellers) <= SLATE_SIZE:
         return [best_sellers]
+    page_count = min(max_count, -(-len(best_sellers) // CORE_SIZES[0]))
     selected = _select_items(records, best_sellers, weights, page_count * PAGE_SIZE)
     categories = records["category"][selected]
     order = np.arange(len(selected))
@@ -120,12 +120,14 @@ def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max
     cycle = order[np.argsort((spacings + _hash_values(categories) / 2**32) % 1)]
     pages = []
     for page_index in range(page_count):
-        positions = np.arange(PAGE_SIZE) + page_index * len(cycle) // page_count
-        page = selected[np.sort(cycle.take(positions, mode="wrap"))]
+        start, end = (index * len(cycle) // page_count for index in (page_index, page_index + 1))
+        page = selected[np.sort(cycle[start:end])]
         # A prefix of the page keeps an item of every category, and otherwise the categories' proportions.
         categories = records["category"][page]
         priorities = count_earlier_occurrences(categories) / np.bincount(categories)[categories]
-        pages.append(page[np.argsort(priorities, kind="stable")])
+        # A small catalog's page ends with items of the next pages.
+        repeated = cycle.take(np.arange(end, start + min(PAGE_SIZE, len(cycle))), mode="wrap")
+        pages.append(np.concatenate([page[np.argsort(priorities, kind="stable")], selected[repeated]]))
     return pages
 
 
