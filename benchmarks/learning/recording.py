@@ -22,7 +22,7 @@ from splitrank.model.features import (
     prepare_candidates,
 )
 from splitrank.model.history import EventKind, History, create_event, join_events
-from splitrank.model.ranking import compute_diversity_penalties, score_candidates, select_tiles
+from splitrank.model.ranking import score_candidates, select_tiles
 from splitrank.model.weights import Weights
 from splitrank.protocol.groups import compute_server_scores, decode_groups
 from splitrank.protocol.items import ITEM_DTYPE
@@ -49,18 +49,14 @@ class Recording:
 
 
 class QualityMeter:
-    """Scores weights on fixed states. The diversity penalty is that of the viewport's first tile."""
+    """Scores weights on fixed states."""
 
     def __init__(self, states: list[RankingState]) -> None:
         self._states = [
             (
                 compute_features(state.candidates, state.history.interests, state.history.skips),
                 compute_bias_indexes(state.candidates),
-                np.where(
-                    state.is_available,
-                    compute_diversity_penalties(state.candidates, state.displayed_categories),
-                    np.inf,
-                ),
+                np.where(state.is_available, 0, np.inf),
                 state.tap_probabilities,
             )
             for state in states

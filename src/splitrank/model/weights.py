@@ -48,7 +48,7 @@ FEATURE_SPECS = (
     WeightSpec("recent_price", 0.25, 0.0),
     WeightSpec("lasting_price"),
     WeightSpec("recent_skipped_category", -1.0, upper_bound=-0.5),
-    WeightSpec("lasting_skipped_category", -0.5, upper_bound=0.0),
+    WeightSpec("lasting_skipped_category", -1.5, upper_bound=0.0),
     WeightSpec("recent_skipped_department", upper_bound=0.0),
     WeightSpec("lasting_skipped_department", upper_bound=0.0),
     WeightSpec("recent_skipped_brand", upper_bound=0.0),
