@@ -6,19 +6,18 @@ Seeds that already have a report in OUTPUT are only summarized, so a campaign ca
 """
 
 import argparse
-import asyncio
 import json
 import random
 import shutil
+import subprocess
 import sys
 from collections import Counter
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from splitrank.simulation.fleet.plan import compute_arrival_rate
-from splitrank.simulation.harness.local import LocalOptions, run_workload
-from splitrank.simulation.harness.report import encode_report
 from splitrank.simulation.workload import TimelineEvent, Workload, load_workload
 
 WORKLOAD_PATH = Path(__file__).parent.parent / "workloads" / "fault_campaign.toml"
@@ -79,6 +78,20 @@ def create_workload(seed: int, duration_seconds: float, upload_rate: float, mach
     )
 
 
+def run_workload(workload: Workload, directory: Path, report_path: Path, process_count: int) -> None:
+    """Keep the workload and the nodes' logs in `directory`, but not their data."""
+    directory.mkdir(parents=True)
+    workload_path = directory / "workload.toml"
+    workload_path.write_bytes(msgspec.toml.encode(workload))
+    command = [sys.executable, "-m", "splitrank", "simulate", workload_path, "--report", report_path]
+    command += ["--directory", directory, "--processes", str(process_count)]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
+    if not report_path.stat().st_size:
+        sys.exit(f"the simulation in {directory} ended without a report")
+    for data_directory in directory.glob("*/data"):
+        shutil.rmtree(data_directory)
+
+
 def summarize_reports(reports: dict[int, dict]) -> bool:
     """Print a table, and return whether every run passed."""
     totals, kinds = Counter(), Counter()
@@ -116,11 +129,10 @@ def main() -> None:
     reports = {}
     for seed in arguments.seeds:
         report_path, cluster_directory = (arguments.directory / name for name in (f"{seed}.json", str(seed)))
-        if not report_path.exists():
+        if not report_path.exists() or not report_path.stat().st_size:
             shutil.rmtree(cluster_directory, ignore_errors=True)
             workload = create_workload(seed, arguments.seconds, arguments.uploads, arguments.machines)
-            options = LocalOptions(process_count=arguments.processes, directory=cluster_directory)
-            report_path.write_bytes(encode_report(asyncio.run(run_workload(workload, options))))
+            run_workload(workload, cluster_directory, report_path, arguments.processes)
         reports[seed] = json.loads(report_path.read_bytes())
     sys.exit(0 if summarize_reports(reports) else 1)
 
