@@ -1,9 +1,10 @@
-"""The checker's cost for one part of a large run. Run: python -m benchmarks.checker
+"""The checker's cost for one part of a large run. Run: python -m benchmarks.checker [DEVICE_COUNT]
 
-The part has 10,000 scrolling devices for 600 s: a sync every 60 s, a session every 300 s, an upload for each
-session and a version every 60 s. The verdict merges 300 such parts, which is 3 million devices.
+The part has DEVICE_COUNT scrolling devices for 600 s: a sync every 60 s, a session every 300 s, an upload for
+each session and a version every 60 s. The verdict merges as many such parts as make 3 million devices.
 """
 
+import sys
 import time
 from random import Random
 
@@ -19,10 +20,10 @@ from splitrank.simulation.checker.verdict import evaluate_run
 from tests.support.recorded_run import InMemoryCluster
 from tests.support.scripted_gateway import VirtualClock
 
-SCROLLING_COUNT = 10_000
+SCROLLING_COUNT = int(sys.argv[1]) if len(sys.argv) > 1 else 10_000
 MINUTE_COUNT = 10
 SESSION_MINUTES = 5
-PART_COUNT = 300
+PART_COUNT = 3_000_000 // SCROLLING_COUNT
 
 
 def create_token(device):
@@ -86,9 +87,7 @@ def main():
     print(f"violations: {verdict.metrics['safety_violation_count']}")
     print(f"record: {1e6 * record_seconds / len(history):.1f} µs each, {len(history)} records")
     print(f"share of one core during the run: {record_seconds / settings.end_time:.2%}")
-    print(
-        f"retained: {retained_bytes / 1e6:.0f} MB for {len(checker.devices)} devices and {len(cluster.log)} uploads"
-    )
+    print(f"retained: {retained_bytes / 1e6:.0f} MB for {len(cluster.log)} devices, each with one upload")
     print(f"summarize: {summary_seconds:.2f} s; summary: {len(encoded) / 1e3:.0f} kB")
     print(f"{PART_COUNT} parts: {PART_COUNT * len(encoded) / 1e6:.0f} MB, verdict in {merge_seconds:.1f} s")
 

@@ -410,6 +410,11 @@ def test_l3_weight_is_not_finite(run):
     assert list_failed_checks(run) == {"L3", "U5"}
 
 
+def test_l3_weights_truncated(run):
+    change_last_weights(run, get_last_weights(run)[:-1])
+    assert list_failed_checks(run) == {"L3"}
+
+
 def test_l3_invalid_payload_acknowledged(run):
     exchange = change_request(get_last_acknowledgment(run), upload_id=bytes(16), payload=b"\xff")
     run.records.append(replace(change_response(exchange, upload_id=bytes(16)), origin=Origin.DEFECT))

@@ -95,7 +95,10 @@ def _is_recomputable(
     manifest: Manifest, contributions: Mapping[int, Contribution], manifests: Mapping[int, Manifest]
 ) -> bool:
     """A false result follows from a violation that another check reports."""
-    return manifest.parent_version in manifests and all(
+    parent = manifests.get(manifest.parent_version)
+    if parent is None or {len(parent.model.weights), len(manifest.model.weights)} != {4 * WEIGHT_COUNT}:
+        return False
+    return all(
         base_version <= manifest.parent_version and len(contribution.integer_sum) == WEIGHT_COUNT
         for base_version, contribution in contributions.items()
         if contribution.delta_count
@@ -111,9 +114,7 @@ def _check_weights(
     version, weights = manifest.model.version, read_weights(manifest.model.weights)
     expected_weights = recompute_weights(manifest, contributions, manifests)
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
-    is_reproduced = weights.shape == expected_weights.shape and np.allclose(
-        weights, expected_weights, rtol=_RELATIVE_TOLERANCE, atol=_ABSOLUTE_TOLERANCE
-    )
+    is_reproduced = np.allclose(weights, expected_weights, rtol=_RELATIVE_TOLERANCE, atol=_ABSOLUTE_TOLERANCE)
     if delta_count or not is_reproduced:
         summary.findings.expect(
             Check.U5,

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.versions import Manifest, VersionKind
@@ -80,8 +81,10 @@ def check_manifests(manifests: Mapping[int, Manifest], findings: Findings) -> No
         model = manifest.model
         is_intact = compute_digest(model.weights) == model.weights_digest
         findings.expect(Check.V2, is_intact, "version %d: the weights do not match their digest", version)
-        is_finite = len(model.weights) % 4 == 0 and np.isfinite(np.frombuffer(model.weights, "<f4")).all()
-        findings.expect(Check.L3, is_finite, "version %d has a weight that is not finite", version)
+        is_finite = (
+            len(model.weights) == 4 * WEIGHT_COUNT and np.isfinite(np.frombuffer(model.weights, "<f4")).all()
+        )
+        findings.expect(Check.L3, is_finite, "version %d has a missing or non-finite weight", version)
         if previous is None:
             findings.expect(
                 Check.V3, manifest.parent_version == 0, "the parent of version %d is missing", version

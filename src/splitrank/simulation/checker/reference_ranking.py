@@ -1,19 +1,21 @@
-"""Scores and tile selection, written again from docs/model.md: one event at a time, in double precision."""
+"""Scores and tile selection, written again from docs/model.md: one event at a time, in double precision.
+
+Features are computed by name. Only the table that gives each name its index is shared with the product.
+"""
 
 from collections import defaultdict
-from collections.abc import Sequence
 
 import numpy as np
 
 from splitrank.model.history import EventArray, decode_history
+from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 from splitrank.simulation.checker.records import RankSample
 from splitrank.simulation.checker.reference_learning import Vector
 
 SCORE_TOLERANCE = 1e-3  # The device computes in single precision.
 
-_INTEREST_KERNELS = ("category", "department", "brand", "similarity", "price")
-_INTEREST_RATES = (0.875, 0.25, 0.0625)
+_RATES = {"latest": 0.875, "recent": 0.25, "lasting": 0.0625}
 
 
 def _unpack_vectors(items: ItemArray) -> Vector:
@@ -24,58 +26,68 @@ def _unpack_vectors(items: ItemArray) -> Vector:
 
 def _compute_kernels(items: ItemArray, vectors: Vector, event: np.void) -> dict[str, Vector]:
     item = event["item"]
-    kernels = {name: 1.0 * (items[name] == item[name]) * (item[name] != 0) for name in _INTEREST_KERNELS[:3]}
-    kernels["similarity"] = vectors @ _unpack_vectors(np.array([item]))[0] * event["has_vector"]
-    kernels["high_similarity"] = np.square(np.square(np.maximum(kernels["similarity"], 0)))
-    distances = np.abs(items["price_bucket"].astype(int) - int(item["price_bucket"]))
+    price_distances = np.abs(items["price_bucket"].astype(int) - int(item["price_bucket"]))
     is_price_known = (items["price_bucket"] != 0) & (item["price_bucket"] != 0)
-    kernels["price"] = np.maximum(1 - distances / 8, 0) * is_price_known
-    return kernels
+    return {
+        **{
+            name: 1.0 * (items[name] == item[name]) * (item[name] != 0)
+            for name in ("category", "department", "brand")
+        },
+        "similarity": vectors @ _unpack_vectors(np.array([item]))[0] * event["has_vector"],
+        "price": np.maximum(1 - price_distances / 8, 0) * is_price_known,
+    }
 
 
-def _compute_attention_features(
-    items: ItemArray, events: EventArray, kernel_names: Sequence[str], rates: Sequence[float]
-) -> list[Vector]:
-    vectors = _unpack_vectors(items)
-    averages: dict[str, Vector] = defaultdict(lambda: np.zeros((len(rates), len(items))))
+def _compute_attention_features(items: ItemArray, events: EventArray, infix: str) -> dict[str, Vector]:
+    vectors, rates = _unpack_vectors(items), np.array(list(_RATES.values()))[:, None]
+    averages: dict[str, Vector] = defaultdict(lambda: np.zeros((len(_RATES), len(items))))
     for event in events:
-        steps = np.array(rates)[:, None] * (float(event["strength"]) or 1.0)  # A skip has the strength 1.
-        kernels = _compute_kernels(items, vectors, event)
-        for name in kernel_names:
-            averages[name] += steps * (kernels[name] - averages[name])
-    return [average for name in kernel_names for average in averages[name]]
+        steps = rates * (float(event["strength"]) or 1.0)  # A skip has the strength 1.
+        for name, kernel in _compute_kernels(items, vectors, event).items():
+            averages[name] += steps * (kernel - averages[name])
+    return {
+        f"{rate_name}{infix}{name}": average
+        for name in ("category", "department", "brand", "similarity", "price")
+        for rate_name, average in zip(_RATES, averages[name], strict=True)
+    }
 
 
-def _compute_latest_features(items: ItemArray, interests: EventArray) -> list[Vector]:
-    if not len(interests):
-        return [np.zeros(len(items))] * 5
-    offsets = items["item_number"].astype(np.int64) - int(interests[-1]["item"]["item_number"])
-    kernels = [
-        np.maximum(1 - (distances - 1) / width, 0) * (distances > 0)
-        for distances, width in ((offsets, 4), (offsets, 32), (-offsets, 32), (np.abs(offsets), 512))
-    ]
-    kernels.append(_compute_kernels(items, _unpack_vectors(items), interests[-1])["high_similarity"])
-    return [float(interests[-1]["strength"]) * kernel for kernel in kernels]
+def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -> dict[str, Vector]:
+    newest = interests[-1] if len(interests) else np.zeros(1, interests.dtype)[0]  # Its strength is 0.
+    offsets = items["item_number"].astype(np.int64) - int(newest["item"]["item_number"])
+    similarities = _compute_kernels(items, _unpack_vectors(items), newest)["similarity"]
+    kernels = {"high_similarity": np.maximum(similarities, 0) ** 4}
+    for name, distances, width in (
+        ("following", offsets, 4),
+        ("following", offsets, 32),
+        ("preceding", -offsets, 32),
+        ("nearby", np.abs(offsets), 512),
+    ):
+        kernels[f"{name}_{width}"] = np.maximum(1 - (distances - 1) / width, 0) * (distances > 0)
+    return {name: float(newest["strength"]) * kernel for name, kernel in kernels.items()}
 
 
 def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     items, history = np.frombuffer(sample.items, ITEM_DTYPE), decode_history(sample.history)
     popularity = items["popularity"].astype(np.float64)
-    features = [
-        popularity / 32,
-        (np.frombuffer(sample.server_scores, "<i4") - popularity) / 32,
-        np.zeros(len(items)),
-        np.isin(items["item_number"], history.interests["item"]["item_number"]),
-        *_compute_latest_features(items, history.interests),
-        *_compute_attention_features(items, history.interests, _INTEREST_KERNELS, _INTEREST_RATES),
-        *_compute_attention_features(items, history.skips, _INTEREST_KERNELS[:4], _INTEREST_RATES[1:]),
-    ]
-    biases = weights[len(features) :]
-    return np.asarray(weights[: len(features)] @ np.array(features) + biases[items["category"] % 128] / 4)
+    features = {
+        "popularity": popularity / 32,
+        "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 32,
+        "position": np.zeros(len(items)),
+        "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
+        **_compute_newest_interest_features(items, history.interests),
+        **_compute_attention_features(items, history.interests, "_"),
+        **_compute_attention_features(items, history.skips, "_skipped_"),
+    }
+    feature_weights, biases = np.split(weights, [len(FEATURE_SPECS)])
+    feature_scores = feature_weights @ np.array([features[spec.name] for spec in FEATURE_SPECS])
+    return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 4)
 
 
 def is_order_reproduced(weights: Vector, sample: RankSample) -> bool:
     """Return whether each selected tile had the best score, after the diversity penalty, at its turn."""
+    if len(weights) != WEIGHT_COUNT:
+        return False
     scores = compute_scores(weights, sample)
     categories = np.frombuffer(sample.items, ITEM_DTYPE)["category"]
     displayed_categories = list(sample.displayed_categories)

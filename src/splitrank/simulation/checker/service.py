@@ -51,7 +51,10 @@ class ServiceMeter:
         latency = timer.add_attempt(exchange)
         if is_usable and not exchange.is_network_fault:
             device.sync_timer = None
-            self._add_slate_latency(timer.start_time, latency)
+            # Time lost in the access network does not move the request to an earlier window.
+            self._add_slate_latency(
+                timer.start_time if timer.has_server_failure else exchange.intended_time, latency
+            )
             self._get_window(exchange.end_time).slate_count += has_groups
             if self.is_measured(exchange.end_time):
                 self._summary.counts.slate_count += has_groups
