@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test lint etcd
+.PHONY: install demo test test-typescript lint etcd
 
 install: .venv/installed
 
@@ -10,6 +10,9 @@ demo: .venv/installed
 
 test: .venv/installed-dev etcd
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
+
+test-typescript:
+	cd sdk/typescript && npm ci --no-audit --no-fund && npm test
 
 lint: .venv/installed-dev
 	.venv/bin/ruff check .
