@@ -166,7 +166,7 @@ class Installation:
         if link.rng.random() < workload.misbehaviour.app_kill_fraction:
             # A sync is three operations, the end of the session two, and an upload three.
             sync_count = 1 + int((end_time - now) / compute_sync_interval(workload))
-            self.storage.remaining_operation_count = link.rng.randint(1, 3 * sync_count + 5)
+            self.storage.remaining_operation_count = link.rng.randint(1, 3 * max(sync_count, 0) + 5)
             self.storage.on_kill = self._restart_app
         if _TUNNEL not in self._offline_causes:
             is_offline = link.rng.random() < workload.connectivity.offline_fraction
