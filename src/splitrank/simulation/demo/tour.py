@@ -164,8 +164,8 @@ async def run_demo(
         narrator.print_scene(await phone.play_offline())
         narrator.print_heading("3. A fleet trains the shared model, and no tap leaves a phone")
         console.print(
-            f"  {workload.population.scrolling_count} phones scroll at a time for {workload.run.duration_s:g} s, at "
-            f"{workload.run.time_scale:g}x speed. "
+            f"  {workload.population.scrolling_count} phones scroll for {workload.run.duration_s:g} s, "
+            f"at {workload.run.time_scale:g}x speed. "
             "2% of responses are lost, and 2% of uploads sent again.\n"
         )
         with show_progress() as report_progress:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -125,9 +126,11 @@ class ServerFaults:
         if target == "all":
             return machines
         machines = [machine for machine in machines if not machine.fault_count] or machines
-        return [
-            max(machines, key=_measure_cpu_seconds) if target == "busiest" else self._rng.choice(machines)
-        ]
+        if target == "busiest":
+            return [max(machines, key=_measure_cpu_seconds)]
+        # Random without replacement, so that successive faults strike each machine in turn.
+        counts = Counter(name for record in self.records for name in record.node_names)
+        return [min(machines, key=lambda machine: (counts[machine.node.config.name], self._rng.random()))]
 
     async def inject(self, event: TimelineEvent) -> None:
         """Apply `event` now, and return once it is repaired. Without `duration_s`, it lasts until the drain.
