@@ -1,7 +1,7 @@
 """Uploads through HTTP, the aggregators and three etcd members into a published version.
 
 python -m benchmarks.uploads --rate 12000
-python -m benchmarks.uploads --rate 55000 --workers 2 --scrolling 60000
+python -m benchmarks.uploads --rate 55000 --cores 3 --workers 2 --scrolling 60000
 python -m benchmarks.uploads --rate 2000 --pause-node
 """
 
@@ -26,6 +26,7 @@ from benchmarks.serving.load import LoadPlan, run_load
 from benchmarks.serving.saturation import get_free_port
 from benchmarks.upload_load import UploadPlan, UploadResult, run_upload_load
 from splitrank.aggregation.audit import audit_version
+from splitrank.aggregation.records import read_latest_record
 from splitrank.aggregation.versions import VersionFollower
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import Operator, open_operator
@@ -127,15 +128,17 @@ async def measure_uploads(
             await asyncio.sleep(start_time + seconds + 0.3 - time.time())
             await operator.publish()
             cpu_seconds = get_cpu_seconds_by_role(cluster) - cpu_seconds_before
+            upload_count = sum((await read_latest_record(operator.stores.control)).upload_counts)
             result, *others = await asyncio.gather(*futures)
             slates = await slate_future if slate_future else None
         for other in others:
             result.merge(other)
         await operator.publish()
         await verify_outcomes(operator, result)
-    upload_count = result.position_counts.total()
+    batch_count = len({(position.shard, position.batch_sequence) for position in result.position_counts})
     report = {
         "upload_count": upload_count,
+        "appends_per_second": round(batch_count / seconds, 1),
         "uploads_per_cpu_second": round(upload_count / cpu_seconds.total()),
         "cpu_us_per_upload": {
             role: round(1e6 * used / upload_count, 1) for role, used in cpu_seconds.items()

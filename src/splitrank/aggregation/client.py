@@ -3,13 +3,15 @@
 import asyncio
 import time
 from collections import deque
-from typing import NamedTuple
+
+import msgspec
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.routing import ShardRoute
 from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Verdict
+from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
 from splitrank.protocol.receipts import LogPosition, sign_receipt
@@ -43,7 +45,7 @@ _ACKNOWLEDGMENTS = frozenset({Verdict.ACCEPTED, Verdict.DUPLICATE})
 _PROVISIONAL_REFUSALS = frozenset({Verdict.RATE_LIMITED, Verdict.STORE_FULL, Verdict.UNKNOWN_VERSION})
 
 
-class _QueuedUpload(NamedTuple):
+class _QueuedUpload(msgspec.Struct, gc=False):
     device_id: bytes
     request: UploadRequest
     receipt: asyncio.Future[bytes]
@@ -58,10 +60,14 @@ def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry
 class _ShardSender:
     """Keeps one request in flight. Uploads that arrive meanwhile form the next one."""
 
-    def __init__(self, route: ShardRoute, receipt_key: bytes, quota_retry_ms: int) -> None:
+    def __init__(self, settings: AggregationConfig, route: ShardRoute, receipt_key: bytes) -> None:
+        self._interval_seconds = settings.commit_interval_seconds
+        self._phase_seconds = self._interval_seconds * route.shard / settings.shard_count
+        self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
         self._receipt_key = receipt_key
-        self._quota_retry_ms = quota_retry_ms
+        # On the device's clock, which is scaled like the publication interval.
+        self._quota_retry_ms = int(min(settings.min_publish_interval_seconds, 3600) * 1000)
         self._queue: deque[_QueuedUpload] = deque()
         self._queued_bytes = 0
         self._batch: list[_QueuedUpload] = []
@@ -70,7 +76,7 @@ class _ShardSender:
     def queue_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
             raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _RETRY_AFTER_MS)
-        receipt: asyncio.Future[bytes] = asyncio.Future()
+        receipt: asyncio.Future[bytes] = self._loop.create_future()
         self._queue.append(_QueuedUpload(device_id, request, receipt, time.monotonic()))
         self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
         if self._task is None or self._task.done():
@@ -86,13 +92,27 @@ class _ShardSender:
             byte_count += upload_bytes
             self._queued_bytes -= upload_bytes
 
+    async def _wait_for_send_time(self) -> None:
+        """Wait for the shard's first send time after the oldest upload arrived.
+
+        All gateways send at the same multiples of the interval on the wall clock, so one append serves them
+        all. A wrong clock only causes extra appends. See journal/upload-batching.md.
+        """
+        # Timers can fire early. The margin keeps an upload that just missed a batch from being sent alone.
+        age_seconds = time.monotonic() - self._queue[0].queued_at - self._interval_seconds / 50
+        wait_seconds = (self._phase_seconds - (time.time() - age_seconds)) % self._interval_seconds
+        await asyncio.sleep(wait_seconds - age_seconds)
+
     async def _send_queue(self) -> None:
         while self._queue or self._batch:
-            resent_count = len(self._batch)
+            if not (resent_count := len(self._batch)):
+                await self._wait_for_send_time()
             self._fill_batch()
             rows = [
-                ROW_STRUCT.pack(device_id, request.upload_id, request.base_version, request.kind)
-                for device_id, request, _, _ in self._batch
+                ROW_STRUCT.pack(
+                    each.device_id, each.request.upload_id, each.request.base_version, each.request.kind
+                )
+                for each in self._batch
             ]
             table = UploadTable(b"".join(rows), [upload.request.payload for upload in self._batch])
             reply = await self._route.send_uploads(table)
@@ -149,10 +169,8 @@ class UploadClient:
         secret_files = SecretFiles(config.secrets_directory)
         context = create_mutual_tls_context(secret_files, is_server=False)
         receipt_key = read_secret(secret_files.receipt_key)
-        # On the device's clock, which is scaled like the publication interval.
-        quota_retry_ms = int(min(config.aggregation.min_publish_interval_seconds, 3600) * 1000)
         self._senders = [
-            _ShardSender(ShardRoute(config, shard, context), receipt_key, quota_retry_ms)
+            _ShardSender(config.aggregation, ShardRoute(config, shard, context), receipt_key)
             for shard in range(config.aggregation.shard_count)
         ]
 

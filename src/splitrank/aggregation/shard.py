@@ -42,8 +42,8 @@ MAX_STORE_USAGE = 0.7
 _MAX_BATCH_BYTES = 384 << 10
 _SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit in one commit.
 _MAX_QUEUED_REQUEST_COUNT = 1024
-_FOLLOW_INTERVAL_SECONDS = 1.0
-_USAGE_INTERVAL_SECONDS = 2.0
+_FOLLOW_INTERVAL_SECONDS = 2.0
+_USAGE_INTERVAL_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.1
 _NO_UPLOADS = UploadTable(b"", [])
 
@@ -110,7 +110,9 @@ class ShardAggregator:
                 async with asyncio.timeout(_FOLLOW_INTERVAL_SECONDS):
                     await self._has_requests.wait()
         if sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
-            await asyncio.sleep(self._appended_at + self._settings.commit_interval_seconds - time.monotonic())
+            # Gateways send at the same instant. The second term bounds the rate of appends for late ones.
+            interval = self._settings.commit_interval_seconds
+            await asyncio.sleep(max(interval / 10, self._appended_at + interval / 4 - time.monotonic()))
 
     def _take_requests(self) -> list[_Request]:
         requests, byte_count = [], 0
@@ -212,7 +214,7 @@ class ShardAggregator:
                 policy.head, uploads.select_rows(judgment.verdicts == Verdict.ACCEPTED)
             ):
                 return self._send_replies(requests, judgment)
-            # The loser retries at once while the winner waits out its commit interval, so neither starves.
+            # The loser retries at once while the winner waits for its next requests, so neither starves.
             metrics.APPEND_CONFLICTS.inc()
             await self._catch_up()
         if (next_head := self._plan_head(self._get_latest_record())) != self._head:

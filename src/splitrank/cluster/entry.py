@@ -4,6 +4,7 @@ Each role imports only its own modules, which keeps start-up time and memory low
 """
 
 import contextlib
+import gc
 import logging
 import sys
 from pathlib import Path
@@ -45,6 +46,8 @@ def main() -> None:
     role, config_path = Role(sys.argv[1]), Path(sys.argv[2])
     config = load_node_config(config_path)
     configure_logging(node_name=config.name, role=role)
+    # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
+    gc.set_threshold(50_000)
     try:
         uvloop.run(run_until_terminated(_run_role(role, config, config_path), watch_parent=True))
     except Exception as error:

@@ -15,8 +15,8 @@ class AggregationConfig(Section, frozen=True):
     staleness_limit_seconds: PositiveFloat = 86400.0
     max_pending_uploads_per_device: PositiveInt = 4  # Acknowledged and not yet folded; so also per version.
     max_daily_uploads_per_device: PositiveInt = 16  # Within `staleness_limit_seconds`.
-    # The least wall time between two appends to one shard. An acknowledgment takes up to twice as long.
-    commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.08
+    # Wall time between appends to one shard, and so the longest wait of an upload for its append.
+    commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.15
     # "gaussian" is the usual baseline. It needs about ten times as many uploads for the same model quality,
     # so select it only for a comparison or where a policy requires it; see journal/upload-log.md.
     mechanism: Literal["codebook", "gaussian"] = "codebook"

@@ -72,5 +72,6 @@ def sum_codewords(
     uploads: Sequence[tuple[bytes, bytes]], base_version: int, dimension: int
 ) -> NDArray[np.int64]:
     rows = [(device_id, payload[0] >> 1) for device_id, payload in uploads]
-    signs = np.array([1 - 2 * (payload[0] & 1) for _, payload in uploads], np.int64)
-    return np.asarray(signs @ _generate_rows(rows, base_version, dimension), np.int64)
+    signs = np.array([1 - 2 * (payload[0] & 1) for _, payload in uploads], np.int8)
+    codewords = _generate_rows(rows, base_version, dimension) * signs[:, None]
+    return np.asarray(codewords.sum(axis=0, dtype=np.int64))
