@@ -235,5 +235,5 @@ def record_run(history_path, privacy=DEFAULT_PRIVACY, device_count=6):
     run_sessions()
     cluster.fold()
     checker.summarize(cluster.manifests)
-    settings, *records = read_history(history_path)
+    settings, *records, _ = read_history(history_path)
     return RecordedRun(settings, records, cluster.manifests)

@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from splitrank.cli import catalog, cluster, demo, evaluate, simulate, status, store, tokens, versions
+from splitrank.cli import catalog, cluster, demo, evaluate, history, simulate, status, store, tokens, versions
 from splitrank.cli.common import error_console
 from splitrank.errors import SplitRankError
 
@@ -16,7 +16,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (demo, cluster, status, catalog, tokens, versions, store, evaluate, simulate):
+for module in (demo, cluster, status, catalog, tokens, versions, store, evaluate, simulate, history):
     app.add_typer(module.app)
 
 

@@ -161,6 +161,15 @@ def test_inclusion_counts_only_uploads_that_devices_delivered():
     assert (metrics["upload_included_fraction"], metrics["late_included_fraction"]) == (0.5, 1.0)
 
 
+def test_versions_that_precede_the_run_are_not_held_against_it():
+    scenario = Scenario()
+    earlier_upload = UploadRequest(parse_token(create_token(9)), bytes(16), 1, UploadKind.DELTA, b"\1")
+    scenario.cluster.answer(UPLOADS_PATH, encode_frame(earlier_upload))
+    scenario.fold(-50.0)
+    scenario.sync(scenario.add_device(), 1.0, 1.1, scenario.cluster.answer(SYNC_PATH, scenario.sync_request))
+    assert scenario.get_metrics()["safety_violation_count"] == 0
+
+
 def test_daily_epsilon_is_the_worst_sliding_day(run):
     assert run.evaluate().metrics["upload_epsilon"] == 4
     assert run.evaluate().metrics["device_daily_epsilon"] == 24

@@ -202,6 +202,17 @@ def test_upload_without_an_answer_may_be_counted_once(run):
     assert list_failed_checks(run) == {"U3"}
 
 
+def test_restore_counts_what_the_backup_holds_and_loses_later_receipts(run):
+    last = run.manifests.pop()
+    run.manifests.append(
+        replace(last, kind=VersionKind.RESTORE, epoch=50, model=replace(last.model, version=50))
+    )
+    assert list_failed_checks(run) == set()
+    backup_ends = run.manifests[-2].log_ends
+    run.manifests[-1] = replace(run.manifests[-1], log_ends=backup_ends, tallies=())
+    assert run.evaluate().details["lost_in_restore_upload_count"] == 6
+
+
 def test_u4_identifier_reused(run):
     run.records.append(run.records[find_index(run, Train)])
     assert list_failed_checks(run) == {"U4"}

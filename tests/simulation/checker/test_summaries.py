@@ -1,3 +1,4 @@
+import json
 import math
 
 import numpy as np
@@ -5,10 +6,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from splitrank.cli.main import app
 from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.checker.history_file import HistoryWriter
-from splitrank.simulation.checker.part import load_history
+from splitrank.simulation.checker.part import summarize_history
 from splitrank.simulation.checker.summary import CheckerError, decode_summary, encode_summary, merge_summaries
 from splitrank.simulation.checker.verdict import evaluate_run
 
@@ -17,7 +20,7 @@ def write_history(path, run):
     writer = HistoryWriter(path, run.settings)
     for record in run.records:
         writer.write_record(record)
-    writer.close()
+    writer.finish(run.manifests)
 
 
 @settings(max_examples=4, deadline=None)
@@ -59,8 +62,19 @@ def test_damaged_summary_is_refused(run, damage):
 
 def test_history_file_gives_the_same_verdict(run, tmp_path):
     write_history(tmp_path / "history.bin", run)
-    summary = load_history(tmp_path / "history.bin").summarize(run.manifests)
-    assert evaluate_run([summary], run.manifests) == run.evaluate()
+    summary, manifests = summarize_history(tmp_path / "history.bin")
+    assert evaluate_run([summary], manifests) == run.evaluate()
+
+
+def test_check_command_fails_on_a_violation_in_a_saved_history(run, tmp_path):
+    write_history(tmp_path / "part-0.history", run)
+    result = CliRunner().invoke(app, ["check-history", str(tmp_path), "--json"])
+    assert (result.exit_code, json.loads(result.stdout)["checks"]["U2"]["status"]) == (0, "passed")
+    run.manifests.pop()
+    write_history(tmp_path / "part-0.history", run)
+    result = CliRunner().invoke(app, ["check-history", str(tmp_path)])
+    assert result.exit_code == 1
+    assert "is in no published version" in result.stdout
 
 
 @pytest.mark.parametrize("damage", [lambda content: content[:-3], lambda content: content[1:]])
@@ -69,7 +83,7 @@ def test_damaged_history_file_is_refused(run, tmp_path, damage):
     write_history(path, run)
     path.write_bytes(damage(path.read_bytes()))
     with pytest.raises(CheckerError, match=r"history\.bin"):
-        load_history(path)
+        summarize_history(path)
 
 
 @given(

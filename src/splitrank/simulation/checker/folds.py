@@ -20,8 +20,11 @@ def check_folds(summary: PartSummary, manifests: Mapping[int, Manifest]) -> Coun
     """Return how many versions were recomputed, and how many held an upload of unknown fate and were not."""
     version_counts = Counter(recomputed_version_count=0, unverifiable_version_count=0)
     indeterminate_counts = Counter(summary.indeterminate_counts)
+    first_version = min(summary.announced_versions, default=0)
     for version, manifest in manifests.items():
         contributions = summary.contributions.get(version, {})
+        if version <= first_version and not contributions:
+            continue  # Published before the run, from uploads that its history does not hold.
         tallies = {tally.base_version: tally for tally in manifest.tallies}
         agreements = [
             _check_tally(

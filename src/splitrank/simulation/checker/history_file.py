@@ -1,17 +1,20 @@
-"""History files: a format marker, then length-prefixed MessagePack records, the first a RunSettings."""
+"""History files: a format marker, then size-prefixed MessagePack records, RunSettings to Publications."""
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
-from splitrank.simulation.checker.records import AnyRecord, RunSettings
+from splitrank.protocol.versions import Manifest
+from splitrank.simulation.checker.records import AnyRecord, Publications, RunSettings
 from splitrank.simulation.checker.summary import CheckerError
 
 _MARKER = b"splitrank history 1\n"
 _LENGTH = struct.Struct("<I")
 _MAX_RECORD_BYTES = 1 << 26
+
+_FileRecord = RunSettings | AnyRecord | Publications
 
 
 class HistoryWriter:
@@ -21,16 +24,17 @@ class HistoryWriter:
         self._file.write(_MARKER)
         self.write_record(settings)
 
-    def write_record(self, record: AnyRecord | RunSettings) -> None:
+    def write_record(self, record: _FileRecord) -> None:
         encoded = self._encoder.encode(record)
         self._file.write(_LENGTH.pack(len(encoded)) + encoded)
 
-    def close(self) -> None:
+    def finish(self, manifests: Iterable[Manifest]) -> None:
+        self.write_record(Publications(list(manifests)))
         self._file.close()
 
 
-def read_history(path: Path) -> Iterator[AnyRecord | RunSettings]:
-    decoder = msgspec.msgpack.Decoder(AnyRecord | RunSettings)
+def read_history(path: Path) -> Iterator[_FileRecord]:
+    decoder = msgspec.msgpack.Decoder(_FileRecord)
     with path.open("rb") as file:
         if (marker := file.read(len(_MARKER))) != _MARKER:
             raise CheckerError(f"{path}: a history file starts with {_MARKER!r}, got {marker!r}")

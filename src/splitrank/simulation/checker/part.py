@@ -76,10 +76,10 @@ class PartChecker:
 
     def summarize(self, manifests: Iterable[Manifest]) -> PartSummary:
         """End the history. `manifests` are all versions, fetched after the last publication."""
-        if self._writer is not None:
-            self._writer.close()
         summary, end_time = self.summary, self.summary.settings.end_time
         lineage = Lineage(manifests, self._observation_times)
+        if self._writer is not None:
+            self._writer.finish(lineage.manifests.values())
         for device in self.devices.values():
             self._meter.end_holding(device, end_time, 0)
             self._meter.end_session(device, end_time)
@@ -260,15 +260,20 @@ class PartChecker:
                 self._rank_samples[self._random.randrange(MAX_RANK_SAMPLE_COUNT)] = (rank, sample)
 
 
-def load_history(path: Path) -> PartChecker:
-    """Return a checker that has consumed the history file at `path`."""
+def summarize_history(path: Path) -> tuple[PartSummary, list[Manifest]]:
+    """Check the history file at `path`. Return its summary and its manifests."""
     history = read_history(path)
     settings = next(history, None)
-    if not isinstance(settings, records.RunSettings):
-        raise CheckerError(f"{path}: the first record must be RunSettings")
-    checker = PartChecker(settings)
-    for record in history:
-        if isinstance(record, records.RunSettings):
-            raise CheckerError(f"{path}: a history has one RunSettings record")
-        checker.record(record)
-    return checker
+    if isinstance(settings, records.RunSettings):
+        checker = PartChecker(settings)
+        for record in history:
+            if isinstance(record, records.Publications):
+                return checker.summarize(record.manifests), record.manifests
+            if isinstance(record, records.RunSettings):
+                break
+            if not isinstance(record, records.Registration | records.ItemRemoval) and (
+                record.device not in checker.devices
+            ):
+                raise CheckerError(f"{path}: device {record.device} has a record before its registration")
+            checker.record(record)
+    raise CheckerError(f"{path}: the history is incomplete; its run did not finish the drain")

@@ -10,6 +10,8 @@ from enum import IntEnum
 
 import msgspec
 
+from splitrank.protocol.versions import Manifest
+
 
 class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
     """The base of all records. A history file stores each as a MessagePack array."""
@@ -151,6 +153,12 @@ class ItemRemoval(Record):
 
 
 AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | QueueSnapshot | ItemRemoval
+
+
+class Publications(Record):
+    """The last record of a history file: every manifest, as the gateways served it after the drain."""
+
+    manifests: list[Manifest]
 
 
 class Disturbance(Record):

@@ -12,16 +12,17 @@ from splitrank.simulation.checker.lineage import Lineage
 from splitrank.simulation.checker.records import Exchange
 from splitrank.simulation.checker.summary import PartSummary, Window
 
-_WINDOW_STEPS_PER_E_FOLD = 20
+_COARSE_LATENCY_SECONDS = 0.02
 _MIN_WINDOW_LATENCY_SECONDS = 0.001
 
 
 def _round_up(latency: float) -> float:
-    """Round to 5% steps, which keeps the windows of a thousand parts small."""
+    """Round to steps of 5%, or of 22% for short latencies, so that a thousand parts' windows stay small."""
     if latency == math.inf:
         return latency
-    step = math.ceil(math.log(max(latency, _MIN_WINDOW_LATENCY_SECONDS)) * _WINDOW_STEPS_PER_E_FOLD)
-    return math.exp(step / _WINDOW_STEPS_PER_E_FOLD - 1e-9)
+    steps_per_e_fold = 5 if latency < _COARSE_LATENCY_SECONDS else 20
+    step = math.ceil(math.log(max(latency, _MIN_WINDOW_LATENCY_SECONDS)) * steps_per_e_fold)
+    return math.exp(step / steps_per_e_fold - 1e-9)
 
 
 class ServiceMeter:
