@@ -66,7 +66,9 @@ class QualityMeter:
         total = 0.0
         for features, bias_indexes, penalties, tap_probabilities in self._states:
             costs = penalties - compute_scores(weights, features, bias_indexes)
-            total += tap_probabilities[np.argpartition(costs, VIEWPORT_TILE_COUNT)[:VIEWPORT_TILE_COUNT]].mean()
+            total += tap_probabilities[
+                np.argpartition(costs, VIEWPORT_TILE_COUNT)[:VIEWPORT_TILE_COUNT]
+            ].mean()
         return total / len(self._states)
 
 
@@ -92,8 +94,12 @@ def record_users(
         random = create_random(shop.seed, "recording", user_index)
         history, slate_count = History(), 0
         for session_index in range(SESSIONS_PER_USER):
-            shopper = ShopperSession(shop.preferences, user_index, session_index, is_late_cohort=is_late_cohort)
-            step_rate = draw_log_normal(random, knobs.tiles_per_sim_s, knobs.tile_rate_sigma) / VIEWPORT_TILE_COUNT
+            shopper = ShopperSession(
+                shop.preferences, user_index, session_index, is_late_cohort=is_late_cohort
+            )
+            step_rate = (
+                draw_log_normal(random, knobs.tiles_per_sim_s, knobs.tile_rate_sigma) / VIEWPORT_TILE_COUNT
+            )
             seconds = draw_log_normal(random, knobs.session_median_sim_s, knobs.session_sigma)
             first_history, events, displayed, categories = history, join_events(), [], []
             for step in range(math.ceil(seconds * step_rate)):
@@ -124,5 +130,7 @@ def record_users(
                     for position, (tile, reaction) in enumerate(zip(tiles, reactions, strict=True))
                 ))  # fmt: skip
                 history, events = history.add_events(viewport), join_events(events, viewport)
-            recording.examples.append(build_examples(Session(history=first_history, events=events, slate=pool)))
+            recording.examples.append(
+                build_examples(Session(history=first_history, events=events, slate=pool))
+            )
     return recording

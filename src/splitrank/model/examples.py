@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from splitrank.model.features import (
     POSITION_FEATURE_INDEX,
+    POSITION_SCALE,
     Candidates,
     FloatArray,
     compute_bias_indexes,
@@ -98,7 +99,7 @@ def _build_impression_examples(history: History, events: EventArray) -> Examples
     labels = (is_same_item * events["strength"]).max(axis=-1) * (indexes >= 0)
     candidates = prepare_candidates(tiles["item"], tiles["server_score"])
     features = compute_features(candidates, *gather_histories(history, events, indexes[:, 0]))
-    features[:, POSITION_FEATURE_INDEX] = -np.log1p(tiles["position"].astype(np.float32))
+    features[:, POSITION_FEATURE_INDEX] = -POSITION_SCALE * np.log1p(tiles["position"].astype(np.float32))
     return Examples(features, compute_bias_indexes(candidates), labels, indexes >= 0)
 
 

@@ -17,8 +17,10 @@ FloatArray = NDArray[np.float32]
 POSITION_FEATURE_INDEX = 2  # Zero when ranking; training sets it to absorb position bias.
 DIRECT_FEATURE_COUNT = 9
 SKIP_FEATURE_COUNT = 8
-SERVER_SCORE_UNIT = 32
-CATEGORY_BIAS_SCALE = 0.25  # Below 1, so that privacy noise on the many rarely used biases costs little.
+# The scales give the features similar curvature, so that one step size and one noise level suit them all.
+SERVER_SCORE_UNIT = 128
+POSITION_SCALE = 0.25
+CATEGORY_BIAS_SCALE = 0.5
 _PRICE_RADIUS = 8
 INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
 _SKIP_RATES = np.array([[0.25], [0.0625]], np.float32)  # Recent, lasting.
@@ -82,7 +84,9 @@ def unpack_event_vectors(events: EventArray) -> FloatArray:
     return vectors
 
 
-def _attend_to_attributes(candidates: Candidates, events: EventArray, attention: FloatArray) -> list[FloatArray]:
+def _attend_to_attributes(
+    candidates: Candidates, events: EventArray, attention: FloatArray
+) -> list[FloatArray]:
     """Return the category, department, brand and similarity features."""
     features = []
     for name, column in candidates.get_attributes().items():

@@ -5,7 +5,21 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.features import (CATEGORY_BIAS_SCALE, DIRECT_FEATURE_COUNT, INTEREST_RATES, PRICE_KERNEL, SKIP_FEATURE_COUNT, Candidates, FloatArray, compute_attention, compute_bias_indexes, compute_direct_features, compute_skip_attention, prepare_candidates, unpack_event_vectors)
+from splitrank.model.features import (
+    CATEGORY_BIAS_SCALE,
+    DIRECT_FEATURE_COUNT,
+    INTEREST_RATES,
+    PRICE_KERNEL,
+    SKIP_FEATURE_COUNT,
+    Candidates,
+    FloatArray,
+    compute_attention,
+    compute_bias_indexes,
+    compute_direct_features,
+    compute_skip_attention,
+    prepare_candidates,
+    unpack_event_vectors,
+)
 from splitrank.model.history import History, join_events
 from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.items import ItemArray
@@ -26,7 +40,9 @@ def score_candidates(weights: Weights, candidates: Candidates, history: History)
     # One row for each kernel: category, department, brand, similarity and, for interests only, price.
     interest_weights = weights[DIRECT_FEATURE_COUNT:first_skip_index].reshape(5, -1)
     interest_coefficients = interest_weights @ compute_attention(interests["strength"], INTEREST_RATES)
-    skip_coefficients = weights[first_skip_index:FEATURE_COUNT].reshape(4, -1) @ compute_skip_attention(len(skips))
+    skip_coefficients = weights[first_skip_index:FEATURE_COUNT].reshape(4, -1) @ compute_skip_attention(
+        len(skips)
+    )
     coefficients = np.concatenate([interest_coefficients[:4], skip_coefficients], axis=1)
     events = join_events(interests, skips)
     for (name, column), row in zip(candidates.get_attributes().items(), coefficients, strict=False):
@@ -34,7 +50,9 @@ def score_candidates(weights: Weights, candidates: Candidates, history: History)
         totals[0] = 0
         scores += totals.take(column)
     scores += candidates.vectors @ (coefficients[3] @ unpack_event_vectors(events))
-    scores += (interest_coefficients[4] @ PRICE_KERNEL[interests["item"]["price_bucket"]]).take(candidates.prices)
+    scores += (interest_coefficients[4] @ PRICE_KERNEL[interests["item"]["price_bucket"]]).take(
+        candidates.prices
+    )
     return np.asarray(scores)
 
 
@@ -45,7 +63,9 @@ def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
 
 def compute_diversity_penalties(candidates: Candidates, displayed_categories: Sequence[int]) -> FloatArray:
     """The penalty grows with the square of a category's count among the last DIVERSITY_WINDOW tiles."""
-    window = np.array([category for category in displayed_categories[-DIVERSITY_WINDOW:] if category], np.uint16)
+    window = np.array(
+        [category for category in displayed_categories[-DIVERSITY_WINDOW:] if category], np.uint16
+    )
     repeat_counts = (window[:, None] == candidates.categories).sum(axis=0, dtype=np.uint8)
     return np.asarray(np.float32(DIVERSITY_PENALTY) * repeat_counts**2)
 

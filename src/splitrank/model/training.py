@@ -16,7 +16,7 @@ from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 
 __all__ = ["MAX_SESSION_EVENT_COUNT", "Session", "compare_models", "train_session"]
 
-DAMPING = 1.0
+DAMPING = 4.0
 
 
 class Derivatives(NamedTuple):
@@ -47,21 +47,23 @@ def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
     return Derivatives(gradient, curvature.sum(axis=0, dtype=np.float64), bias_curvature[FEATURE_COUNT:])
 
 
-def compute_newton_step(derivatives: Derivatives, damping: float) -> NDArray[np.float64]:
-    gradient, feature_curvature, bias_curvature = derivatives
+def train_examples(weights: Weights, examples: Examples) -> NDArray[np.float64]:
+    gradient, feature_curvature, bias_curvature = compute_derivatives(weights, examples)
     feature_step = np.linalg.solve(
-        feature_curvature + damping * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT]
+        feature_curvature + DAMPING * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT]
     )
-    return np.concatenate([feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + damping)])
+    return np.concatenate([feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + DAMPING)])
 
 
 def train_session(weights: Weights, session: Session) -> NDArray[np.float64]:
     """Return the unclipped weight delta for `session`: one damped Newton step. Zero without an example."""
-    return compute_newton_step(compute_derivatives(weights, build_examples(session)), DAMPING)
+    return train_examples(weights, build_examples(session))
 
 
-def _compute_dcg(weights: Weights, examples: Examples) -> float:
-    order = np.argsort(-_score_examples(weights, examples), axis=-1, kind="stable")
+def compute_dcg(weights: Weights, examples: Examples) -> float:
+    ranking_weights = weights.copy()
+    ranking_weights[POSITION_FEATURE_INDEX] = 0
+    order = np.argsort(-_score_examples(ranking_weights, examples), axis=-1, kind="stable")
     discounts = 1 / np.log2(2 + np.arange(order.shape[-1]))
     return float((np.take_along_axis(examples.labels, order, axis=-1) @ discounts).sum())
 
@@ -69,5 +71,4 @@ def _compute_dcg(weights: Weights, examples: Examples) -> float:
 def compare_models(weights: Weights, reference_weights: Weights, session: Session) -> float:
     """Return the discounted cumulative gain of `weights` on `session` minus that of `reference_weights`."""
     examples = build_examples(session)
-    examples.features[:, POSITION_FEATURE_INDEX] = 0
-    return _compute_dcg(weights, examples) - _compute_dcg(reference_weights, examples)
+    return compute_dcg(weights, examples) - compute_dcg(reference_weights, examples)

@@ -4,6 +4,7 @@ It uses only elementwise IEEE 754 double arithmetic in a fixed order, so every m
 """
 
 import math
+import struct
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, Weights, create_
 from splitrank.protocol.versions import UpdateRule
 
 INITIAL_OPTIMIZER_STATE = b""  # For every version that is not a fold.
+_STEP_DIVISOR = struct.Struct("<d")
 
 
 class DeltaSum(NamedTuple):
@@ -31,13 +33,14 @@ class FoldResult(NamedTuple):
 
 
 def create_update_rule(buffer_size: int) -> UpdateRule:
-    """Return the default rule for buffers of `buffer_size` uploads."""
-    learning_rate = min(buffer_size / 1000, 1.0)
+    """Return the default rule. An upload has the same effect in any buffer of up to 1,000 uploads."""
+    size_factor = min(buffer_size / 1000, 1.0)
     return UpdateRule(
-        learning_rate=learning_rate,
-        weight_decay=0.001 * learning_rate,
+        learning_rate=3.0 * size_factor,
+        weight_decay=0.006 * size_factor,
         buffer_size=buffer_size,
-        averaging_rate=1.0,
+        annealing_rate=0.1 * size_factor,
+        max_step_divisor=6.0,
     )
 
 
@@ -56,8 +59,12 @@ def fold_deltas(
         delta_count += delta_sum.delta_count
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
-    divisor = max(delta_count, rule.buffer_size)
+    (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
+    upload_divisor = max(delta_count, rule.buffer_size)
     parent = weights.astype(np.float64)
-    decay = rule.weight_decay * delta_count / divisor
-    updated = parent + rule.learning_rate / divisor * total - decay * (parent - create_initial_weights())
-    return FoldResult(np.clip(updated, LOWER_BOUNDS, UPPER_BOUNDS).astype(np.float32), optimizer_state)
+    step = rule.learning_rate * total - rule.weight_decay * delta_count * (parent - create_initial_weights())
+    updated = np.clip(parent + step / (upload_divisor * step_divisor), LOWER_BOUNDS, UPPER_BOUNDS)
+    step_divisor = min(
+        step_divisor + rule.annealing_rate * delta_count / upload_divisor, rule.max_step_divisor
+    )
+    return FoldResult(updated.astype(np.float32), _STEP_DIVISOR.pack(step_divisor))

@@ -23,8 +23,8 @@ class WeightSpec(NamedTuple):
 
 # In the order of `compute_features`. The bounds keep every learned version reacting in the right direction.
 FEATURE_SPECS = (
-    WeightSpec("popularity", 0.25),
-    WeightSpec("group_score", 0.25),
+    WeightSpec("popularity", 1.0),
+    WeightSpec("group_score", 1.0),
     WeightSpec("position"),
     WeightSpec("revisit", -2.0),
     WeightSpec("following_4"),

@@ -49,7 +49,8 @@ class UpdateRule(Message, frozen=True):
     learning_rate: float
     weight_decay: float
     buffer_size: int
-    averaging_rate: float  # Step of the published weights toward the optimizer's iterate; 1 disables it.
+    annealing_rate: float  # Growth of the step divisor, which starts at 1, for each full buffer.
+    max_step_divisor: float
 
 
 class BaseTally(Message, frozen=True):

@@ -107,4 +107,6 @@ def recompute_weights(
     rule = manifest.update_rule
     decay = rule.weight_decay * delta_count * (parent_weights - _PRIOR)
     step = (rule.learning_rate * weighted_sum - decay) / max(delta_count, rule.buffer_size)
+    state = manifests[manifest.parent_version].optimizer_state
+    step /= np.frombuffer(state, "<f8")[0] if state else 1
     return np.asarray(np.clip(parent_weights + step, LOWER_BOUNDS, UPPER_BOUNDS))

@@ -71,8 +71,8 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     items, history = np.frombuffer(sample.items, ITEM_DTYPE), decode_history(sample.history)
     popularity = items["popularity"].astype(np.float64)
     features = {
-        "popularity": popularity / 32,
-        "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 32,
+        "popularity": popularity / 128,
+        "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 128,
         "position": np.zeros(len(items)),
         "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
         **_compute_newest_interest_features(items, history.interests),
@@ -81,7 +81,7 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     }
     feature_weights, biases = np.split(weights, [len(FEATURE_SPECS)])
     feature_scores = feature_weights @ np.array([features[spec.name] for spec in FEATURE_SPECS])
-    return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 4)
+    return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 2)
 
 
 def is_order_reproduced(weights: Vector, sample: RankSample) -> bool:

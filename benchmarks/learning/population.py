@@ -1,0 +1,109 @@
+"""A recorded population, and federated training on it under any arrival pattern."""
+
+import argparse
+import json
+import multiprocessing
+import tempfile
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from random import Random
+
+import numpy as np
+
+from benchmarks.feed.quality import create_parser, open_shop
+from benchmarks.feed.shop import Shop
+from benchmarks.learning.recording import QualityMeter, Recording, record_users
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.model.examples import Examples
+from splitrank.model.training import train_examples
+from splitrank.model.weights import Weights, create_initial_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.protocol.versions import PrivacyParameters
+from splitrank.simulation.replay.federation import Federation
+
+BUFFER_SIZE = AggregationConfig().buffer_size
+_HELD_OUT_FRACTION = 0.3
+_WARM_UP_VERSION_COUNT = 5
+
+
+@dataclass(frozen=True)
+class Cohort:
+    examples: list[Examples]
+    meter: QualityMeter
+
+    @cached_property
+    def initial_quality(self) -> float:
+        return self.meter.measure_quality(create_initial_weights())
+
+    def measure_lift(self, weights: Weights) -> float:
+        return self.meter.measure_quality(weights) / self.initial_quality
+
+    def upload_session(self, federation: Federation, lag: int = 0) -> None:
+        """Train a random session on the version `lag` before the latest, and upload its delta."""
+        base_version = max(federation.version - lag, 1)
+        examples = federation.random.choice(self.examples)
+        federation.upload_delta(
+            train_examples(federation.weights_by_version[base_version], examples), base_version
+        )
+
+
+def create_federation(
+    seed: int, federation_type: type[Federation] = Federation, privacy: PrivacyParameters = DEFAULT_PRIVACY
+) -> Federation:
+    return federation_type(privacy, BUFFER_SIZE, Random(seed))
+
+
+def train_versions(federation: Federation, version_count: int, upload: Callable[[Federation], None]) -> None:
+    last_version = federation.version + version_count
+    while federation.version < last_version:
+        upload(federation)
+
+
+def record_cohort(shop: Shop, first_user: int, user_count: int, *, is_late_cohort: bool = False) -> Cohort:
+    """Record a quarter of the users under the initial model, and the rest under a briefly trained one."""
+    index = shop.open_index(create_initial_weights())
+
+    def record(weights: Weights, start: float, end: float) -> Recording:
+        users = range(first_user + int(start * user_count), first_user + int(end * user_count))
+        return record_users(shop, index, weights, users, is_late_cohort=is_late_cohort)
+
+    early = record(create_initial_weights(), 0, 0.25)
+    federation = create_federation(shop.seed)
+    train_versions(
+        federation, _WARM_UP_VERSION_COUNT, Cohort(early.examples, QualityMeter([])).upload_session
+    )
+    later = record(federation.weights, 0.25, 1 - _HELD_OUT_FRACTION)
+    held_out = record(federation.weights, 1 - _HELD_OUT_FRACTION, 1)
+    return Cohort(early.examples + later.examples, QualityMeter(held_out.states))
+
+
+def compute_worst_regression(lifts: Iterable[float]) -> float:
+    values = np.array(list(lifts))
+    return float(max(1 - (values[1:] / values[:-1]).min(), 0))
+
+
+def print_result(**fields: object) -> None:
+    rounded = {
+        name: round(float(value), 4) if isinstance(value, float | np.floating) else value
+        for name, value in fields.items()
+    }
+    print(json.dumps(rounded), flush=True)
+
+
+def _run_seed(
+    run: Callable[[Shop, argparse.Namespace], None], arguments: argparse.Namespace, seed: int
+) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        run(open_shop(arguments, directory, seed), arguments)
+
+
+def run_seeds(
+    description: str | None, run: Callable[[Shop, argparse.Namespace], None], version_count: int
+) -> None:
+    """Parse the command line, and call `run` for each seed in its own process."""
+    parser = create_parser(description)
+    parser.set_defaults(users=2000, versions=version_count)
+    arguments = parser.parse_args()
+    with multiprocessing.Pool(len(arguments.seeds)) as pool:
+        pool.starmap(_run_seed, [(run, arguments, seed) for seed in arguments.seeds])
