@@ -1,6 +1,6 @@
-"""Deduplication indexes compared: a dict, an SQLite table and the shipped numpy runs.
+"""Deduplication indexes compared: a dict, an SQLite table, sorted runs and the shipped hash tables.
 
-python -m benchmarks.alternatives.upload_indexes dict|sqlite|runs [UPLOAD_COUNT]
+python -m benchmarks.alternatives.upload_indexes dict|sqlite|runs|tables [UPLOAD_COUNT]
 
 Each finds all uploads of a batch's devices, as the quota requires, and then adds the batch.
 """
@@ -12,6 +12,7 @@ import time
 import numpy as np
 import psutil
 
+from benchmarks.alternatives.upload_sorted_runs import SortedRunIndex
 from benchmarks.upload_log import PEAK_BATCH_SIZE, UPLOADS_PER_DEVICE, create_uploads
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import Segment
@@ -60,7 +61,9 @@ class SqliteIndex:
 
 
 def main() -> None:
-    index = {"dict": DictIndex, "sqlite": SqliteIndex, "runs": UploadIndex}[sys.argv[1]]()
+    index = {"dict": DictIndex, "sqlite": SqliteIndex, "runs": SortedRunIndex, "tables": UploadIndex}[
+        sys.argv[1]
+    ]()
     upload_count = int(sys.argv[2]) if len(sys.argv) > 2 else 5_000_000
     rng, device_count = np.random.default_rng(1), upload_count // UPLOADS_PER_DEVICE
     memory_bytes, started_at = psutil.Process().memory_info().rss, time.process_time()

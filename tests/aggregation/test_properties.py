@@ -5,6 +5,7 @@ import struct
 import zlib
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -15,7 +16,7 @@ from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
-from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
+from splitrank.aggregation.uploads import ROW_DTYPE, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Policy, Quota, Verdict, judge_uploads
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
@@ -61,9 +62,8 @@ def judge_by_model(device_id, request, log, policy):
 def test_verdicts_equal_those_of_the_sequential_model(rounds):
     with (
         pytest.MonkeyPatch.context() as patch
-    ):  # Small runs, so that a few uploads exercise merges and drops.
-        patch.setattr(index_module, "_MIN_RUN_LENGTH", 1)
-        patch.setattr(index_module, "MAX_RUN_LENGTH", 6)
+    ):  # Small tables, so that buckets collide and tables are dropped.
+        patch.setattr(index_module, "_MIN_CAPACITY", 5)
         index, log, sequence = UploadIndex(), [], 0
         for round_index, (uploads, unfolded_count, fullness) in enumerate(rounds):
             deleted_sequence = max(sequence - 5, 0)
@@ -83,6 +83,25 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             if accepted := table.select_rows(judgment.verdicts == Verdict.ACCEPTED):
                 sequence += 1
                 index.add_segment(Segment(sequence, [len(accepted)], accepted))
+
+
+def test_index_finds_exactly_each_devices_uploads_across_tables():
+    rng = np.random.default_rng(1)
+    device_numbers = rng.zipf(1.1, 300_000) % 50_000 + rng.integers(2000, size=300_000)
+    rows = np.zeros(len(device_numbers), ROW_DTYPE)
+    rows["device_id"][:, 1] = device_numbers.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    rows["upload_id"][:, 0] = np.arange(len(rows))
+    uploads, index = UploadTable(rows.tobytes(), [b"\x01"] * len(rows)), UploadIndex()
+    for start in range(0, len(rows), 5000):
+        index.add_segment(Segment(start // 1000 + 1, [1000] * 5, uploads.slice_rows(start, start + 5000)))
+    matches = index.find_matches(uploads.slice_rows(0, 200))
+    upload_numbers = matches.entries["upload_id"][:, 0]
+    assert (matches.sequences == upload_numbers // 1000 + 1).all()
+    for row_index in range(200):
+        expected = np.flatnonzero(device_numbers == device_numbers[row_index])
+        assert sorted(upload_numbers[matches.row_indices == row_index]) == list(expected)
+    index.drop_through(200)
+    assert 100_000 <= len(index) < 200_000
 
 
 @given(st.lists(st.integers(1, 4), min_size=1, max_size=8), st.data())

@@ -1,10 +1,12 @@
 """The in-memory index of a shard's log, for deduplication and the per-device quota.
 
-Entries are 36 bytes in immutable numpy runs that are sorted by device, so one search finds both an upload's
-earlier attempt and the device's other uploads. Each run covers consecutive batches, so retention drops whole
-runs. See journal/deduplication-index.md.
+It is a list of chained hash tables in numpy arrays, 44 bytes an upload. They are keyed by device, so one
+lookup finds both an upload's earlier attempt and the device's other uploads. Each table holds consecutive
+batches and is never resized, so nothing pauses, and retention drops whole tables. The alternatives are in
+journal/deduplication-index.md.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -13,19 +15,19 @@ from numpy.typing import NDArray
 from splitrank.aggregation.log import Segment
 from splitrank.aggregation.uploads import UploadTable, compute_device_keys
 
-MAX_RUN_LENGTH = 1 << 20  # Bounds the pause and the temporary memory of a merge.
-_MIN_RUN_LENGTH = 1 << 11
+_MIN_CAPACITY = 1 << 16
+_MAX_CAPACITY = 1 << 23
 _ENTRY_DTYPE = np.dtype(
-    [("upload_id", "<u8", (2,)), ("base_version", "<u4"), ("checksum", "<u4"), ("batch_offset", "<u4")]
+    [
+        ("device_key", "<u8"),
+        ("upload_id", "<u8", (2,)),
+        ("base_version", "<u4"),
+        ("checksum", "<u4"),
+        ("batch_offset", "<u4"),
+        ("next_slot", "<u4"),  # The next entry of the bucket. Slot 0 is unused and ends a chain.
+    ]
 )
-_OPAQUE_ENTRY_DTYPE = np.dtype((np.void, _ENTRY_DTYPE.itemsize))  # Copied whole instead of field by field.
-
-
-class _Run(NamedTuple):
-    first_sequence: int
-    last_sequence: int
-    device_keys: NDArray[np.uint64]  # Ascending.
-    entries: NDArray[np.void]
+_OPAQUE_DTYPE = np.dtype((np.void, _ENTRY_DTYPE.itemsize))  # Copied whole instead of field by field.
 
 
 class Matches(NamedTuple):
@@ -36,69 +38,81 @@ class Matches(NamedTuple):
     entries: NDArray[np.void]
 
 
-def _sort_run(
-    first_sequence: int, last_sequence: int, device_keys: NDArray[np.uint64], entries: NDArray[np.void]
-) -> _Run:
-    order = np.argsort(device_keys, kind="stable")  # Linear on two sorted halves.
-    return _Run(first_sequence, last_sequence, device_keys.take(order), entries.take(order))
+class _HashTable:
+    def __init__(self, capacity: int, first_sequence: int) -> None:
+        self.capacity = capacity
+        self.entry_count = 0
+        self.first_sequence = self.last_sequence = first_sequence
+        self._first_slots = np.zeros(capacity, np.uint32)
+        self._entries = np.empty(capacity + 1, _OPAQUE_DTYPE)  # Pages become resident as they are written.
 
+    def _compute_buckets(self, device_keys: NDArray[np.uint64]) -> NDArray[np.intp]:
+        return (device_keys % np.uint64(self.capacity)).astype(np.intp)
 
-def _merge_runs(older: _Run, newer: _Run) -> _Run:
-    entries = np.concatenate([older.entries, newer.entries])
-    entries.view(_ENTRY_DTYPE)["batch_offset"][len(older.entries) :] += (
-        newer.first_sequence - older.first_sequence
-    )
-    device_keys = np.concatenate([older.device_keys, newer.device_keys])
-    return _sort_run(older.first_sequence, newer.last_sequence, device_keys, entries)
+    def add_segment(self, segment: Segment) -> None:
+        rows = segment.uploads.rows
+        start, end = self.entry_count + 1, self.entry_count + 1 + len(rows)
+        entries = self._entries[start:end].view(_ENTRY_DTYPE)
+        entries["device_key"] = device_keys = compute_device_keys(rows)
+        entries["upload_id"] = rows["upload_id"]
+        entries["base_version"] = rows["base_version"]
+        entries["checksum"] = segment.uploads.compute_payload_checksums()
+        offsets = np.arange(segment.first_sequence, segment.last_sequence + 1) - self.first_sequence
+        entries["batch_offset"] = offsets.repeat(segment.batch_sizes)
+
+        # Rows that share a bucket are chained to each other, and the first of them to the existing chain.
+        buckets = self._compute_buckets(device_keys)
+        order = buckets.argsort()
+        buckets, slots = buckets[order], order + start
+        next_slots = self._first_slots[buckets]
+        shares_bucket = buckets[1:] == buckets[:-1]
+        next_slots[1:][shares_bucket] = slots[:-1][shares_bucket]
+        entries["next_slot"][order] = next_slots
+        is_last = np.append(~shares_bucket, True)
+        self._first_slots[buckets[is_last]] = slots[is_last]
+        self.entry_count, self.last_sequence = end - 1, segment.last_sequence
+
+    def walk_chains(
+        self, device_keys: NDArray[np.uint64]
+    ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.void]]]:
+        """Yield the n-th entry of each key's bucket for each n, so the cache misses of a step overlap."""
+        row_indices = np.arange(len(device_keys))
+        slots = self._first_slots.take(self._compute_buckets(device_keys))
+        while len(remaining := slots.nonzero()[0]):
+            row_indices, entries = row_indices.take(remaining), self._entries.take(slots.take(remaining))
+            yield row_indices, entries
+            slots = entries.view(_ENTRY_DTYPE)["next_slot"]
 
 
 class UploadIndex:
     def __init__(self) -> None:
-        self._runs: list[_Run] = []
+        self._tables: list[_HashTable] = []
 
     def __len__(self) -> int:
-        return sum(len(run.entries) for run in self._runs)
+        return sum(table.entry_count for table in self._tables)
 
     def add_segment(self, segment: Segment) -> None:
-        rows = segment.uploads.rows
-        entries = np.empty(len(rows), _ENTRY_DTYPE)
-        entries["upload_id"] = rows["upload_id"]
-        entries["base_version"] = rows["base_version"]
-        entries["checksum"] = segment.uploads.compute_payload_checksums()
-        entries["batch_offset"] = np.repeat(np.arange(len(segment.batch_sizes)), segment.batch_sizes)
-        run = _sort_run(
-            segment.first_sequence,
-            segment.last_sequence,
-            compute_device_keys(rows),
-            entries.view(_OPAQUE_ENTRY_DTYPE),
-        )
-        while self._runs:
-            older_length, length = len(self._runs[-1].entries), len(run.entries)
-            if older_length > max(2 * length, _MIN_RUN_LENGTH) or older_length + length > MAX_RUN_LENGTH:
-                break
-            run = _merge_runs(self._runs.pop(), run)
-        self._runs.append(run)
+        row_count = len(segment.uploads)
+        if not self._tables or self._tables[-1].entry_count + row_count > self._tables[-1].capacity:
+            capacity = max(min(len(self) // 2, _MAX_CAPACITY), _MIN_CAPACITY, row_count)
+            self._tables.append(_HashTable(capacity, segment.first_sequence))
+        self._tables[-1].add_segment(segment)
 
     def drop_through(self, sequence: int) -> None:
-        """Release the runs that hold no batch after `sequence`."""
-        while self._runs and self._runs[0].last_sequence <= sequence:
-            del self._runs[0]
+        """Release the tables that hold no batch after `sequence`."""
+        while self._tables and self._tables[0].last_sequence <= sequence:
+            del self._tables[0]
 
     def find_matches(self, uploads: UploadTable) -> Matches:
         device_keys = compute_device_keys(uploads.rows)
-        order = np.argsort(device_keys)  # Sorted queries share the upper levels of each search.
-        device_keys = device_keys[order]
-        parts = [(np.empty(0, np.intp), np.empty(0, np.int64), np.empty(0, _OPAQUE_ENTRY_DTYPE))]
-        for run in self._runs:
-            starts = run.device_keys.searchsorted(device_keys)
-            (hits,) = (run.device_keys.take(starts, mode="clip") == device_keys).nonzero()
-            if not len(hits):
-                continue
-            ends = run.device_keys.searchsorted(device_keys[hits], side="right")
-            counts = ends - starts[hits]
-            totals = counts.cumsum()
-            entries = run.entries.take(np.repeat(ends - totals, counts) + np.arange(totals[-1]))
-            sequences = entries.view(_ENTRY_DTYPE)["batch_offset"].astype(np.int64) + run.first_sequence
-            parts.append((np.repeat(order[hits], counts), sequences, entries))
-        row_indices, sequences, entries = map(np.concatenate, zip(*parts, strict=True))
-        return Matches(row_indices, sequences, entries.view(_ENTRY_DTYPE))
+        row_parts, entry_parts, first_sequences = [np.empty(0, np.intp)], [np.empty(0, _OPAQUE_DTYPE)], [0]
+        for table in self._tables:
+            for row_indices, entries in table.walk_chains(device_keys):
+                row_parts.append(row_indices)
+                entry_parts.append(entries)
+                first_sequences.append(table.first_sequence)
+        row_indices, entries = np.concatenate(row_parts), np.concatenate(entry_parts)
+        (hits,) = (entries.view(_ENTRY_DTYPE)["device_key"] == device_keys.take(row_indices)).nonzero()
+        entries = entries.take(hits).view(_ENTRY_DTYPE)
+        sequences = np.repeat(first_sequences, list(map(len, row_parts))).take(hits) + entries["batch_offset"]
+        return Matches(row_indices.take(hits), sequences, entries)
