@@ -31,7 +31,8 @@ def check_history(
         for index, path in enumerate(paths):
             report_progress("Checking the histories", index / len(paths))
             parts.append(summarize_history(path))
-        verdict = evaluate_run((summary for summary, _ in parts), max((each for _, each in parts), key=len))
+        manifests = max((manifests for _, manifests in parts), key=len)
+        verdict = evaluate_run((summary for summary, _ in parts), manifests)
     if as_json:
         print_json({"checks": verdict.checks})
     else:
