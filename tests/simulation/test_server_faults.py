@@ -121,11 +121,22 @@ async def test_disk_and_clock_faults(tmp_path):
         async with hold_fault(faults, "disk_slow", factor=500):
             await wait_until(is_write_delayed)
 
+        async with machine.keep_stopped():
+            machine.erase_disk()
+        assert directory.stat().st_dev != tmp_path.stat().st_dev  # The image is still mounted.
+        assert not (directory / "synchronized").exists()
+
+        write_file("synchronized", True)
         write_file("unsynchronized", False)
         await faults.inject(TimelineEvent(0, "power_loss", duration_s=0))
         assert (directory / "synchronized").read_bytes() == b"content"
         assert not (directory / "unsynchronized").exists() or not (directory / "unsynchronized").read_bytes()
         assert machine.node.is_running
+
+        async with machine.keep_stopped():
+            await machine.disks.namespace.run_command("umount", machine.node.config.data_directory / "store")
+            with pytest.raises(FaultNotExercisedError, match="no longer on the harness's own image"):
+                machine.disks.cut_power()  # Unchecked, it would reach the image of the data directory.
 
 
 async def test_overlapping_faults_end_only_with_the_last(tmp_path):
@@ -137,5 +148,5 @@ async def test_overlapping_faults_end_only_with_the_last(tmp_path):
         await wait_until(lambda: supervisor.status() != psutil.STATUS_STOPPED)
         await faults.inject(TimelineEvent(0, "machine_loss"))
         assert not machine.node.is_running
-        assert not machine.node.config.data_directory.exists()
+        assert not [path for path in machine.node.config.data_directory.rglob("*") if path.is_file()]
         assert [record.end_time is None for record in faults.records] == [False, False, True]

@@ -45,7 +45,13 @@ class Machine:
         return self.disks.namespace.resolve_path(directory) if self.disks else directory
 
     def erase_disk(self) -> None:
-        shutil.rmtree(self._get_store_directory().parent, ignore_errors=True)  # Mount points remain.
+        """Keep the data and store directories themselves: removing a mount point would unmount it."""
+        store_directory = self._get_store_directory()
+        for path in [*store_directory.glob("*"), *store_directory.parent.glob("*")]:
+            if not path.is_dir():
+                path.unlink()
+            elif path != store_directory:
+                shutil.rmtree(path, ignore_errors=True)  # The operator may be writing to this cache.
 
     async def start_if_due(self) -> None:
         """Start the node unless a fault holds it down, as a service manager would after any exit."""
@@ -70,6 +76,7 @@ class Machine:
                     self.node.send_signal(signal.SIGSTOP)
                     await self._network.disconnect_machine(self.index)
                 if drop_unsynchronized and self.disks:
+                    await self.disks.stop_delays()
                     self.disks.cut_power()
                 await (self.node.stop() if is_graceful else self.node.kill())
                 if drop_unsynchronized and self.disks:
