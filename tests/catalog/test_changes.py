@@ -1,6 +1,8 @@
 import asyncio
 import tempfile
 import threading
+from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -83,27 +85,56 @@ async def test_reencoding_changes_tag_and_vectors_and_both_spaces_follow_changes
     )
 
 
-async def test_changes_during_reencoding_reach_the_new_space(tmp_path):
+@asynccontextmanager
+async def pause_build(start_build):
+    """Run the body while the task that `start_build(report_progress)` creates is encoding items."""
     has_started, may_continue = threading.Event(), threading.Event()
 
-    def pause_build(stage, fraction):
+    def report_progress(stage, fraction):
         if stage == "Encoding items":
             has_started.set()
             may_continue.wait(120)
 
+    task = asyncio.create_task(start_build(report_progress))
+    await wait_until(has_started.is_set)
+    try:
+        yield
+    finally:
+        may_continue.set()
+        await task
+
+
+async def test_changes_during_reencoding_reach_the_new_space(tmp_path):
     async with open_catalog(tmp_path, create_items(100)) as catalog:
         await catalog.writer.apply_changes([create_item(1, price="1.00")], [])
-        reencoding = asyncio.create_task(
-            CatalogWriter(catalog.store, tmp_path / "other").reencode(pause_build)
-        )
-        await wait_until(has_started.is_set)
-        await catalog.writer.apply_changes([create_item(100)], ["item-0", "item-2"])
-        await catalog.writer.apply_changes([create_item(2), create_item(3, price="3.00")], [])
-        may_continue.set()
-        served = await catalog.get_served_items(1, feature_space=await reencoding)
+        async with pause_build(CatalogWriter(catalog.store, tmp_path / "other").reencode):
+            await catalog.writer.apply_changes([create_item(100)], ["item-0", "item-2"])
+            await catalog.writer.apply_changes([create_item(2), create_item(3, price="3.00")], [])
+        assert len((await catalog.writer.get_summary()).feature_spaces) == 2
+        served = await catalog.get_served_items(1)
     assert len(served) == 100 and "item-0" not in served
     assert [served[f"item-{index}"].item_number for index in (100, 2)] == [100, 101]
     assert [served[f"item-{index}"].display.price for index in (1, 3)] == ["1.00", "3.00"]
+
+
+async def test_large_import_overrides_earlier_changes_and_keeps_later_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.writer.MAX_DELTA_IMPORT_COUNT", 10)
+    async with open_catalog(tmp_path, create_items(100)) as catalog:
+        await catalog.writer.apply_changes([create_item(50, price="1.00")], [])
+        importer = CatalogWriter(catalog.store, tmp_path / "other")
+        async with pause_build(partial(importer.import_items, create_items(130)[20:])):
+            revision = await catalog.writer.apply_changes(
+                [create_item(200), create_item(120, price="2.00")], ["item-21"]
+            )
+            assert "item-0" in await catalog.get_served_items(1)
+        for _ in ("after the import", "in a space built from the stored items"):
+            served = await catalog.get_served_items(1)
+            assert served.keys() == {f"item-{index}" for index in [20, *range(22, 130), 200]}
+            assert [served[f"item-{index}"].display.price for index in (50, 120)] == ["60.00", "2.00"]
+            assert served["item-200"].item_number > served["item-129"].item_number == 129
+            await catalog.writer.reencode()
+        assert (await catalog.writer.get_summary()).item_count == len(served)
+        assert (await catalog.wait_for_index())[1].get_changes(revision).replace_pool
 
 
 async def test_concurrent_writers_lose_no_change(tmp_path):

@@ -13,7 +13,7 @@ from splitrank.protocol.messages import NO_CATALOG_CHANGES, CatalogChanges
 from splitrank.protocol.tokens import TokenClaims
 
 PAGE_SCORE = 0
-PERSONAL_SCORE = 32
+PERSONAL_SCORE = 64
 NEW_ITEM_SCORE = 24
 EXPLORATION_SCORE = 24
 PERSONAL_GROUP_COUNT = 4

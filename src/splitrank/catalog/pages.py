@@ -1,8 +1,8 @@
 """Pages: the best sellers of one region, dealt into consecutive ready-made slates.
 
-A page gives each category a share that follows its demand, and a few items to as many other categories as
-fit, so that the device holds relatives of whatever its shopper turns to. The shared model's learned priors
-choose the items within a category and set their server scores.
+A page mixes categories in proportion to their demand, so that the device holds relatives of whatever its
+shopper is likely to turn to. The shared model's learned priors adjust that demand, choose the items within
+a category and set their server scores. journal/page-planning.md has the measurements behind the constants.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -29,13 +29,11 @@ PAGE_SIZE = CORE_SIZES[0] + sum(FILLER_SIZES)  # The excess over a slate replace
 MAX_PAGE_COUNT = 16
 MIN_INTERLEAVED_PAGE_COUNT = 12  # With fewer pages, interleaving would make every group overlap every page.
 MAX_REGION_COUNT = 256
-COVERAGE_FRACTION = 0.2  # Of a page; spread evenly over the most demanded categories.
-COVERAGE_RATE = 0.5  # Items a page for each covered category; a device's pool holds three slates.
 SHORTLIST_FACTOR = 8  # Best sellers that the model scores for each item that it selects.
 LEARNED_DEMAND_GAIN = 2.0  # Logarithm of a category's demand factor for each unit of learned log odds.
 _MAX_TOTAL_PAGE_COUNT = 1024
 _DEMAND_RANK_OFFSET = 200  # Keeps a few top ranks from deciding a category's demand.
-_DEMAND_EXPONENT = 1.3
+_DEMAND_EXPONENT = 1.5
 _SCORES_PER_LOG_ODDS = 128
 _GOLDEN_RATIO_32 = 0x9E3779B1
 
@@ -137,25 +135,21 @@ def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, c
     sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
     rank_demands = (sales_ranks + _DEMAND_RANK_OFFSET) ** -_DEMAND_EXPONENT
     demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]]).astype(np.float64)
-    coverage_shares = np.zeros(len(demands))
-    covered_count = min(int(np.count_nonzero(demands)), int(COVERAGE_FRACTION * PAGE_SIZE / COVERAGE_RATE))
-    coverage_shares[np.argsort(-demands, kind="stable")[:covered_count]] = COVERAGE_FRACTION / covered_count
 
-    def apportion(indexes: Indexes, demands: NDArray[np.floating], total: int) -> Indexes:
+    def apportion(indexes: Indexes, total: int) -> Indexes:
         """Sainte-Laguë apportionment, which passes the share of an exhausted category to the others."""
-        shares = coverage_shares + (1 - COVERAGE_FRACTION) * demands / demands.sum()
         categories = records["category"][indexes]
-        divisors = (count_earlier_occurrences(categories) + 0.5) / shares[categories]
+        divisors = (count_earlier_occurrences(categories) + 0.5) / demands[categories]
         return indexes[np.sort(np.argpartition(divisors, min(total, len(indexes)) - 1)[:total])]
 
-    shortlist = apportion(best_sellers, demands, SHORTLIST_FACTOR * count)
+    shortlist = apportion(best_sellers, SHORTLIST_FACTOR * count)
     log_odds = _compute_learned_log_odds(weights, records[shortlist])
     categories = records["category"][shortlist]
     item_counts = np.maximum(np.bincount(categories, minlength=len(demands)), 1)
     mean_log_odds = np.bincount(categories, log_odds, len(demands)) / item_counts
     demands *= np.exp(np.clip(LEARNED_DEMAND_GAIN * mean_log_odds, -1, 1))
     scores = records["popularity"][shortlist] + _SCORES_PER_LOG_ODDS * log_odds
-    return apportion(shortlist[np.argsort(-scores, kind="stable")], demands, count)
+    return apportion(shortlist[np.argsort(-scores, kind="stable")], count)
 
 
 def _create_page_encoder(

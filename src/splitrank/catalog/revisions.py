@@ -52,6 +52,8 @@ class RevisionBuilder:
     async def append_source(
         self, source: tuple[BlobReference, ...], entries: Sequence[SourceEntry]
     ) -> tuple[BlobReference, ...]:
+        if not entries:
+            return source
         content = await asyncio.to_thread(encode_source, entries)
         return await self._append_delta(
             source, content, lambda blobs: encode_source([*merge_sources(blobs).values()])
@@ -95,7 +97,7 @@ class RevisionBuilder:
         report_progress("Saving the index", 0.0)
         return replace(space, segments=(await self._blobs.put_blob(content),), planned_revision=head.revision)
 
-    async def apply_entries(
+    async def update_space(
         self, space: Space, entries: Sequence[SourceEntry], pool_changes: PoolChanges
     ) -> Space:
         if not entries:

@@ -1,7 +1,7 @@
 """The items as imported. Only a repeated import, a compaction and a re-encoding read them."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -33,3 +33,15 @@ def merge_sources(blobs: Sequence[bytes | memoryview]) -> dict[str, SourceEntry]
         for batch in msgspec.msgpack.decode(blob, type=list[memoryview])
         for entry in msgspec.msgpack.decode(zlib.decompress(batch), type=list[SourceEntry])
     }
+
+
+def apply_entries(
+    listed_entries: dict[str, SourceEntry], entries: Iterable[SourceEntry]
+) -> dict[str, SourceEntry]:
+    """Update and return `listed_entries`, which holds no removed item."""
+    for entry in entries:
+        if entry.item:
+            listed_entries[entry.item_id] = entry
+        else:
+            listed_entries.pop(entry.item_id, None)
+    return listed_entries

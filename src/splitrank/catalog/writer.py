@@ -4,20 +4,20 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.blobs import BlobReference, BlobStore, MissingBlobError
+from splitrank.catalog.blobs import BlobStore, MissingBlobError
 from splitrank.catalog.delta import PoolChanges
-from splitrank.catalog.encoder import compute_numbering_key
-from splitrank.catalog.grouping import check_items, compute_integer_key
+from splitrank.catalog.differences import Differences, compare_items, number_items, resolve_changes
+from splitrank.catalog.grouping import check_items
 from splitrank.catalog.head import (
     EPOCH_SHIFT,
     CatalogHead,
     ChangeEntry,
     ChangeLog,
-    Space,
     commit_head,
     read_head,
 )
@@ -25,15 +25,15 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.leases import hold_lease
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.snapshot import ReportProgress
-from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.view import SpaceView
+from splitrank.catalog.source import SourceEntry, apply_entries
 from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
 from splitrank.store.interface import Store
+
+MAX_DELTA_IMPORT_COUNT = 100_000
 
 _COMMIT_LEASE_KEY = "catalog/leases/commit"
 _SNAPSHOT_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 _MAX_ATTEMPT_COUNT = 5
-_MAX_ITEM_NUMBER = 2**32 - 1
 _MAX_USAGE_FRACTION = 0.7
 
 
@@ -42,6 +42,14 @@ class CatalogSummary(msgspec.Struct, frozen=True, kw_only=True):
     item_count: int
     feature_spaces: tuple[bytes, ...]  # Newest first.
     stored_bytes: int
+
+
+class _Base(NamedTuple):
+    """The state from which a snapshot is built."""
+
+    head: CatalogHead
+    entries: dict[str, SourceEntry]  # The listed items.
+    delta_entries: dict[str, SourceEntry]  # Merged deltas repeat these among later changes.
 
 
 def _ignore_progress(stage: str, fraction: float) -> None:
@@ -81,20 +89,8 @@ class CatalogWriter:
         await self._check_store_usage()
         async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
             if await read_head(self._store) is None:
-                head = await self._build_first_head(items, report_progress)
-                if not await commit_head(self._store, None, head):
-                    raise CatalogError("another import finished first; repeat this one to replace its items")
-                return _summarize_head(head)
-
-        async def apply_differences(head: CatalogHead) -> CatalogHead:
-            report_progress("Comparing with the live catalog", 0.0)
-            entries = await self._builder.load_entries(head.source)
-            upserts, removed_item_ids = await asyncio.to_thread(_find_differences, entries, items)
-            del entries
-            report_progress("Applying changes", 0.0)
-            return await self._build_changed_head(head, upserts, removed_item_ids)
-
-        return _summarize_head(await self._update_head(apply_differences))
+                return _summarize_head(await self._import_first_items(items, report_progress))
+            return _summarize_head(await self._import_differences(items, report_progress))
 
     async def apply_changes(self, upserts: Sequence[CatalogItem], removed_item_ids: Iterable[str]) -> int:
         """Add or replace `upserts`, remove the others, and return the revision. Repeating it is harmless."""
@@ -103,26 +99,37 @@ class CatalogWriter:
         for item in upserts:
             if item.item_id in removed:
                 raise CatalogError(f"item_id {item.item_id!r} is both changed and removed")
-        head = await self._update_head(lambda head: self._build_changed_head(head, upserts, removed))
-        return head.revision
+
+        async def change_items(head: CatalogHead) -> CatalogHead:
+            view = await self._builder.load_view(head.spaces[0])
+            return await self._apply_differences(
+                head, await asyncio.to_thread(resolve_changes, view, upserts, removed)
+            )
+
+        return (await self._update_head(change_items)).revision
 
     async def reencode(self, report_progress: ReportProgress | None = None) -> bytes:
         """Add a feature space, which later changes keep current, and return its tag."""
         await self._check_store_usage()
         async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            old_head, entries = await self._load_listed_entries()
+            base = await self._read_base()
+            old_head = base.head
             served_spaces = filter(None, map(old_head.find_space, old_head.served_feature_spaces))
             weights = carry_over_weights(decode_weights(next(served_spaces, old_head.spaces[0]).weights))
             space = await self._builder.create_space(
-                entries, encode_weights(weights), old_head, report_progress or _ignore_progress
+                list(base.entries.values()),
+                encode_weights(weights),
+                old_head,
+                report_progress or _ignore_progress,
             )
-            del entries
 
             async def add_space(head: CatalogHead) -> CatalogHead:
                 # The newest two may have been served since maintenance last looked.
                 kept_tags = {*head.served_feature_spaces, *(old.feature_space for old in head.spaces[:2])}
                 kept_spaces = [old for old in head.spaces if old.feature_space in kept_tags]
-                return replace(head, spaces=(*await self._catch_up([space], old_head, head), *kept_spaces))
+                later_entries = await self._load_later_entries(base, head)
+                new_space = await self._builder.update_space(space, later_entries, PoolChanges())
+                return replace(head, spaces=(new_space, *kept_spaces))
 
             await self._update_head(add_space)
         return space.feature_space
@@ -131,25 +138,7 @@ class CatalogWriter:
         """Replace snapshots and deltas with new snapshots. Tags, item numbers and the revision are kept."""
         await self._check_store_usage()
         async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            old_head, entries = await self._load_listed_entries()
-            source = await self._builder.put_source(entries)
-            spaces = [
-                await self._builder.rebuild_space(space, entries, old_head, _ignore_progress)
-                for space in old_head.spaces
-            ]
-            del entries
-
-            async def replace_snapshots(head: CatalogHead) -> CatalogHead:
-                kept_spaces = [space for space in spaces if head.find_space(space.feature_space)]
-                return replace(
-                    head,
-                    source=(source, *_list_later_source(old_head, head)),
-                    spaces=tuple(await self._catch_up(kept_spaces, old_head, head)),
-                    snapshot_item_number=old_head.next_item_number,
-                    changed_item_count=head.changed_item_count - old_head.changed_item_count,
-                )
-
-            await self._update_head(replace_snapshots)
+            await self._replace_snapshots(await self._read_base(), _ignore_progress, is_import=False)
 
     async def apply_model(self, feature_space: bytes, weights: bytes) -> None:
         """Plan the pages of `feature_space` for the current items and the model with `weights`."""
@@ -218,22 +207,25 @@ class CatalogWriter:
                 f"{_MAX_USAGE_FRACTION:.0%}; raise its quota"
             )
 
-    async def _load_listed_entries(self) -> tuple[CatalogHead, list[SourceEntry]]:
+    async def _read_base(self) -> _Base:
         head = await self._require_head()
-        entries = await self._builder.load_entries(head.source)
-        return head, [entry for entry in entries.values() if entry.item]
+        delta_entries = await self._builder.load_entries(head.source[1:])
+        snapshot_entries = await self._builder.load_entries(head.source[:1])
+        return _Base(head, apply_entries(snapshot_entries, delta_entries.values()), delta_entries)
 
-    async def _catch_up(
-        self, spaces: Sequence[Space], old_head: CatalogHead, head: CatalogHead
-    ) -> list[Space]:
-        """Apply to `spaces`, built from `old_head`, what was committed while they were being built."""
-        entries = list((await self._builder.load_entries(_list_later_source(old_head, head))).values())
-        return [await self._builder.apply_entries(space, entries, PoolChanges()) for space in spaces]
+    async def _load_later_entries(self, base: _Base, head: CatalogHead) -> list[SourceEntry]:
+        """Return the changes that were committed between `base` and `head`."""
+        if head.source[0] != base.head.source[0] or len(head.spaces) > len(base.head.spaces):
+            raise CatalogError("another process rebuilt the catalog meanwhile; try again")
+        entries = await self._builder.load_entries(
+            [blob for blob in head.source if blob not in base.head.source]
+        )
+        return [entry for key, entry in entries.items() if entry != base.delta_entries.get(key)]
 
-    async def _build_first_head(
+    async def _import_first_items(
         self, items: Sequence[CatalogItem], report_progress: ReportProgress
     ) -> CatalogHead:
-        entries = await asyncio.to_thread(_number_items, items, 0)
+        entries = await asyncio.to_thread(number_items, items, 0)
         head = CatalogHead(
             revision=1,
             item_count=len(items),
@@ -245,69 +237,88 @@ class CatalogWriter:
         )
         weights = encode_weights(create_initial_weights())
         space = await self._builder.create_space(entries, weights, head, report_progress)
-        return replace(head, source=(await self._builder.put_source(entries),), spaces=(space,))
+        head = replace(head, source=(await self._builder.put_source(entries),), spaces=(space,))
+        if not await commit_head(self._store, None, head):
+            raise CatalogError("another import finished first; repeat this one to replace its items")
+        return head
 
-    async def _build_changed_head(
-        self, head: CatalogHead, upserts: Sequence[CatalogItem], removed_item_ids: Iterable[str]
+    async def _import_differences(
+        self, items: Sequence[CatalogItem], report_progress: ReportProgress
     ) -> CatalogHead:
-        view = await self._builder.load_view(head.spaces[0])
-        removals, updates, additions = await asyncio.to_thread(
-            _create_entries, view, upserts, removed_item_ids, head.next_item_number
-        )
-        entries = removals + updates + additions
-        if not entries:
+        report_progress("Comparing with the live catalog", 0.0)
+        base = await self._read_base()
+        differences = await asyncio.to_thread(compare_items, base.entries, items)
+        if differences.change_count > MAX_DELTA_IMPORT_COUNT:
+            # Snapshots are cheaper than such a delta, and other changes need not wait for them.
+            async def reserve_numbers(head: CatalogHead) -> CatalogHead:
+                return replace(head, next_item_number=head.next_item_number + len(differences.added_items))
+
+            first_number = (await self._update_head(reserve_numbers)).next_item_number - len(
+                differences.added_items
+            )
+            additions = await asyncio.to_thread(number_items, differences.added_items, first_number)
+            apply_entries(base.entries, differences.removals + differences.updates + additions)
+            return await self._replace_snapshots(base, report_progress, is_import=True)
+
+        async def apply_delta(head: CatalogHead) -> CatalogHead:
+            report_progress("Applying changes", 0.0)
+            if head.revision == base.head.revision:
+                return await self._apply_differences(head, differences)
+            entries = (await self._read_base()).entries
+            return await self._apply_differences(head, await asyncio.to_thread(compare_items, entries, items))
+
+        return await self._update_head(apply_delta)
+
+    async def _replace_snapshots(
+        self, base: _Base, report_progress: ReportProgress, *, is_import: bool
+    ) -> CatalogHead:
+        """Build every space from `base.entries`. Changes that are committed meanwhile take precedence."""
+        entries = list(base.entries.values())
+        source = await self._builder.put_source(entries)
+        spaces = [
+            await self._builder.rebuild_space(space, entries, base.head, report_progress)
+            for space in base.head.spaces
+        ]
+
+        async def catch_up(head: CatalogHead) -> CatalogHead:
+            later_entries = await self._load_later_entries(base, head)
+            revision = head.revision + is_import
+            return replace(
+                head,
+                revision=revision,
+                change_log=ChangeLog(revision) if is_import else head.change_log,
+                item_count=len(entries)
+                + sum(bool(entry.item) - (entry.item_id in base.entries) for entry in later_entries),
+                snapshot_item_number=head.next_item_number if is_import else base.head.next_item_number,
+                changed_item_count=len(later_entries),
+                source=await self._builder.append_source((source,), later_entries),
+                spaces=tuple(
+                    [
+                        await self._builder.update_space(space, later_entries, PoolChanges())
+                        for space in spaces
+                        if head.find_space(space.feature_space)
+                    ]
+                ),
+            )
+
+        return await self._update_head(catch_up)
+
+    async def _apply_differences(self, head: CatalogHead, differences: Differences) -> CatalogHead:
+        if not differences.change_count:
             return head
+        additions = await asyncio.to_thread(number_items, differences.added_items, head.next_item_number)
+        entries = differences.removals + differences.updates + additions
         pool_changes = PoolChanges()
-        spaces = [await self._builder.apply_entries(space, entries, pool_changes) for space in head.spaces]
+        spaces = [await self._builder.update_space(space, entries, pool_changes) for space in head.spaces]
         evicted, prices = pool_changes.evicted_item_numbers, pool_changes.price_changes
         change_entry = ChangeEntry(head.revision + 1, tuple(evicted), tuple(prices.values()))
         return replace(
             head,
             revision=change_entry.revision,
-            item_count=head.item_count + len(additions) - len(removals),
+            item_count=head.item_count + len(additions) - len(differences.removals),
             next_item_number=head.next_item_number + len(additions),
             changed_item_count=head.changed_item_count + len(entries),
             source=await self._builder.append_source(head.source, entries),
             spaces=tuple(spaces),
             change_log=head.change_log.append_entry(change_entry),
         )
-
-
-def _list_later_source(old_head: CatalogHead, head: CatalogHead) -> list[BlobReference]:
-    """Return deltas that hold every change since `old_head`, and possibly earlier ones."""
-    if head.source[0] != old_head.source[0] or len(head.spaces) > len(old_head.spaces):
-        raise CatalogError("another process rebuilt the catalog meanwhile; try again")
-    return [blob for blob in head.source if blob not in old_head.source]
-
-
-def _number_items(items: Sequence[CatalogItem], first_number: int) -> list[SourceEntry]:
-    if first_number + len(items) > _MAX_ITEM_NUMBER:
-        raise CatalogError(f"a cluster numbers at most {_MAX_ITEM_NUMBER} items in its lifetime")
-    ordered = sorted(items, key=compute_numbering_key)
-    return [SourceEntry(item.item_id, number, item) for number, item in enumerate(ordered, first_number)]
-
-
-def _create_entries(
-    view: SpaceView, upserts: Sequence[CatalogItem], removed_item_ids: Iterable[str], next_item_number: int
-) -> tuple[list[SourceEntry], list[SourceEntry], list[SourceEntry]]:
-    """Return the entries of removed, updated and added items. Removing an unlisted item does nothing."""
-    removals = [
-        SourceEntry(item_id, location[0], None)
-        for item_id in removed_item_ids
-        if (location := view.find_listed_item(compute_integer_key(item_id)))
-    ]
-    updates, added_items = [], []
-    for item in upserts:
-        if location := view.find_listed_item(compute_integer_key(item.item_id)):
-            updates.append(SourceEntry(item.item_id, location[0], item))
-        else:
-            added_items.append(item)
-    return removals, updates, _number_items(added_items, next_item_number)
-
-
-def _find_differences(
-    entries: dict[str, SourceEntry], items: Sequence[CatalogItem]
-) -> tuple[list[CatalogItem], list[str]]:
-    """Return the upserts and removals that turn `entries` into `items`. Consumes `entries`."""
-    upserts = [item for item in items if not (entry := entries.pop(item.item_id, None)) or entry.item != item]
-    return upserts, [entry.item_id for entry in entries.values() if entry.item]
