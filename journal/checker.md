@@ -73,7 +73,7 @@ one that is left clean.
 
 - The reference scorer first listed features by index. The model's table was reordered within minutes, and every
   simulation crashed. It now computes features by name, and a weight count that does not match is a finding.
-- The first planted-violation tests could not have noticed a wrong formula for a feature whose prior is 0. A property
+- The planted-violation tests use weights near the prior, where many features barely affect an order. A property
   test now compares the two scorers under random weights.
 - Versions that were published before a run were reported as holding surplus uploads. They are now skipped.
 - `undeclared_channel_auc` is noisy with few pairs: 0.525 with 20 pairs says little. The exact evidence is P2, which

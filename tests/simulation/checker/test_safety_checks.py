@@ -231,6 +231,12 @@ def test_u5_one_weight_is_off(run):
     assert list_failed_checks(run) == {"U5"}
 
 
+@pytest.mark.parametrize("state", [b"", b"short", np.float64(1.5).tobytes()])
+def test_u5_optimizer_state_lost_or_wrong(run, state):
+    run.manifests[-1] = replace(run.manifests[-1], optimizer_state=state)
+    assert list_failed_checks(run) == {"U5"}
+
+
 def test_u5_uploads_tallied_but_not_applied(run):
     change_last_weights(run, np.frombuffer(run.manifests[-2].model.weights, "<f4"))
     assert list_failed_checks(run) == {"U5"}

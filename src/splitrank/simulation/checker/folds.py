@@ -1,5 +1,6 @@
 """Recomputes each published version from the uploads that were acknowledged to clients."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 
@@ -8,7 +9,7 @@ import numpy as np
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.versions import BaseTally, Manifest, VersionKind
 from splitrank.simulation.checker.findings import Check
-from splitrank.simulation.checker.reference_learning import read_weights, recompute_weights
+from splitrank.simulation.checker.reference_learning import read_step_divisor, read_weights, recompute_fold
 from splitrank.simulation.checker.summary import Contribution, PartSummary
 
 # A few single-precision roundings. One upload moves the weights by about learning_rate / buffer size.
@@ -115,13 +116,14 @@ def _check_weights(
     summary: PartSummary,
 ) -> None:
     version, weights = manifest.model.version, read_weights(manifest.model.weights)
-    expected_weights = recompute_weights(manifest, contributions, manifests)
+    expected_weights, expected_divisor = recompute_fold(manifest, contributions, manifests)
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
     is_reproduced = np.allclose(weights, expected_weights, rtol=_RELATIVE_TOLERANCE, atol=_ABSOLUTE_TOLERANCE)
+    is_reproduced &= math.isclose(read_step_divisor(manifest), expected_divisor)
     if delta_count or not is_reproduced:
         summary.findings.expect(
             Check.U5,
             is_reproduced and manifest.update_rule.learning_rate > 0,
-            "the weights of version %d do not follow from its parent and its %d counted deltas",
+            "the weights or state of version %d do not follow from its parent and its %d counted deltas",
             *(version, delta_count),
         )

@@ -5,6 +5,7 @@ Only the table of priors and bounds is shared with the product.
 
 import hashlib
 import math
+import struct
 from collections.abc import Mapping
 from functools import cache
 
@@ -90,23 +91,30 @@ def read_weights(encoded: bytes) -> Vector:
     return np.frombuffer(encoded, "<f4").astype(np.float64)
 
 
-def recompute_weights(
+def read_step_divisor(manifest: Manifest) -> float:
+    """Return the value of the optimizer state; NaN if it is malformed."""
+    state = manifest.optimizer_state
+    return float(struct.unpack("<d", state)[0]) if len(state) == 8 else math.nan if state else 1.0
+
+
+def recompute_fold(
     manifest: Manifest, contributions: Mapping[int, Contribution], manifests: Mapping[int, Manifest]
-) -> Vector:
-    """Return the weights of the fold `manifest`. `contributions` has its counted uploads by base."""
-    parent_weights = read_weights(manifests[manifest.parent_version].model.weights)
+) -> tuple[Vector, float]:
+    """Return the weights and the step divisor of `manifest`, given its counted uploads by base version."""
+    parent, rule = manifests[manifest.parent_version], manifest.update_rule
+    parent_weights, divisor = read_weights(parent.model.weights), read_step_divisor(parent)
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
     if delta_count == 0:
-        return parent_weights
+        return parent_weights, divisor
     weighted_sum = np.zeros(WEIGHT_COUNT)
     for base_version, contribution in contributions.items():
         if contribution.delta_count:
             scale = compute_scale(manifests[base_version].model.privacy)
             lag_weight = compute_lag_weight(manifest.parent_version - base_version)
             weighted_sum += lag_weight * scale * np.array(contribution.integer_sum)
-    rule = manifest.update_rule
-    decay = rule.weight_decay * delta_count * (parent_weights - _PRIOR)
-    step = (rule.learning_rate * weighted_sum - decay) / max(delta_count, rule.buffer_size)
-    state = manifests[manifest.parent_version].optimizer_state
-    step /= np.frombuffer(state, "<f8")[0] if state else 1
-    return np.asarray(np.clip(parent_weights + step, LOWER_BOUNDS, UPPER_BOUNDS))
+    fill_fraction = min(delta_count / rule.buffer_size, 1.0)
+    mean_step = rule.learning_rate * weighted_sum / delta_count - rule.weight_decay * (
+        parent_weights - _PRIOR
+    )
+    weights = np.clip(parent_weights + fill_fraction * mean_step / divisor, LOWER_BOUNDS, UPPER_BOUNDS)
+    return weights, min(divisor + rule.annealing_rate * fill_fraction, rule.max_step_divisor)
