@@ -19,9 +19,9 @@ from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT
 from splitrank.simulation.workload import Workload
 
 # Simulator CPU seconds for each operation, and the load at which a process still keeps its schedule.
-_SYNC_COST = 0.0006
-_SESSION_COST = 0.003
-_VIEWPORT_COST = 0.0015
+_SYNC_COST = 0.001
+_SESSION_COST = 0.005
+_VIEWPORT_COST = 0.002
 _TARGET_LOAD = 0.4
 _MAX_CONNECTIONS_PER_PROCESS = 12_000
 _SAMPLE_INTERVAL_SECONDS = 1.0
