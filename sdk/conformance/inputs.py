@@ -147,6 +147,7 @@ def create_inputs():
             create_model_case(0, slate, 40, 0, all_kinds),
             create_model_case(1, slate, 40, 130, all_kinds),
             create_model_case(2, slate, 40, 12, ["tap"]),
+            create_model_case(4, slate, 40, 2, ["tap"]),
             create_model_case(3, unusual_slate, len(TITLES), 12, all_kinds),
         ],
         "codewords": [

@@ -9,10 +9,12 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.config.node import NodeAddress
 from splitrank.device.connection import Connection
 from splitrank.device.exchange import Request
+from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
 from splitrank.gateway.tls import create_gateway_tls_context
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress
 from splitrank.runtime.secrets import SecretFiles
+from tests.support.scripted_gateway import VirtualPhone
 from tests.support.waiting import wait_until
 
 BODY = bytes(range(256)) * 200
@@ -225,3 +227,30 @@ async def test_invalid_response_is_a_transport_error(start_server, response, exp
     server.response, server.should_close = response, True
     with pytest.raises(TransportError, match=expected_message):
         await Transport(config=NO_HEDGING).send(create_request(server.address))
+
+
+@pytest.mark.parametrize("should_withdraw", [False, True])
+async def test_runner_cancels_requests_in_flight_and_keeps_or_deletes_the_upload(should_withdraw):
+    phone = VirtualPhone()
+    phone.run_session()
+    phone.run_for(100)
+    pending_paths = set()
+
+    class StalledTransport(Transport):
+        async def send(self, request):
+            pending_paths.add(request.path)
+            try:
+                await asyncio.Future()
+            finally:
+                pending_paths.remove(request.path)
+
+    runner = ClientRunner(phone.device.client, StalledTransport())
+    phone.device.start_session()
+    phone.device.allow_background_upload()
+    await wait_until(lambda: len(pending_paths) == 2)
+    if should_withdraw:
+        phone.device.set_consent(False)
+        await wait_until(lambda: pending_paths == {SYNC_PATH})
+    runner.close()
+    await wait_until(lambda: not pending_paths)
+    assert len(phone.device.client.uploader.queue.queued) == (0 if should_withdraw else 1)

@@ -221,7 +221,7 @@ def test_device_survives_mutated_responses():
     sync_response = original.gateway.build_sync_response(request)
     assert split_frame(sync_response, SyncResponse)[0].model is not None
     status, refusal = create_refusal(RefusalCode.OVERLOADED, 1000)
-    answers = [(200, body) for body in generate_checksummed_mutations(sync_response, 500)]
+    answers = [(200, body) for body in generate_checksummed_mutations(sync_response, 1200)]
     answers += [(status, body) for body in generate_mutations(refusal, 100)]
     installed_count = 0
     for answer in answers:

@@ -1,7 +1,12 @@
 """The storefront in a real browser, against a real node."""
 
+import asyncio
+import signal
+import sys
 from collections import Counter
+from pathlib import Path
 
+import psutil
 import pytest
 import pytest_asyncio
 from aiohttp import web
@@ -162,3 +167,20 @@ async def test_taken_port_is_a_clear_error(shop):
             shop.operator, shop.cluster.gateways, shop.cluster.config.address.gateway_port
         ):
             pass
+
+
+async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
+    process = await asyncio.create_subprocess_exec(
+        Path(sys.executable).with_name("splitrank"), "demo", "--web", stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        url = (await process.stdout.readline()).decode().split()[-1]
+        children = psutil.Process(process.pid).children(recursive=True)
+        async with await shop.browser.new_context() as context:
+            page = await context.new_page()
+            await page.goto(url)
+            await expect(page.locator('.tile[data-category*="Sneakers"]').first).to_be_visible()
+    finally:
+        process.send_signal(signal.SIGINT)
+    assert await process.wait() == 0
+    assert children and not any(child.is_running() for child in children)

@@ -4,10 +4,10 @@ import { check, createView } from "./schema.js";
 import { type Item, VECTOR_DIMENSION } from "./slate.js";
 
 export const FEATURE_SCHEMA = 1;
-export const FEATURE_COUNT = 34;
+export const FEATURE_COUNT = 32;
 export const WEIGHT_COUNT = FEATURE_COUNT + 128;
 export const POSITION_FEATURE_INDEX = 2;
-export const CATEGORY_BIAS_SCALE = 0.25;
+export const CATEGORY_BIAS_SCALE = 0.5;
 export const DIVERSITY_WINDOW = 8;
 
 const MAX_WEIGHT_MAGNITUDE = 64;
@@ -15,7 +15,7 @@ const MAX_INTEREST_COUNT = 48;
 const MAX_SKIP_COUNT = 32;
 const MIN_DWELL_MS = 500;
 const HALF_STRENGTH_DWELL_MS = 4000;
-const SERVER_SCORE_UNIT = 32;
+const SERVER_SCORE_UNIT = 128;
 const PRICE_RADIUS = 8;
 const INTEREST_RATES = [0.875, 0.25, 0.0625];
 const SKIP_RATES = [0.25, 0.0625];
@@ -92,7 +92,6 @@ const SKIP_KERNELS = [
 ];
 const INTEREST_KERNELS: Kernel[] = [
   ...SKIP_KERNELS,
-  (event, candidate) => Math.max(computeSimilarity(event, candidate), 0) ** 4,
   (event, candidate) =>
     event.priceBucket && candidate.priceBucket
       ? Math.max(1 - Math.abs(event.priceBucket - candidate.priceBucket) / PRICE_RADIUS, 0)
@@ -166,9 +165,15 @@ export class Candidates {
       visitNumbering(5, 32, (offset) => offset);
       visitNumbering(6, 32, (offset) => -offset);
       visitNumbering(7, 512, Math.abs);
+      const squares = this.mapItems((item) => Math.max(computeSimilarity(latest.item, item), 0) ** 2);
+      consume(
+        8,
+        latest.strength,
+        squares.map((square) => square * square),
+      );
     }
-    this.visitAttention(8, interests, INTEREST_KERNELS, INTEREST_RATES, consume);
-    this.visitAttention(26, skips, SKIP_KERNELS, SKIP_RATES, consume);
+    this.visitAttention(9, interests, INTEREST_KERNELS, INTEREST_RATES, consume);
+    this.visitAttention(24, skips, SKIP_KERNELS, SKIP_RATES, consume);
   }
 
   private visitAttention(

@@ -6,8 +6,9 @@ import { check, computeCrc32, createView, splitFrame } from "./schema.js";
 
 export const VECTOR_DIMENSION = 24;
 
-const ITEM_SIZE = 11 + VECTOR_DIMENSION / 2;
-const GROUP_HEADER_SIZE = 9;
+const ATTRIBUTE_SIZE = 11;
+const ROW_SIZE = ATTRIBUTE_SIZE + VECTOR_DIMENSION / 2 + 1; // An item record and its score.
+const GROUP_HEADER_SIZE = 11;
 const MAX_GROUP_COUNT = 64;
 const MAX_ITEM_COUNT = 2048;
 const MAX_DISPLAY_BYTES = 1 << 20;
@@ -40,9 +41,12 @@ export interface Candidate {
   display: DisplayFields;
 }
 
-function parseItem(record: Uint8Array, serverScore: number): Item {
+function parseItem(record: Uint8Array, groupScore: number): Item {
   const view = createView(record);
-  const levels = [...record.subarray(11)].flatMap((byte) => [(byte & 15) - 7.5, (byte >> 4) - 7.5]);
+  const levels = [...record.subarray(ATTRIBUTE_SIZE, -1)].flatMap((byte) => [
+    (byte & 15) - 7.5,
+    (byte >> 4) - 7.5,
+  ]);
   const norm = Math.hypot(...levels);
   return {
     itemNumber: view.getUint32(0, true),
@@ -52,8 +56,18 @@ function parseItem(record: Uint8Array, serverScore: number): Item {
     priceBucket: record[9],
     popularity: record[10],
     vector: levels.map((level) => level / norm),
-    serverScore,
+    serverScore: groupScore + record[ROW_SIZE - 1],
   };
+}
+
+/** Return undefined unless `block` is raw DEFLATE of fewer bytes than `out` holds. */
+function inflateBlock(block: Uint8Array, out: Uint8Array, dictionary?: Uint8Array): Uint8Array | undefined {
+  try {
+    const inflated = inflateSync(block, { dictionary, out });
+    return inflated.length < out.length ? inflated : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 /** Swap spaces with hyphens, and the case of each ASCII letter that starts a word. */
@@ -68,14 +82,8 @@ function restoreTitle(title: string): string {
 
 /** Return no fields if the block is invalid, so that only its group is lost. */
 function inflateDisplayBlock(block: Uint8Array, count: number, dictionary: Uint8Array, out: Uint8Array) {
-  let fields: string[];
-  try {
-    const inflated = inflateSync(block, { dictionary, out });
-    if (inflated.length > MAX_DISPLAY_BYTES) return [];
-    fields = new TextDecoder("utf-8", { ignoreBOM: true }).decode(inflated).split("\n");
-  } catch {
-    return [];
-  }
+  const inflated = inflateBlock(block, out, dictionary);
+  const fields = inflated ? new TextDecoder("utf-8", { ignoreBOM: true }).decode(inflated).split("\n") : [];
   return Array.from({ length: fields.length === count * DISPLAY_FIELD_COUNT ? count : 0 }, (_, index) => ({
     itemId: fields[index],
     title: restoreTitle(fields[count + index]),
@@ -98,8 +106,8 @@ export function decodeSyncResponse(body: Uint8Array): [SyncResponse, Candidate[]
   for (const groupScore of response.groupScores) {
     check(groups.length >= GROUP_HEADER_SIZE, "truncated slate");
     const count = groups[4];
-    const scoresStart = GROUP_HEADER_SIZE + count * ITEM_SIZE;
-    const end = scoresStart + count + createView(groups).getUint32(5, true);
+    const recordsEnd = GROUP_HEADER_SIZE + createView(groups).getUint16(5, true);
+    const end = recordsEnd + createView(groups).getUint32(7, true);
     check(
       end <= groups.length &&
         computeCrc32(groups.subarray(4, end), tagChecksum) === createView(groups).getUint32(0, true),
@@ -107,14 +115,15 @@ export function decodeSyncResponse(body: Uint8Array): [SyncResponse, Candidate[]
     );
     totalCount += count;
     check(totalCount <= MAX_ITEM_COUNT, `a slate has at most ${MAX_ITEM_COUNT} items`);
-    const block = groups.subarray(scoresStart + count, end);
+    const planes = inflateBlock(
+      groups.subarray(GROUP_HEADER_SIZE, recordsEnd),
+      new Uint8Array(count * ROW_SIZE + 1),
+    );
+    check(planes?.length === count * ROW_SIZE, `the record block does not hold ${count} items`);
+    const block = groups.subarray(recordsEnd, end);
     inflateDisplayBlock(block, count, response.displayDictionary, inflateBuffer).forEach((display, index) => {
-      const start = GROUP_HEADER_SIZE + index * ITEM_SIZE;
-      const item = parseItem(
-        groups.subarray(start, start + ITEM_SIZE),
-        groupScore + groups[scoresStart + index],
-      );
-      candidates.push({ item, display });
+      const record = Uint8Array.from({ length: ROW_SIZE }, (_, plane) => planes[plane * count + index]);
+      candidates.push({ item: parseItem(record, groupScore), display });
     });
     groups = groups.subarray(end);
   }

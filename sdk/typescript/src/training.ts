@@ -19,7 +19,8 @@ export const MAX_SESSION_EVENT_COUNT = 512;
 const TILES_PER_LIST = 8;
 const MAX_TAP_LIST_COUNT = 32;
 const MAX_NEGATIVE_COUNT = 300;
-const DAMPING = 1;
+const DAMPING = 4;
+const POSITION_SCALE = 0.25;
 
 /** The training examples of one session, all from one feature space. They exist only in memory. */
 export interface Session {
@@ -51,7 +52,8 @@ function buildLists({ history, events, pool }: Session): Example[][] {
   if (events.every((event) => event.isTap)) {
     const stride = Math.ceil(pool.length / MAX_NEGATIVE_COUNT);
     const negatives = pool.filter((_, index) => index % stride === 0);
-    return firstEvents.slice(0, MAX_TAP_LIST_COUNT).map((tap) => {
+    const taps = history.interests.length > 0 ? firstEvents : firstEvents.slice(1);
+    return taps.slice(0, MAX_TAP_LIST_COUNT).map((tap) => {
       const items = [tap.item, ...negatives.filter((item) => item.itemNumber !== tap.item.itemNumber)];
       return createList(items, getHistoryBefore(tap), (item) => Number(item === tap.item));
     });
@@ -65,7 +67,8 @@ function buildLists({ history, events, pool }: Session): Example[][] {
       getLabel,
     );
     list.forEach(
-      ({ features }, index) => (features[POSITION_FEATURE_INDEX] = -Math.log1p(tiles[index].position)),
+      ({ features }, index) =>
+        (features[POSITION_FEATURE_INDEX] = -POSITION_SCALE * Math.log1p(tiles[index].position)),
     );
     return list;
   });

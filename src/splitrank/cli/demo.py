@@ -16,6 +16,8 @@ app = typer.Typer()
 def demo(
     node_count: Annotated[int, typer.Option("--nodes", min=1, help="1 uses SQLite; 3 or more use etcd.")] = 1,
     catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
+    is_web: Annotated[bool, typer.Option("--web", help="Serve a feed for a browser until Ctrl-C.")] = False,
+    port: Annotated[int, typer.Option(min=0, max=65535, help="The port of --web; 0 picks a free one.")] = 0,
 ) -> None:
     """Show re-ranking, offline use and private learning on a temporary cluster, in about a minute.
 
@@ -27,5 +29,11 @@ def demo(
     if node_count == 2:
         raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")
     shop_items = None if catalog_path is None else read_catalog(catalog_path).items
+    if is_web:
+        from splitrank.runtime.signals import run_until_terminated
+        from splitrank.simulation.demo.web import run_web_demo
+
+        asyncio.run(run_until_terminated(run_web_demo(console, show_progress, node_count, shop_items, port)))
+        return
     has_passed = asyncio.run(run_demo(console, show_progress, node_count, shop_items))
     raise typer.Exit(0 if has_passed else 1)

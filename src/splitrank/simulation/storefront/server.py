@@ -18,7 +18,7 @@ _HOST = "127.0.0.1"
 
 @contextlib.asynccontextmanager
 async def serve_storefront(
-    operator: Operator, gateways: Sequence[GatewayAddress], port: int = 0
+    operator: Operator, gateways: Sequence[GatewayAddress], port: int = 0, recent_orders: Sequence[str] = ()
 ) -> AsyncIterator[str]:
     """Serve the storefront on loopback and yield its URL. The gateways must not use TLS."""
     gateway_urls = " ".join(url for each in gateways for url in (each.url, each.first_slate_url))
@@ -30,7 +30,9 @@ async def serve_storefront(
     async def create_identity(request: web.Request) -> web.Response:
         return web.json_response(
             {
-                "token": operator.issue_token(f"storefront-{secrets.token_hex(16)}"),
+                "token": operator.issue_token(
+                    f"storefront-{secrets.token_hex(16)}", recent_orders=recent_orders
+                ),
                 "gateways": [{"url": each.url, "firstSlateUrl": each.first_slate_url} for each in gateways],
             }
         )
