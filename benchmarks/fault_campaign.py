@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from splitrank.simulation.fleet.plan import compute_arrival_rate
 from splitrank.simulation.workload import TimelineEvent, Workload, load_workload
 
-WORKLOAD_PATH = Path(__file__).parent.parent / "workloads" / "fault_campaign.toml"
+WORKLOAD_PATH = Path(__file__).parent.parent / "workloads" / "fault-campaign.toml"
 DISK_LOSS_KINDS = ["empty_disk", "old_disk", "machine_loss"]
 OTHER_FAULTS = [
     *(
