@@ -1,7 +1,7 @@
 """Uploads through HTTP, the aggregators and three etcd members into a published version.
 
 python -m benchmarks.uploads --rate 12000
-python -m benchmarks.uploads --rate 55000 --cores 3 --workers 2 --scrolling 60000
+python -m benchmarks.uploads --rate 55000 --cores 4 --workers 3 --scrolling 60000
 python -m benchmarks.uploads --rate 2000 --pause-node
 """
 

@@ -12,7 +12,13 @@ from splitrank.aggregation.clock import ClockDriver
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.publisher import publish_if_due, run_publisher
-from splitrank.aggregation.records import LATEST_KEY, RESTORED_KEY, VersionError, read_latest_record
+from splitrank.aggregation.records import (
+    LATEST_KEY,
+    RESTORED_KEY,
+    VersionError,
+    get_manifest_key,
+    read_latest_record,
+)
 from splitrank.aggregation.releases import (
     publish_feature_space,
     publish_initial_version,
@@ -201,6 +207,16 @@ async def test_invalid_actions_publish_nothing(start_harness):
     assert (latest.model.version, latest.model.feature_space) == (1, FEATURE_SPACE)
 
 
+async def test_version_of_another_feature_schema_is_neither_continued_nor_audited(start_harness):
+    harness = await start_harness(with_aggregator=False)
+    manifest = await harness.publish()
+    manifest = replace(manifest, model=replace(manifest.model, feature_schema=99))
+    await harness.stores.control.commit(expected={}, puts={get_manifest_key(2): encode_message(manifest)})
+    for action in (harness.publish(), audit_version(harness.stores, 2)):
+        with pytest.raises(VersionError, match="feature schema 99"):
+            await action
+
+
 async def test_retention_keeps_the_log_flat_and_old_receipts_resolvable(start_harness):
     harness = await start_harness(shard_count=1)
     positions, row_counts = [], []
@@ -263,6 +279,23 @@ async def test_restore_counts_what_the_backup_holds_and_reports_the_rest_as_lost
         await harness.assert_counted_once([folded, unfolded, *fresh])
         assert {outcome.status for outcome in await harness.fetch_outcomes(lost)} == {OutcomeStatus.LOST}
         lost += fresh
+
+
+async def test_processes_that_outlive_a_restore_forget_the_lost_history(start_harness):
+    harness = await start_harness(shard_count=1)
+    version_entries = await read_entries(harness.stores.control, "versions/")
+    lost = [await harness.submit(create_upload()) for _ in range(3)]
+    await harness.publish()
+    follower = VersionFollower(harness.stores)
+    await follower.refresh()
+    await restore_backup(harness, {}, 9, version_entries)
+    uploads = [create_upload(10) for _ in range(4)]
+    positions = [await harness.submit(upload) for upload in uploads]
+    assert await harness.submit_all(uploads) == positions
+    await harness.assert_counted_once(positions)
+    await follower.refresh()
+    assert {follower.get_outcome(position).status for position in lost} == {OutcomeStatus.LOST}
+    assert {follower.get_outcome(position).version for position in positions} == {11}
 
 
 async def test_restore_accepts_logs_that_are_older_than_the_versions(start_harness):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from splitrank.aggregation.lineage import check_feature_schema
 from splitrank.aggregation.log import MissingBatchError, ShardLog
 from splitrank.aggregation.records import RecordCache, require_manifest
 from splitrank.aggregation.sums import Totals, sum_uploads
@@ -58,7 +59,7 @@ async def audit_version(
     stores: Stores, version: int, report_progress: Callable[[int, int], None] = lambda done, total: None
 ) -> AuditReport:
     """Compare `version` bit for bit with its recomputation. Progress is reported in uploads."""
-    manifest = await require_manifest(stores.control, version)
+    manifest = check_feature_schema(await require_manifest(stores.control, version))
     parent = await require_manifest(stores.control, manifest.parent_version or version)
     records, totals = RecordCache(stores.control), Totals()
     expected_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)

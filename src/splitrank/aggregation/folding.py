@@ -24,8 +24,8 @@ def check_head(head: Head, record: VersionRecord, shard: int) -> None:
     if head.epoch != record.epoch or head.sequence < record.log_ends[shard]:
         raise SplitRankError(
             f"shard {shard} is at batch {head.sequence} of epoch {head.epoch}, but version {record.version} "
-            f"folded batch {record.log_ends[shard]} of epoch {record.epoch}; restart this node if the "
-            "store was restored, and otherwise check the store groups in its configuration"
+            f"folded batch {record.log_ends[shard]} of epoch {record.epoch}; finish the restore if one "
+            "is in progress, and otherwise check the store groups in this node's configuration"
         )
 
 

@@ -48,11 +48,21 @@ def check_shard_count(settings: AggregationConfig, record: VersionRecord) -> Non
         )
 
 
+def check_feature_schema(manifest: Manifest) -> Manifest:
+    """Return `manifest` if this release has the priors, bounds and weight layout that it was made with."""
+    if manifest.model.feature_schema != FEATURE_SCHEMA:
+        raise VersionError(
+            f"version {manifest.model.version} has feature schema {manifest.model.feature_schema}, but this "
+            f"release has {FEATURE_SCHEMA}; run the SplitRank release that published it"
+        )
+    return manifest
+
+
 async def read_parent(settings: AggregationConfig, store: Store, key: str = LATEST_KEY) -> Version:
     if (record := await read_latest_record(store, key)) is None:
         raise VersionError("no version is published yet; import a catalog with `splitrank catalog import`")
     check_shard_count(settings, record)
-    return Version(await require_manifest(store, record.version), record)
+    return Version(check_feature_schema(await require_manifest(store, record.version)), record)
 
 
 def create_manifest(

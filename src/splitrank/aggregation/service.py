@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 
+from splitrank.aggregation import metrics
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.transport import (
@@ -54,6 +55,8 @@ class _AggregatorService:
             await asyncio.sleep(delay)
         task.cancel()
         del self._shards[shard]
+        metrics.INDEX_ENTRIES.labels(shard).set(0)
+        metrics.PENDING_UPLOADS.labels(shard).set(0)
 
     async def _answer_request(self, request: AppendRequest) -> AppendReply:
         shard, shard_count = request.shard, self._config.aggregation.shard_count

@@ -19,7 +19,6 @@ from splitrank.aggregation.folding import check_head
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.lineage import check_shard_count
 from splitrank.aggregation.log import (
-    EMPTY_HEAD,
     MAX_SEGMENT_BATCH_COUNT,
     Head,
     Segment,
@@ -45,6 +44,7 @@ _MAX_QUEUED_REQUEST_COUNT = 1024
 _FOLLOW_INTERVAL_SECONDS = 2.0
 _USAGE_INTERVAL_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.1
+_LOADING_DEADLINE_SECONDS = 0.3  # A rebuild can take a minute, and another aggregator may be ready.
 _NO_UPLOADS = UploadTable(b"", [])
 
 
@@ -59,17 +59,21 @@ class ShardAggregator:
         self._settings = settings
         self._log = log
         self._versions = versions
-        self._index = UploadIndex()
-        self._indexed_sequence = 0
-        self._head = EMPTY_HEAD
-        self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
-        self._unsealed_bytes = 0
+        self._reset_state(epoch=0)
         self._requests: deque[_Request] = deque()
         self._has_requests = asyncio.Event()
         self._appended_at = self._usage_read_at = -np.inf
         self._is_store_full = False
         self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
         self._last_error = ""
+
+    def _reset_state(self, epoch: int) -> None:
+        self._head = Head(epoch)
+        self._index = UploadIndex()
+        self._indexed_sequence = 0
+        self._is_loaded = False
+        self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
+        self._unsealed_bytes = 0
 
     async def submit_uploads(self, uploads: UploadTable) -> AppendReply:
         """Return the committed verdicts, or an error within REPLY_DEADLINE_SECONDS."""
@@ -80,11 +84,13 @@ class ShardAggregator:
         reply: asyncio.Future[AppendReply] = asyncio.get_running_loop().create_future()
         self._requests.append(_Request(uploads, uploads.compute_byte_count(), reply))
         self._has_requests.set()
+        timeout = REPLY_DEADLINE_SECONDS if self._is_loaded else _LOADING_DEADLINE_SECONDS
         try:
-            async with asyncio.timeout(REPLY_DEADLINE_SECONDS):
+            async with asyncio.timeout(timeout):
                 return await reply
         except TimeoutError:
-            return AppendReply(f"shard {self._log.shard} had no verdict within {REPLY_DEADLINE_SECONDS} s")
+            cause = f"had no verdict within {timeout} s" if self._is_loaded else "is loading its log"
+            return AppendReply(f"shard {self._log.shard} {cause}")
 
     async def run(self) -> None:
         while True:
@@ -131,18 +137,19 @@ class ShardAggregator:
                 request.reply.set_result(AppendReply(error))
 
     def _get_latest_record(self) -> VersionRecord:
-        if (record := self._versions.latest_record) is None:
-            raise VersionError("no version is published yet")
-        return record
+        assert self._versions.latest_record is not None, "the first catch-up requires a version"
+        return self._versions.latest_record
 
     async def _catch_up(self) -> None:
         """Index the batches that other aggregators, or an append without an answer, added to the log."""
-        if self._versions.latest_record is None:
-            await self._versions.refresh()
+        if not self._is_loaded and not await self._versions.refresh():
+            raise VersionError("no version is published yet, or a restore is unfinished")
         record = self._get_latest_record()
         check_shard_count(self._settings, record)
         head = await self._log.read_head()
         check_head(head, record, self._log.shard)
+        if head.epoch != self._head.epoch:
+            self._reset_state(head.epoch)
         if head.sequence < self._indexed_sequence:
             raise SplitRankError(
                 f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
@@ -161,7 +168,7 @@ class ShardAggregator:
             self._unsealed_bytes += self._unsealed[-1][1]
 
     def _adopt_head(self, head: Head) -> None:
-        self._head, self._is_current = head, True
+        self._head, self._is_current, self._is_loaded = head, True, True
         self._index.drop_through(head.deleted_sequence)
         while self._unsealed and self._unsealed[0][0].last_sequence <= head.sealed_sequence:
             self._unsealed_bytes -= self._unsealed.popleft()[1]

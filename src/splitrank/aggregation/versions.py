@@ -65,9 +65,11 @@ class VersionFollower:
             for task in self._page_loads.values():
                 task.cancel()
 
-    async def refresh(self) -> None:
-        """Catch up with every version that was published before this call."""
-        await self._adopt_latest(await self._store.get_value(LATEST_KEY))
+    async def refresh(self) -> bool:
+        """Catch up with every version published before this call, and return whether there is one."""
+        value = await self._store.get_value(LATEST_KEY)
+        await self._adopt_latest(value)
+        return value is not None
 
     async def _adopt_latest(self, value: bytes | None) -> bool:
         record = None if value is None else decode_message(value, VersionRecord)
@@ -75,10 +77,13 @@ class VersionFollower:
             return False
         manifest = await require_manifest(self._store, record.version)
         first_version = max(self.latest_version, record.version - _PRELOADED_VERSION_COUNT)
+        records = self.records
+        if self.latest_record and self.latest_record.epoch != record.epoch:
+            records = RecordCache(self._store)  # The old one may hold versions that the restore lost.
         for page_index in range(first_version // PAGE_LENGTH, record.version // PAGE_LENGTH + 1):
-            await self.records.load_page(page_index * PAGE_LENGTH)
+            await records.load_page(page_index * PAGE_LENGTH)
         if record.version > self.latest_version:
-            self.latest, self.latest_record = manifest, record
+            self.latest, self.latest_record, self.records = manifest, record, records
             self._changed.set()
             self._changed = asyncio.Event()
         return True
