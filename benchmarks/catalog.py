@@ -1,10 +1,11 @@
 """Time, memory and store size of the catalog, and what its changes cost a gateway worker's event loop.
 
-python -m benchmarks.catalog --items 1000000
+python -m benchmarks.catalog --items 1000000 [--etcd]
 """
 
 import argparse
 import asyncio
+import contextlib
 import multiprocessing
 import random
 import resource
@@ -13,6 +14,7 @@ import tempfile
 import time
 from collections.abc import Awaitable
 from multiprocessing.connection import Connection
+from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,20 +25,25 @@ from msgspec.structs import replace
 
 from splitrank.catalog.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.config.node import NodeConfig
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
-from splitrank.store.sqlite import SqliteStore
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.stores import open_stores
+from splitrank.store.supervision import run_etcd_members
 
 REQUEST_COUNT = 100_000
+_PROCESSES = multiprocessing.get_context("spawn")
 _Result = TypeVar("_Result")
 
 
-async def follow_catalog(directory: Path, connection: Connection, all_claims: list[TokenClaims]) -> None:
+async def follow_catalog(config: NodeConfig, connection: Connection, all_claims: list[TokenClaims]) -> None:
     """Act as a gateway worker with an empty disk: build slates without pause, and report on request."""
-    replica = CatalogReplica(SqliteStore(directory / "store.sqlite3"), directory / "gateway")
+    replica = CatalogReplica((await open_stores(config)).control, config.data_directory / "gateway")
     task = asyncio.create_task(replica.run())
     index, longest_stall = None, 0.0
     while True:
@@ -68,11 +75,22 @@ async def follow_catalog(directory: Path, connection: Connection, all_claims: li
     task.cancel()
 
 
-def run_worker(directory: Path, connection: Connection, all_claims: list[TokenClaims]) -> None:
-    uvloop.run(follow_catalog(directory, connection, all_claims))
+def run_worker(config: NodeConfig, connection: Connection, all_claims: list[TokenClaims]) -> None:
+    uvloop.run(follow_catalog(config, connection, all_claims))
 
 
-async def measure_catalog(item_count: int, directory: Path, should_rebuild: bool) -> None:
+def run_store(configs: list[NodeConfig], should_stop: Event) -> None:
+    async def supervise_members() -> None:
+        tasks = [asyncio.create_task(run_etcd_members(config)) for config in configs]
+        await asyncio.to_thread(should_stop.wait)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    asyncio.run(supervise_members())
+
+
+async def measure_catalog(item_count: int, config: NodeConfig, should_rebuild: bool) -> None:
     knobs = CatalogKnobs(item_count=item_count, category_count=200)
     catalog = SyntheticCatalog(knobs, seed=1, reserve_count=item_count // 100 + 1000)
     items, rng = catalog.create_items(), random.Random(1)
@@ -82,13 +100,15 @@ async def measure_catalog(item_count: int, directory: Path, should_rebuild: bool
         TokenClaims(rng.randbytes(16), b"US", b"".join(compute_item_key(item.item_id) for item in ordered))
         for ordered in orders
     ]
-    store = SqliteStore(directory / "store.sqlite3")
-    writer = CatalogWriter(store, directory / "writer")
-    await writer.get_summary()
+    store = (await open_stores(config)).control
+    writer = CatalogWriter(store, config.data_directory / "writer")
+    while True:
+        with contextlib.suppress(StoreUnavailableError):
+            await writer.get_summary()
+            break
+        await asyncio.sleep(0.5)
     connection, worker_connection = multiprocessing.Pipe()
-    worker = multiprocessing.get_context("spawn").Process(
-        target=run_worker, args=(directory, worker_connection, all_claims)
-    )
+    worker = _PROCESSES.Process(target=run_worker, args=(config, worker_connection, all_claims))
     worker.start()
 
     async def measure_step(name: str, operation: Awaitable[_Result]) -> _Result:
@@ -146,9 +166,21 @@ def main() -> None:
     parser.add_argument(
         "--skip-rebuilds", action="store_true", help="omit the steps that read every item again"
     )
+    parser.add_argument("--etcd", action="store_true", help="use three local etcd members instead of SQLite")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(measure_catalog(arguments.items, Path(directory), not arguments.skip_rebuilds))
+        configs = [
+            node.config
+            for node in LocalCluster.create(Path(directory), node_count=3 if arguments.etcd else 1).nodes
+        ]
+        should_stop = _PROCESSES.Event()
+        store_process = _PROCESSES.Process(target=run_store, args=(configs, should_stop))
+        store_process.start()
+        try:
+            asyncio.run(measure_catalog(arguments.items, configs[0], not arguments.skip_rebuilds))
+        finally:
+            should_stop.set()
+            store_process.join()
 
 
 if __name__ == "__main__":

@@ -6,20 +6,19 @@ import numpy as np
 
 from splitrank.catalog.grouping import MAX_GROUP_SIZE
 from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.pages import CORE_SIZES, FILLER_SIZES, SLATE_SIZE
+from splitrank.catalog.pages import CORE_SIZES, SLATE_SIZE
 from splitrank.catalog.segments import OTHER_REGION, Page
 from splitrank.catalog.view import SpaceView
 from splitrank.protocol.messages import NO_CATALOG_CHANGES, CatalogChanges
 from splitrank.protocol.tokens import TokenClaims
 
-PAGE_SCORE = 0
+# Group scores, on the scale of popularity. The groups of a page have 0.
 PERSONAL_SCORE = 64
 NEW_ITEM_SCORE = 24
 EXPLORATION_SCORE = 24
 PERSONAL_GROUP_COUNT = 4
 PERSONAL_WALK_LENGTH = 16  # Groups of best sellers that a device cycles through for one order.
 _MAX_NEW_GROUP_COUNT = 6
-_MAX_EXCESS_COUNT = min(FILLER_SIZES) - 1
 _MIN_CORE_SIZE = min(CORE_SIZES)
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every group of a range once before repeating.
 _REPLACE_POOL = CatalogChanges(replace_pool=True, evicted_item_numbers=b"", price_changes=())
@@ -61,22 +60,27 @@ class CandidateIndex:
         if self._first_new_group_id:
             scores_by_group.setdefault(step * _LARGE_PRIME % self._first_new_group_id, EXPLORATION_SCORE)
 
-        view = self._view
-        scores, groups = bytearray(), []
+        get_group = self._view.get_group
+        scores, groups = [], []
         missing_count = SLATE_SIZE
         for group_id, score in scores_by_group.items():
             if group_id in overlapping or missing_count <= _MIN_CORE_SIZE:
                 continue
-            group, region_set, item_count = view.get_group(group_id)
-            if item_count and (not region_set or claims.region.decode() in view.region_sets[region_set]):
+            group, region_set, item_count = get_group(group_id)
+            if item_count and (
+                not region_set or claims.region.decode() in self._view.region_sets[region_set]
+            ):
                 scores.append(score)
                 groups.append(group)
                 missing_count -= item_count
-        return _fill_slate(page, missing_count, scores, groups)
+        groups += page.selections.get(missing_count) or page.select_groups(missing_count)
+        return bytes(scores).ljust(len(groups), b"\0"), groups
 
     def build_generic_slate(self, claims: TokenClaims, slate_counter: int) -> Slate:
         """Return only the page of `build_slate`."""
-        return _fill_slate(self._get_page(claims, slate_counter), SLATE_SIZE, bytearray(), [])
+        page = self._get_page(claims, slate_counter)
+        groups = page.selections.get(SLATE_SIZE) or page.select_groups(SLATE_SIZE)
+        return bytes(len(groups)), list(groups)
 
     def get_changes(self, since_revision: int) -> CatalogChanges:
         if not self._change_log.oldest_revision <= since_revision <= self.revision:
@@ -107,41 +111,20 @@ class CandidateIndex:
     ) -> None:
         """Orders take turns; each walks through the best sellers of the ordered item's cluster."""
         keys = memoryview(order_keys).cast("Q")
+        order_count = len(keys)
         first_turn = slate_counter * PERSONAL_GROUP_COUNT
-        for turn in range(first_turn, first_turn + PERSONAL_GROUP_COUNT):
-            position, order_index = divmod(turn, len(keys))
+        end_turn = first_turn + PERSONAL_GROUP_COUNT
+        for order_turn in range(first_turn, min(first_turn + order_count, end_turn)):
+            key = keys[order_turn % order_count]
             for segment in self._segments:
-                if location := segment.find_location(keys[order_index]):
+                if location := segment.find_location(key):
                     break
             if not location or not location[3]:
                 continue
             _, _, start, count = location
-            position %= PERSONAL_WALK_LENGTH
-            group_id = start + position % count
-            if group_id in overlapping or group_id in scores_by_group:
-                group_id = start + (position + PERSONAL_WALK_LENGTH + 1) % count
-            scores_by_group[group_id] = PERSONAL_SCORE
-
-
-def _fill_slate(page: Page, missing_count: int, scores: bytearray, groups: list[memoryview]) -> Slate:
-    """Add the groups of `page` that supply `missing_count` items with the least excess."""
-    remaining_count = page.item_count - page.cores[0][1] if page.cores else 0  # In the fillers.
-    core = None
-    for candidate in page.cores:
-        if core is None or (
-            core[1] > missing_count + _MAX_EXCESS_COUNT and candidate[1] + remaining_count >= missing_count
-        ):
-            core = candidate
-    if core:
-        scores.append(PAGE_SCORE)
-        groups.append(core[0])
-        missing_count -= core[1]
-    for group, item_count in page.fillers:
-        if missing_count <= 0:
-            break
-        remaining_count -= item_count
-        if item_count <= missing_count + _MAX_EXCESS_COUNT or remaining_count < missing_count:
-            scores.append(PAGE_SCORE)
-            groups.append(group)
-            missing_count -= item_count
-    return bytes(scores), groups
+            for turn in range(order_turn, end_turn, order_count):
+                position = turn // order_count % PERSONAL_WALK_LENGTH
+                group_id = start + position % count
+                if group_id in overlapping or group_id in scores_by_group:
+                    group_id = start + (position + PERSONAL_WALK_LENGTH + 1) % count
+                scores_by_group[group_id] = PERSONAL_SCORE

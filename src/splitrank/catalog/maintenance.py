@@ -55,16 +55,11 @@ class GarbageCollector:
             for marker in markers
             if marker[0] not in referenced
         }
-        has_deleted = False
         for (key, state), since in self._unreferenced_since.items():
             timeout = self._replaced_timeout_seconds if state == COMMITTED else self._pending_timeout_seconds
             if now - since >= timeout:
                 deleted_ranges = [(key, key + "\0"), get_chunk_range(key.removeprefix(MARKER_PREFIX))]
-                has_deleted |= await self._store.commit(
-                    expected={key: state}, puts={}, deleted_ranges=deleted_ranges
-                )
-        if has_deleted:
-            await self._store.reclaim_space()
+                await self._store.commit(expected={key: state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 async def run_catalog_maintenance(

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from pathlib import Path
 
+from prometheus_client import Counter
+
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.index import CandidateIndex
@@ -14,6 +16,8 @@ from splitrank.store.interface import Store
 
 _WATCH_TIMEOUT_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5
+
+_FAILURES = Counter("splitrank_catalog_follow_failures", "Failed attempts to read the head or load a space.")
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +51,7 @@ class CatalogReplica:
                         continue
                     head = decode_head(encoded)
                 except SplitRankError as error:
+                    _FAILURES.inc()
                     logger.warning("cannot follow the catalog: %s", error)
                     await asyncio.sleep(_RETRY_DELAY_SECONDS)
                     continue
@@ -67,6 +72,7 @@ class CatalogReplica:
             try:
                 new_segments = await load_segments(self._blobs, space.segments, segments)
             except SplitRankError as error:
+                _FAILURES.inc()
                 logger.warning("cannot load feature space %s: %s", feature_space.hex(), error)
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
                 continue
@@ -76,6 +82,7 @@ class CatalogReplica:
             await asyncio.to_thread(segments.clear)  # Unmapping a large file takes milliseconds.
             segments = new_segments
             async with self._head_changed:
-                await self._head_changed.wait_for(lambda head=head: self._head is not head)  # type: ignore[misc]
+                while self._head is head:
+                    await self._head_changed.wait()
         self._indexes.pop(feature_space, None)
         await asyncio.to_thread(segments.clear)

@@ -22,6 +22,7 @@ LOCATION_DTYPE = np.dtype(
 LOCATION_ROW = struct.Struct("<IIII")
 REMOVED_GROUP_ID = 2**32 - 1
 OTHER_REGION = ""  # Stands for every region that no item names.
+_MAX_EXCESS_COUNT = 7  # One less than the smallest filler.
 
 Location = tuple[int, int, int, int]
 EncodedGroup = tuple[bytes | memoryview, int, int]  # Content, region set and item count.
@@ -41,6 +42,32 @@ class Page(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def item_count(self) -> int:
         return len(self.item_numbers) // 4
+
+    @cached_property
+    def selections(self) -> dict[int, tuple[memoryview, ...]]:
+        """A cache of `select_groups`, by its argument."""
+        return {}
+
+    def select_groups(self, item_count: int) -> tuple[memoryview, ...]:
+        """Return a core and fillers with at least `item_count` items, if the page has them, and few more."""
+        groups, missing_count = [], item_count
+        filler_count = sum(count for _, count in self.fillers)
+        sufficient_cores = [
+            core for core in self.cores if core[1] + filler_count >= item_count
+        ] or self.cores[:1]
+        fitting_cores = [core for core in sufficient_cores if core[1] <= item_count + _MAX_EXCESS_COUNT]
+        for group, count in fitting_cores[:1] or sufficient_cores[-1:]:
+            groups.append(group)
+            missing_count -= count
+        for group, count in self.fillers:
+            filler_count -= count
+            if missing_count > 0 and (
+                count <= missing_count + _MAX_EXCESS_COUNT or filler_count < missing_count
+            ):
+                groups.append(group)
+                missing_count -= count
+        self.selections[item_count] = tuple(groups)
+        return self.selections[item_count]
 
     @cached_property
     def overlapping_group_ids(self) -> frozenset[int]:

@@ -17,6 +17,7 @@ from splitrank.protocol.groups import DisplayFields, decode_display_block, decod
 from splitrank.protocol.items import ItemArray
 
 _ROW_BITS = 26
+_ROW_MASK = (1 << _ROW_BITS) - 1
 
 
 class SpaceView:
@@ -39,7 +40,7 @@ class SpaceView:
     def get_group(self, group_id: int) -> tuple[memoryview, int, int]:
         """Return the encoded group, the index of its region set, and its item count, which may be 0."""
         address = self._group_addresses[group_id]
-        return self.segments[address >> _ROW_BITS].get_group(address & ((1 << _ROW_BITS) - 1))
+        return self.segments[address >> _ROW_BITS].get_group(address & _ROW_MASK)
 
     def find_listed_item(self, item_key: int) -> Location | None:
         for segment in self._newest_segments_first:
