@@ -28,6 +28,7 @@ from splitrank.store.stores import Stores
 
 FEATURE_SPACE = b"first space tag."
 DAY_SECONDS = 86400
+FAST_BATCHING = {"commit_interval_seconds": 0.002, "small_batch_delay_seconds": 0}
 
 
 def create_upload(base_version=1, *, device_id=None, payload=None, kind=UploadKind.DELTA):
@@ -166,7 +167,7 @@ async def open_harness(
     directory, *, node_count=1, group_count=1, quota_bytes=1 << 30, time_scale=1, **settings
 ):
     """Yield a harness with version 1. Its nodes share SQLite files, whatever their configuration says."""
-    settings = {"time_scale": time_scale, "aggregation": {"commit_interval_seconds": 0.002, **settings}}
+    settings = {"time_scale": time_scale, "aggregation": {**FAST_BATCHING, **settings}}
     files = LocalCluster.create(directory, node_count=node_count, settings=settings)
     stores = Stores(tuple(SqliteStore(directory / f"{i}.sqlite3", quota_bytes) for i in range(group_count)))
     async with contextlib.AsyncExitStack() as exit_stack:

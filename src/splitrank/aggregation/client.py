@@ -8,10 +8,10 @@ import msgspec
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.routing import ShardRoute
+from splitrank.aggregation.schedule import SendSchedule
 from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Verdict
-from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
 from splitrank.protocol.receipts import LogPosition, sign_receipt
@@ -60,14 +60,13 @@ def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry
 class _ShardSender:
     """Keeps one request in flight. Uploads that arrive meanwhile form the next one."""
 
-    def __init__(self, settings: AggregationConfig, route: ShardRoute, receipt_key: bytes) -> None:
-        self._interval_seconds = settings.commit_interval_seconds
-        self._phase_seconds = self._interval_seconds * route.shard / settings.shard_count
+    def __init__(self, config: NodeConfig, route: ShardRoute, receipt_key: bytes) -> None:
+        self._schedule = SendSchedule(config, route.shard)
         self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
         self._receipt_key = receipt_key
         # On the device's clock, which is scaled like the publication interval.
-        self._quota_retry_ms = int(min(settings.min_publish_interval_seconds, 3600) * 1000)
+        self._quota_retry_ms = int(min(config.aggregation.min_publish_interval_seconds, 3600) * 1000)
         self._queue: deque[_QueuedUpload] = deque()
         self._queued_bytes = 0
         self._batch: list[_QueuedUpload] = []
@@ -92,21 +91,10 @@ class _ShardSender:
             byte_count += upload_bytes
             self._queued_bytes -= upload_bytes
 
-    async def _wait_for_send_time(self) -> None:
-        """Wait for the shard's first send time after the oldest upload arrived.
-
-        All gateways send at the same multiples of the interval on the wall clock, so one append serves them
-        all. A wrong clock only causes extra appends. See journal/upload-batching.md.
-        """
-        # Timers can fire early. The margin keeps an upload that just missed a batch from being sent alone.
-        age_seconds = time.monotonic() - self._queue[0].queued_at - self._interval_seconds / 50
-        wait_seconds = (self._phase_seconds - (time.time() - age_seconds)) % self._interval_seconds
-        await asyncio.sleep(wait_seconds - age_seconds)
-
     async def _send_queue(self) -> None:
         while self._queue or self._batch:
             if not (resent_count := len(self._batch)):
-                await self._wait_for_send_time()
+                await self._schedule.wait_until_due(self._queue[0].queued_at, self._queue)
             self._fill_batch()
             rows = [
                 ROW_STRUCT.pack(
@@ -170,7 +158,7 @@ class UploadClient:
         context = create_mutual_tls_context(secret_files, is_server=False)
         receipt_key = read_secret(secret_files.receipt_key)
         self._senders = [
-            _ShardSender(config.aggregation, ShardRoute(config, shard, context), receipt_key)
+            _ShardSender(config, ShardRoute(config, shard, context), receipt_key)
             for shard in range(config.aggregation.shard_count)
         ]
 

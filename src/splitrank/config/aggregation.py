@@ -15,10 +15,12 @@ class AggregationConfig(Section, frozen=True):
     staleness_limit_seconds: PositiveFloat = 86400.0
     max_pending_uploads_per_device: PositiveInt = 4  # Acknowledged and not yet folded; so also per version.
     max_daily_uploads_per_device: PositiveInt = 16  # Within `staleness_limit_seconds`.
-    # Wall time between appends to one shard, and so the longest wait of an upload for its append.
+    # Wall time between appends to one shard under load.
     commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.15
+    # A gateway holds fewer than 16 uploads of a shard this long, because an append costs as much as 100.
+    small_batch_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.6
     # "gaussian" is the usual baseline. It needs about ten times as many uploads for the same model quality,
-    # so select it only for a comparison or where a policy requires it; see journal/upload-log.md.
+    # so select it only for a comparison or where a policy requires it.
     mechanism: Literal["codebook", "gaussian"] = "codebook"
     epsilon: Annotated[float, msgspec.Meta(ge=0.1, le=16)] = 4.0  # Devices send none above their own limit.
 

@@ -1,0 +1,38 @@
+"""When a gateway sends a shard's batch.
+
+All gateways send at the same multiples of the commit interval on the wall clock, so that one append serves
+them all. A wrong clock only causes extra appends. See journal/upload-batching.md.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterator, Sized
+
+from splitrank.config.node import NodeConfig
+
+_SMALL_BATCH_SIZE = 16
+
+
+class SendSchedule:
+    def __init__(self, config: NodeConfig, shard: int) -> None:
+        settings = config.aggregation
+        self._interval = settings.commit_interval_seconds
+        self._phase = self._interval * shard / settings.shard_count
+        small_batch_delay = settings.small_batch_delay_seconds / max(config.time_scale, 1)
+        self._small_batch_stride = max(round(small_batch_delay / self._interval), 1)
+
+    def generate_send_times(self, arrival_time: float) -> Iterator[float]:
+        """Yield the Unix times at which an upload may be sent. A small batch waits for the last."""
+        # Timers can fire early. The margin keeps an upload that just missed a batch from being sent alone.
+        first_slot = math.ceil((arrival_time - self._phase) / self._interval + 0.02)
+        for slot in range(first_slot, first_slot + -first_slot % self._small_batch_stride + 1):
+            yield slot * self._interval + self._phase
+
+    async def wait_until_due(self, oldest_queued_at: float, queue: Sized) -> None:
+        """`oldest_queued_at` is on the monotonic clock, so a wall clock step cannot prolong the wait."""
+        clock_offset = time.time() - time.monotonic()
+        for send_time in self.generate_send_times(oldest_queued_at + clock_offset):
+            await asyncio.sleep(send_time - clock_offset - time.monotonic())
+            if len(queue) >= _SMALL_BATCH_SIZE:
+                return

@@ -1,0 +1,37 @@
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from splitrank.aggregation.schedule import SendSchedule
+from splitrank.aggregation.transport import WARM_AGGREGATOR_COUNT, list_aggregators
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.config.store import StoreConfig
+
+
+def create_config(node_count=3, time_scale=1):
+    nodes = tuple(NodeAddress(f"node-{index}") for index in range(1, node_count + 1))
+    return NodeConfig("node-1", nodes, Path(), Path(), time_scale=time_scale, store=StoreConfig("etcd"))
+
+
+@given(st.floats(0, 4e9), st.floats(0, 0.6), st.integers(0, 3))
+def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset, shard):
+    send_times = list(SendSchedule(create_config(), shard).generate_send_times(arrival_time))
+    assert 0 < send_times[0] - arrival_time < 0.154
+    assert send_times[-1] - arrival_time < 0.604
+    *_, other_time = SendSchedule(create_config(), shard).generate_send_times(arrival_time + offset)
+    assert other_time - send_times[-1] in (0, pytest.approx(0.6, abs=1e-4))
+    assert (
+        list(SendSchedule(create_config(time_scale=60), shard).generate_send_times(arrival_time))
+        == send_times[:1]
+    )
+
+
+@pytest.mark.parametrize("node_count", [8, 11, 16])
+def test_no_node_of_a_large_cluster_keeps_two_shards_warm(node_count):
+    config = create_config(node_count)
+    warm_nodes = [
+        node for shard in range(4) for node in list_aggregators(config, shard)[:WARM_AGGREGATOR_COUNT]
+    ]
+    assert len(set(warm_nodes)) == 8
