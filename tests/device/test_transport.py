@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import dataclasses
 import socket
 import ssl
 
@@ -14,7 +15,7 @@ from splitrank.device.transport import Transport, TransportConfig, TransportErro
 from splitrank.gateway.tls import create_gateway_tls_context
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress
 from splitrank.runtime.secrets import SecretFiles
-from tests.support.scripted_gateway import VirtualPhone
+from tests.support.scripted_gateway import GATEWAYS, VirtualPhone
 from tests.support.waiting import wait_until
 
 BODY = bytes(range(256)) * 200
@@ -136,7 +137,7 @@ async def test_refused_connection_moves_to_the_next_gateway(start_server, unserv
         await Transport(config=NO_HEDGING).send(create_request(get_address(unserved_socket)))
 
 
-async def test_silent_connect_is_always_hedged(start_server):
+async def test_silent_connect_is_hedged(start_server):
     silent, healthy = await start_server(), await start_server()
 
     class DroppedConnection(Connection):
@@ -146,8 +147,23 @@ async def test_silent_connect_is_always_hedged(start_server):
             await super().connect()
 
     transport = Transport(config=HEDGING, create_connection=DroppedConnection)
-    transport.is_hedging_allowed = False
     assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
+
+
+@pytest.mark.parametrize(("is_after_backoff", "expected_count"), [(False, 2), (True, 1)])
+async def test_overloaded_network_gets_at_most_one_extra_connect(is_after_backoff, expected_count):
+    endpoints = []
+
+    class DroppedConnection(Connection):
+        async def connect(self):
+            endpoints.append(self.endpoint)
+            await asyncio.Future()
+
+    config = TransportConfig(timeout_seconds=0.5, hedge_margin_seconds=0.001, slow_hedge_seconds=120)
+    request = dataclasses.replace(create_request(*GATEWAYS), is_after_backoff=is_after_backoff)
+    with pytest.raises(TransportError):
+        await Transport(config=config, create_connection=DroppedConnection).send(request)
+    assert len(endpoints) <= expected_count
 
 
 async def test_paused_gateway_is_hedged_during_the_handshake(start_server, secret_files, unserved_socket):

@@ -94,7 +94,7 @@ export class Feed {
     this.candidates = new Candidates(this.pool.map(({ item }) => item));
     this.weights = cache.isRerankingEnabled ? getUsableWeights(cache) : undefined;
     this.modelVersion = cache.modelVersion;
-    // Computes the history's kernels now, so that the next event does not wait for them.
+    // The first call makes the engine compile the scorer, which the first event then does not wait for.
     if (this.weights) this.candidates.computeScores(this.weights, this.history);
   }
 

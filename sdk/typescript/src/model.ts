@@ -65,140 +65,147 @@ export function computeDotProduct(first: ArrayLike<number>, second: ArrayLike<nu
   return sum;
 }
 
-function addScaled(sums: Float64Array, factor: number, values: Float64Array): void {
-  for (let index = 0; index < sums.length; index++) sums[index] += factor * values[index];
+const ATTRIBUTES = ["category", "department", "brand", "priceBucket"] as const;
+type Attribute = (typeof ATTRIBUTES)[number];
+type Kernel = Attribute | "vector";
+
+const SKIP_KERNELS: Kernel[] = ["category", "department", "brand", "vector"];
+const INTEREST_KERNELS: Kernel[] = [...SKIP_KERNELS, "priceBucket"];
+
+// A sum for each attribute value, and all zero between calls. Index 0 means unknown and is never written.
+const attributeSums = new Float64Array(1 << 16);
+
+/** Return each event's share of a moving average whose step is `rate` times the event's strength. */
+function computeAttention(events: BehaviourEvent[], rate: number): number[] {
+  const shares = events.map((event) => rate * (event.strength || 1));
+  for (let index = events.length - 1, remainingShare = 1; index >= 0; index--) {
+    remainingShare -= shares[index] *= remainingShare;
+  }
+  return shares;
 }
 
-/** Compares an event's item with a candidate. */
-type Kernel = (event: Item, candidate: Item) => number;
-
-const createMatchKernel =
-  (field: "category" | "department" | "brand"): Kernel =>
-  (event, candidate) =>
-    event[field] !== 0 && event[field] === candidate[field] ? 1 : 0;
-
-function computeSimilarity(event: Item, candidate: Item): number {
-  if (event.vector === null || candidate.vector === null) return 0;
-  let sum = 0;
-  for (let index = 0; index < VECTOR_DIMENSION; index++) sum += event.vector[index] * candidate.vector[index];
-  return sum;
-}
-
-const SKIP_KERNELS = [
-  createMatchKernel("category"),
-  createMatchKernel("department"),
-  createMatchKernel("brand"),
-  computeSimilarity,
-];
-const INTEREST_KERNELS: Kernel[] = [
-  ...SKIP_KERNELS,
-  (event, candidate) =>
-    event.priceBucket && candidate.priceBucket
-      ? Math.max(1 - Math.abs(event.priceBucket - candidate.priceBucket) / PRICE_RADIUS, 0)
-      : 0,
-];
-
-/** Receives `factor * values`, one of the terms whose sum is the feature `featureIndex` of each candidate. */
-type TermConsumer = (featureIndex: number, factor: number, values: Float64Array) => void;
-
-/** A fixed list of candidates. It keeps each event's kernels, so a new order computes only the newest's. */
+/**
+ * A fixed list of candidates, in columns. Every kernel is linear in the events, so the events are summed into
+ * one table or vector first, and the cost is that of the events plus the candidates, not of their product.
+ */
 export class Candidates {
-  private readonly kernelRows = new WeakMap<BehaviourEvent, Float64Array[]>();
+  private readonly attributes: Record<Attribute, Uint16Array>;
+  private readonly vectors: Float64Array;
 
-  constructor(readonly items: Item[]) {}
+  constructor(readonly items: Item[]) {
+    const columns = ATTRIBUTES.map((name) => [name, new Uint16Array(items.map((item) => item[name]))]);
+    this.attributes = Object.fromEntries(columns);
+    this.vectors = new Float64Array(items.length * VECTOR_DIMENSION);
+    items.forEach((item, index) => this.vectors.set(item.vector ?? [], index * VECTOR_DIMENSION));
+  }
 
   /** Return one array for each feature, indexed by candidate. */
   computeFeatures(history: History): Float64Array[] {
-    const features = Array.from({ length: FEATURE_COUNT }, () => new Float64Array(this.items.length));
-    this.visitTerms(history, (index, factor, values) => addScaled(features[index], factor, values));
-    return features;
+    return Array.from({ length: FEATURE_COUNT }, (_, featureIndex) => {
+      const unitWeights: number[] = Array(WEIGHT_COUNT).fill(0);
+      unitWeights[featureIndex] = 1;
+      return this.computeScores(unitWeights, history);
+    });
   }
 
-  /** Equal to the weighted sum of `computeFeatures`, with one pass over each row instead of one per rate. */
-  computeScores(weights: number[], history: History): Float64Array {
-    const factors = new Map<Float64Array, number>();
-    this.visitTerms(history, (index, factor, values) =>
-      factors.set(values, (factors.get(values) ?? 0) + weights[index] * factor),
-    );
-    const scores = this.mapItems((item) => CATEGORY_BIAS_SCALE * weights[getBiasIndex(item)]);
-    factors.forEach((factor, values) => factor && addScaled(scores, factor, values));
+  computeScores(weights: number[], { interests, skips }: History): Float64Array {
+    const scores = new Float64Array(this.items.length);
+    const interestNumbers = new Set(weights[3] ? interests.map(({ item }) => item.itemNumber) : []);
+    for (let index = 0; index < scores.length; index++) {
+      const item = this.items[index];
+      scores[index] =
+        (weights[0] * item.popularity + weights[1] * (item.serverScore - item.popularity)) /
+          SERVER_SCORE_UNIT +
+        (interestNumbers.has(item.itemNumber) ? weights[3] : 0) +
+        CATEGORY_BIAS_SCALE * weights[getBiasIndex(item)];
+    }
+    if (interests.length > 0) this.addNewestInterest(scores, weights, interests[interests.length - 1]);
+    this.addAttention(scores, weights.slice(9, 24), interests, INTEREST_KERNELS, INTEREST_RATES);
+    this.addAttention(scores, weights.slice(24, 32), skips, SKIP_KERNELS, SKIP_RATES);
     return scores;
   }
 
-  private mapItems(compute: (item: Item) => number): Float64Array {
-    const values = new Float64Array(this.items.length);
-    for (let index = 0; index < values.length; index++) values[index] = compute(this.items[index]);
-    return values;
-  }
-
-  private visitTerms({ interests, skips }: History, consume: TermConsumer): void {
-    const interestNumbers = new Set(interests.map(({ item }) => item.itemNumber));
-    consume(
-      0,
-      1 / SERVER_SCORE_UNIT,
-      this.mapItems((item) => item.popularity),
-    );
-    consume(
-      1,
-      1 / SERVER_SCORE_UNIT,
-      this.mapItems((item) => item.serverScore - item.popularity),
-    );
-    consume(
-      3,
-      1,
-      this.mapItems((item) => Number(interestNumbers.has(item.itemNumber))),
-    );
-    const latest = interests.at(-1);
-    if (latest) {
-      const visitNumbering = (
-        featureIndex: number,
-        radius: number,
-        getDistance: (offset: number) => number,
-      ) => {
-        const closeness = this.mapItems((item) => {
-          const distance = getDistance(item.itemNumber - latest.item.itemNumber);
-          return distance > 0 ? Math.max(1 - (distance - 1) / radius, 0) : 0;
-        });
-        consume(featureIndex, latest.strength, closeness);
-      };
-      visitNumbering(4, 4, (offset) => offset);
-      visitNumbering(5, 32, (offset) => offset);
-      visitNumbering(6, 32, (offset) => -offset);
-      visitNumbering(7, 512, Math.abs);
-      const squares = this.mapItems((item) => Math.max(computeSimilarity(latest.item, item), 0) ** 2);
-      consume(
-        8,
-        latest.strength,
-        squares.map((square) => square * square),
-      );
+  private addNewestInterest(
+    scores: Float64Array,
+    weights: number[],
+    { item, strength }: BehaviourEvent,
+  ): void {
+    const similarities = new Float64Array(scores.length);
+    if (weights[8]) this.addSimilarities(similarities, [item], [1]);
+    for (let index = 0; index < scores.length; index++) {
+      const offset = this.items[index].itemNumber - item.itemNumber;
+      const similarity = Math.max(similarities[index], 0);
+      scores[index] +=
+        strength *
+        (weights[4] * computeProximity(offset, 4) +
+          weights[5] * computeProximity(offset, 32) +
+          weights[6] * computeProximity(-offset, 32) +
+          weights[7] * computeProximity(Math.abs(offset), 512) +
+          weights[8] * similarity * similarity * similarity * similarity);
     }
-    this.visitAttention(9, interests, INTEREST_KERNELS, INTEREST_RATES, consume);
-    this.visitAttention(24, skips, SKIP_KERNELS, SKIP_RATES, consume);
   }
 
-  private visitAttention(
-    firstIndex: number,
+  /** `weights` holds one value for each rate of the first kernel, then of the second, and so on. */
+  private addAttention(
+    scores: Float64Array,
+    weights: number[],
     events: BehaviourEvent[],
     kernels: Kernel[],
     rates: number[],
-    consume: TermConsumer,
   ): void {
-    const remainingShares = rates.map(() => 1);
-    for (const event of [...events].reverse()) {
-      const rows =
-        this.kernelRows.get(event) ??
-        kernels.map((kernel) => this.mapItems((item) => kernel(event.item, item)));
-      this.kernelRows.set(event, rows);
-      rates.forEach((rate, rateIndex) => {
-        const share = remainingShares[rateIndex] * rate * (event.strength || 1);
-        remainingShares[rateIndex] -= share;
-        rows.forEach((row, kernelIndex) =>
-          consume(firstIndex + kernelIndex * rates.length + rateIndex, share, row),
-        );
-      });
+    if (!weights.some(Boolean)) return;
+    const items = events.map((event) => event.item);
+    const attentions = rates.map((rate) => computeAttention(events, rate));
+    kernels.forEach((kernel, kernelIndex) => {
+      const rateWeights = weights.slice(kernelIndex * rates.length, (kernelIndex + 1) * rates.length);
+      if (!rateWeights.some(Boolean)) return;
+      const factors = items.map((_, index) =>
+        rateWeights.reduce((sum, weight, rateIndex) => sum + weight * attentions[rateIndex][index], 0),
+      );
+      if (kernel === "vector") this.addSimilarities(scores, items, factors);
+      else this.addMatches(scores, items, factors, kernel);
+    });
+  }
+
+  private addSimilarities(scores: Float64Array, eventItems: Item[], factors: number[]): void {
+    const { vectors } = this;
+    const sum = new Float64Array(VECTOR_DIMENSION);
+    eventItems.forEach(({ vector }, index) => {
+      for (let axis = 0; vector && axis < VECTOR_DIMENSION; axis++)
+        sum[axis] += factors[index] * vector[axis];
+    });
+    for (let index = 0; index < scores.length; index++) {
+      let product = 0;
+      for (let axis = 0; axis < VECTOR_DIMENSION; axis++)
+        product += sum[axis] * vectors[index * VECTOR_DIMENSION + axis];
+      scores[index] += product;
     }
   }
+
+  /** A price also matches its neighbours, less with each step; any other attribute matches only itself. */
+  private addMatches(
+    scores: Float64Array,
+    eventItems: Item[],
+    factors: number[],
+    attribute: Attribute,
+  ): void {
+    const radius = attribute === "priceBucket" ? PRICE_RADIUS : 1;
+    const writtenValues: number[] = [];
+    eventItems.forEach((item, index) => {
+      const center = item[attribute];
+      for (let value = Math.max(center - radius + 1, 1); center > 0 && value < center + radius; value++) {
+        attributeSums[value] += factors[index] * (1 - Math.abs(value - center) / radius);
+        writtenValues.push(value);
+      }
+    });
+    const column = this.attributes[attribute];
+    for (let index = 0; index < scores.length; index++) scores[index] += attributeSums[column[index]];
+    for (const value of writtenValues) attributeSums[value] = 0;
+  }
 }
+
+const computeProximity = (distance: number, radius: number) =>
+  distance > 0 ? Math.max(1 - (distance - 1) / radius, 0) : 0;
 
 export const getBiasIndex = (item: Item) => FEATURE_COUNT + (item.category % (WEIGHT_COUNT - FEATURE_COUNT));
 
@@ -223,7 +230,10 @@ export function selectTiles(
       const index = remaining[position];
       const repeatCount = repeatCounts.get(items[index].category) ?? 0;
       const score = scores[index] - DIVERSITY_PENALTY * repeatCount * repeatCount;
-      if (score > bestScore) [best, bestScore] = [position, score];
+      if (score > bestScore) {
+        best = position;
+        bestScore = score;
+      }
     }
     const [index] = remaining.splice(best, 1);
     selected.push(index);

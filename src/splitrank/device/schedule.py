@@ -17,13 +17,14 @@ _MAX_RETRY_AFTER_SECONDS = 3600.0
 class Schedule:
     """The earliest monotonic time of the next attempt of one kind of request."""
 
-    __slots__ = ("_clock", "_random", "due_time", "failure_count", "in_flight")
+    __slots__ = ("_clock", "_random", "due_time", "failure_count", "in_flight", "is_backing_off")
 
     def __init__(self, clock: Clock, random_source: Random) -> None:
         self._clock = clock
         self._random = random_source
         self.due_time = -math.inf
         self.failure_count = 0
+        self.is_backing_off = False  # Meaningful while `failure_count` is positive.
         self.in_flight: Request | None = None
 
     def advance_to_now(self) -> bool:
@@ -50,7 +51,8 @@ class Schedule:
         """
         self.in_flight = None
         self.failure_count += 1
-        if retry_after_seconds is None and self.failure_count == 1:
+        self.is_backing_off = retry_after_seconds is not None or self.failure_count > 1
+        if not self.is_backing_off:
             delay_seconds = 0.0
         else:
             exponent = min(self.failure_count - (2 if retry_after_seconds is None else 1), 16)

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cache
-from http import HTTPStatus
 from pathlib import Path
 
 from splitrank.device.connection import Connection, format_request
@@ -15,7 +14,7 @@ from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
-_MAX_CONNECT_COUNT = 3
+_MAX_ATTEMPT_COUNT = 3
 _ROUND_TRIP_FACTOR = 1.2
 
 
@@ -61,9 +60,9 @@ def create_tls_context(ca_certificate: Path | str | None = None) -> ssl.SSLConte
 class Transport:
     """Sends a request to the first gateway, and to the next one too if a step of the first is late.
 
-    A late TCP connect is always hedged, because a second one costs a server almost nothing and only the first
-    to complete is used. A late handshake or response may mean overload, so it is hedged at once only if the
-    previous sync was on time. Sustained overload therefore costs one hedge a device. See journal/hedging.md.
+    Only the attempt that is furthest along continues, so a second connect rarely leads to a second request.
+    Lateness may also mean overload. So a request is hedged at once only if the previous sync was on time and
+    it is not a retry after backoff: once for the connect and once for the rest. See journal/hedging.md.
     """
 
     def __init__(
@@ -145,8 +144,9 @@ class _Race:
         self._tasks: dict[_Attempt, asyncio.Task[None]] = {}
         self._attempt_count = 0
         self._timer: asyncio.TimerHandle | None = None
-        self.is_hedged = False  # A handshake or response was hedged, which happens at most once.
-        self.is_on_time = False  # The response is a success, and no step of its attempt was late.
+        self._is_connect_hedged = False
+        self.is_hedged = False  # A handshake or response was hedged at once.
+        self.is_on_time = False  # The attempt that ended the race had no late step.
         self.result: asyncio.Future[Response] = self._loop.create_future()
         self._start_attempt()
 
@@ -161,7 +161,7 @@ class _Race:
         attempt.connection.close()
 
     def _has_untried_gateway(self) -> bool:
-        return self._attempt_count < min(_MAX_CONNECT_COUNT, len(self._request.gateways))
+        return self._attempt_count < min(_MAX_ATTEMPT_COUNT, len(self._request.gateways))
 
     def _start_attempt(self) -> None:
         gateways = self._request.gateways
@@ -184,28 +184,26 @@ class _Race:
             self._timer.cancel()
         round_trip_seconds = self._transport.round_trip_seconds
         margin_seconds = self._transport.config.hedge_margin_seconds
-        if not round_trip_seconds:
-            margin_seconds *= self._attempt_count**2  # The round trip is unknown, and may be long.
         delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + margin_seconds
         self._timer = self._loop.call_later(delay_seconds, self._handle_late_step, attempt)
 
     def _handle_late_step(self, attempt: _Attempt) -> None:
-        if attempt.stage is _Stage.CONNECTING:
-            if self._has_untried_gateway():
-                self._start_attempt()
-        elif not (attempt.stage is _Stage.SENT and attempt.connection.has_response_started):
-            attempt.is_late = True
-            # An acknowledgment waits for a replicated write, so it is always late by this measure.
-            is_upload_sent = attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH
-            if self._transport.is_hedging_allowed and not is_upload_sent:
-                self._hedge()
-            elif self._request.failure_count == 0:
-                self._timer = self._loop.call_later(self._transport.config.slow_hedge_seconds, self._hedge)
-
-    def _hedge(self) -> None:
-        if not self.is_hedged:
-            self.is_hedged = True
+        is_connecting, is_sent = attempt.stage is _Stage.CONNECTING, attempt.stage is _Stage.SENT
+        if is_sent and attempt.connection.has_response_started:
+            return
+        attempt.is_late |= not is_connecting
+        can_hedge = self._has_untried_gateway() if is_connecting else not self._request.is_after_backoff
+        # An acknowledgment waits for a replicated write, so it is always late by this measure.
+        is_suspect = self._request.is_after_backoff or (is_sent and self._request.path == UPLOADS_PATH)
+        is_repeat = self._is_connect_hedged if is_connecting else self.is_hedged
+        if can_hedge and self._transport.is_hedging_allowed and not (is_suspect or is_repeat):
+            self._is_connect_hedged |= is_connecting
+            self.is_hedged |= not is_connecting
             self._start_attempt()
+        elif can_hedge and self._attempt_count < _MAX_ATTEMPT_COUNT:
+            self._timer = self._loop.call_later(
+                self._transport.config.slow_hedge_seconds, self._start_attempt
+            )
 
     async def _run_attempt(self, attempt: _Attempt) -> None:
         try:
@@ -217,7 +215,7 @@ class _Race:
         else:
             del self._tasks[attempt]
             if not self.result.done():
-                self.is_on_time = response.status == HTTPStatus.OK and not attempt.is_late
+                self.is_on_time = not attempt.is_late
                 self.result.set_result(response)
 
     def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
@@ -228,6 +226,7 @@ class _Race:
         elif attempt.stage is _Stage.CONNECTING and self._has_untried_gateway():
             self._start_attempt()
         elif not self._tasks:
+            self.is_on_time = not attempt.is_late
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
             self.result.set_exception(
                 TransportError(message, is_overload=attempt.stage is _Stage.HANDSHAKING)
