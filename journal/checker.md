@@ -69,6 +69,22 @@ uploads that catches a codebook that sends the median of three draws, and a sepa
 the delta's norm. For Gaussian noise the bound uses the coordinate of least variance, since pooling them would hide
 one that is left clean.
 
+## Does it catch real defects?
+
+The tests plant violations in a history, which assumes that we know what a defect looks like on the wire. So we also
+broke one line of the product in a scratch copy, and ran a 20 s simulation with about 1,200 uploads, 10% lost
+responses, 10% duplicates and 30% late uploads. The unmodified product had no violation.
+
+| Defect | Reported |
+|---|---|
+| The aggregator ignores earlier batches when it deduplicates | U3, 365 times; U8, 9 times |
+| The fold ignores lag | U5, in 6 versions |
+| Randomized response always keeps its input | P3; `upload_epsilon` 6.6 |
+| The device drops the diversity penalty | D1, in 324 sampled orders |
+
+D2 was not exercised in any simulation so far: a response carries its model, so no device held a slate without one.
+Only its planted test and the device's own tests cover the fallback.
+
 ## What went wrong
 
 - The reference scorer first listed features by index. The model's table was reordered within minutes, and every
