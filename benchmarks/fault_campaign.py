@@ -1,6 +1,6 @@
 """Random server faults under an upload-heavy fleet, judged by the checker. It needs root on Linux.
 
-Usage: python -m benchmarks.fault_campaign --seeds 1 2 3 --directory OUTPUT [--seconds 300] [--uploads 2000]
+Usage: python -m benchmarks.fault_campaign --seeds 1 2 3 --directory OUTPUT
 
 Seeds that already have a report in OUTPUT are only summarized, so a campaign can be split across machines.
 """
@@ -34,48 +34,50 @@ OTHER_FAULTS = [
     ("rolling_restart", "all"),
 ]
 FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
-MEAN_GAP_SECONDS = 12
+RELEASE_INTERVAL_SECONDS = 3
 # The promises assume that a majority of the disks is not lost before the first of them is rebuilt.
 FAULTS_PER_DISK_LOSS = 4
 
 
-def draw_timeline(seed: int, duration_seconds: float) -> list[TimelineEvent]:
+def draw_timeline(seed: int, duration_seconds: float, gap_seconds: float) -> list[TimelineEvent]:
     """Return faults that sometimes overlap, and releases in between."""
     rng, events, pending = random.Random(seed), [], []
-    at_s = 8.0
-    while at_s < duration_seconds - MEAN_GAP_SECONDS:
+    at_s = gap_seconds / 2
+    while at_s < duration_seconds - gap_seconds:
         pending = pending or rng.sample(OTHER_FAULTS, len(OTHER_FAULTS))
         is_disk_loss = len(events) % FAULTS_PER_DISK_LOSS == FAULTS_PER_DISK_LOSS - 1
         kind, target = (rng.choice(DISK_LOSS_KINDS), "random") if is_disk_loss else pending.pop()
-        # Some faults outlast the 20 s after which a member is removed from its group.
-        seconds = rng.uniform(0.5, 4) if target == "all" else rng.choice([0.5, 2, 4, 6, 10, 26])
+        # At the default gap, some faults outlast the 20 s after which a member leaves its group.
+        seconds = gap_seconds * rng.choice([0.05, 0.15, 0.3] + [0.5, 0.8, 2.2] * (target != "all"))
         events.append(
             TimelineEvent(
                 at_s,
                 kind,
-                duration_s=min(seconds, 10) if kind == "old_disk" else seconds,
+                duration_s=min(seconds, gap_seconds) if kind == "old_disk" else seconds,
                 target=target,
                 factor=rng.choice(FACTORS.get(kind, [None])),
                 trigger=rng.choice([None, "after_ack", "during_publication", "after_publication"]),
             )
         )
-        at_s += MEAN_GAP_SECONDS * rng.uniform(0.4, 1.6)
+        at_s += gap_seconds * rng.uniform(0.4, 1.6)
     for kind, fraction in [("release_incompatible", 0.3), ("release_defective", 0.55), ("rollback", 0.7)]:
         events.append(TimelineEvent(duration_seconds * (fraction + rng.uniform(0, 0.05)), kind))
     return events
 
 
-def create_workload(seed: int, duration_seconds: float, upload_rate: float, machine_count: int) -> Workload:
-    workload = load_workload(WORKLOAD_PATH)
-    burst = TimelineEvent(
-        0, "upload_burst", duration_seconds, factor=upload_rate / compute_arrival_rate(workload)
-    )
-    return replace(
+def create_workload(seed: int, arguments: argparse.Namespace) -> Workload:
+    workload, seconds, time_scale = load_workload(WORKLOAD_PATH), arguments.seconds, arguments.time_scale
+    workload = replace(
         workload,
-        run=replace(workload.run, seed=seed, duration_s=duration_seconds),
-        server=replace(workload.server, machine_count=machine_count),
-        timeline=(burst, *draw_timeline(seed, duration_seconds)),
+        run=replace(workload.run, seed=seed, duration_s=seconds, time_scale=time_scale),
+        server=replace(workload.server, machine_count=arguments.machines),
+        releases=replace(workload.releases, interval_sim_s=RELEASE_INTERVAL_SECONDS * time_scale),
+        misbehaviour=replace(workload.misbehaviour, replay_delay_sim_s=seconds * time_scale / 5),
     )
+    burst = TimelineEvent(
+        0, "upload_burst", seconds, factor=arguments.uploads / compute_arrival_rate(workload)
+    )
+    return replace(workload, timeline=(burst, *draw_timeline(seed, seconds, arguments.gap)))
 
 
 def run_workload(workload: Workload, directory: Path, report_path: Path, process_count: int) -> None:
@@ -122,7 +124,9 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--seconds", type=float, default=300)
-    parser.add_argument("--uploads", type=float, default=2000, help="offered uploads a second")
+    parser.add_argument("--uploads", type=float, default=1200, help="offered uploads a second")
+    parser.add_argument("--gap", type=float, default=12, help="mean seconds between the starts of faults")
+    parser.add_argument("--time-scale", type=float, default=60, help="at 720, uploads expire during a run")
     parser.add_argument("--machines", type=int, default=3)
     parser.add_argument("--processes", type=int, default=5, help="of the simulator")
     arguments = parser.parse_args()
@@ -131,7 +135,7 @@ def main() -> None:
         report_path, cluster_directory = (arguments.directory / name for name in (f"{seed}.json", str(seed)))
         if not report_path.exists() or not report_path.stat().st_size:
             shutil.rmtree(cluster_directory, ignore_errors=True)
-            workload = create_workload(seed, arguments.seconds, arguments.uploads, arguments.machines)
+            workload = create_workload(seed, arguments)
             run_workload(workload, cluster_directory, report_path, arguments.processes)
         reports[seed] = json.loads(report_path.read_bytes())
     sys.exit(0 if summarize_reports(reports) else 1)
