@@ -11,7 +11,7 @@ from splitrank.config.store import StoreConfig
 
 
 def create_config(node_count=3, time_scale=1):
-    nodes = tuple(NodeAddress(f"node-{index}") for index in range(1, node_count + 1))
+    nodes = tuple(NodeAddress(f"node-{index}", f"127.0.0.{index}") for index in range(1, node_count + 1))
     return NodeConfig("node-1", nodes, Path(), Path(), time_scale=time_scale, store=StoreConfig("etcd"))
 
 
