@@ -92,7 +92,7 @@ class ServerUsage(msgspec.Struct):
     peak_batch_job_memory_mib: float = 0.0
 
 
-def _get_role(process: psutil.Process) -> str:
+def get_process_role(process: psutil.Process) -> str:
     arguments = process.cmdline()
     return arguments[-2] if "splitrank.cluster.entry" in arguments else process.name()
 
@@ -113,7 +113,7 @@ async def measure_servers(
             with contextlib.suppress(psutil.NoSuchProcess):
                 is_batch, total_seconds = process is batch_process, sum(process.cpu_times()[:2])
                 if usage.memory_mib_by_second:
-                    role = "batch_jobs" if is_batch else _get_role(process)
+                    role = "batch_jobs" if is_batch else get_process_role(process)
                     cpu_seconds[role] += total_seconds - previous_cpu_seconds.get(process, 0.0)
                 previous_cpu_seconds[process] = total_seconds
                 resident_bytes = process.memory_info().rss
