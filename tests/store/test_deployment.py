@@ -1,5 +1,6 @@
 """Group placement, an external etcd, access control and silent members."""
 
+import asyncio
 import contextlib
 from collections import Counter
 
@@ -96,3 +97,17 @@ async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_pa
         await cluster.kill(1, 2)
         with pytest.raises(StoreUnavailableError, match="splitrank store status"):
             await store.get_value("head")
+
+
+async def test_group_at_its_quota_refuses_writes_and_still_admits_a_member(tmp_path):
+    async with EtcdCluster(tmp_path, settings={"store": {"quota_bytes": 4 << 20}}) as cluster:
+        store = cluster.stores.control
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            for index in range(1000):
+                await store.commit(expected={}, puts={f"{index:03}": bytes(1 << 18)})
+                await asyncio.sleep(0.02)
+        assert await store.get_usage_fraction() > 0.7
+        await cluster.kill(2)
+        cluster.start(2)
+        await cluster.wait_until_healthy()
+        assert await store.get_value("000") == bytes(1 << 18)

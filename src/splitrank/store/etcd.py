@@ -199,7 +199,11 @@ class EtcdStore(Store):
                 await self._client.call_any_member(lambda member: member.lease.LeaseRevoke(revocation))
 
     async def get_usage_fraction(self) -> float:
-        _, status = await self._client.call_any_member(MemberConnection.get_status)
+        member, _, _ = await self._read_entries([])  # A status alone would also come from an isolated member.
+        try:
+            status = await member.get_status()
+        except RpcError as error:
+            raise StoreUnavailableError(f"{member.url} gave no status: {error.details()}") from error
         return int(status.dbSizeInUse) / self._quota_bytes
 
     async def reclaim_space(self) -> None:

@@ -42,8 +42,11 @@ class EtcdGroup:
         )
 
     async def commit_probe(self) -> None:
-        request = rpc.PutRequest(key=_PROBE_KEY)
-        await self._client.call_any_member(lambda member: member.kv.Put(request, metadata=REQUIRE_LEADER))
+        """A deletion goes through the Raft log even if the key is absent, and works at the quota too."""
+        request = rpc.DeleteRangeRequest(key=_PROBE_KEY)
+        await self._client.call_any_member(
+            lambda member: member.kv.DeleteRange(request, metadata=REQUIRE_LEADER)
+        )
 
     async def list_members(self) -> tuple[GroupMember, ...]:
         async def list_from(member: MemberConnection) -> Any:
