@@ -2,17 +2,21 @@
 
 import asyncio
 import re
+import shutil
 import sys
 from pathlib import Path
+
+import pytest
 
 from splitrank.aggregation.audit import audit_version
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
 from splitrank.protocol.messages import Outcome, OutcomeStatus
+from splitrank.simulation.storefront.server import STATIC_DIRECTORY
 from tests.support.cluster import run_cluster
 from tests.support.scripted_gateway import RecordingObserver
 from tests.support.waiting import wait_until
 
-GUIDE_PATH = Path(__file__).parents[2] / "docs" / "device-sdk.md"
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
 async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
@@ -54,11 +58,22 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         }
 
 
-async def test_example_in_the_guide_runs(tmp_path):
-    [example] = re.findall(r"## Example.*?```python\n(.*?)```", GUIDE_PATH.read_text(), re.DOTALL)
+@pytest.mark.parametrize(
+    ("guide_name", "command"),
+    [("device-sdk.md", [sys.executable, "example.py"]), ("typescript-sdk.md", ["node", "example.mjs"])],
+    ids=["python", "typescript"],
+)
+async def test_example_in_the_guide_runs(tmp_path, guide_name, command):
+    if shutil.which(command[0]) is None:
+        pytest.skip(f"{command[0]} is not on PATH")
+    [example] = re.findall(
+        r"## Example.*?```\w+\n(.*?)```", (DOCS_DIRECTORY / guide_name).read_text(), re.DOTALL
+    )
+    shutil.copy(STATIC_DIRECTORY / "splitrank.js", tmp_path / "splitrank.mjs")
+    (tmp_path / command[1]).write_text(example.replace("@splitrank/device", "./splitrank.mjs"))
     async with run_cluster(tmp_path / "cluster") as (cluster, operator):
         process = await asyncio.create_subprocess_exec(
-            *[sys.executable, "-c", example, cluster.gateway_urls[0], operator.issue_token("phone")],
+            *[*command, cluster.gateway_urls[0], operator.issue_token("phone")],
             cwd=tmp_path,
             stdout=asyncio.subprocess.PIPE,
         )

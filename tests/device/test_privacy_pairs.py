@@ -1,13 +1,17 @@
 """Devices with equal presence and different behaviour send equal traffic outside the random fields."""
 
+import asyncio
 from random import Random
 
 import msgspec
 import pytest
 
 from splitrank.device import PrivacyLimits
+from splitrank.device.client import QUIET_PERIOD_SECONDS
 from splitrank.device.connection import format_request
 from splitrank.device.gateways import parse_endpoint
+from splitrank.device.runner import ClientRunner
+from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import decode_frame, encode_frame
@@ -94,3 +98,20 @@ def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
         assert traffic == expected_traffic
         assert prefetch_lists == expected_prefetch_lists
     assert any(delta is not None and delta.any() for _, delta in trained)
+
+
+async def test_connection_closes_after_the_quiet_period_not_when_training_ends():
+    phone = VirtualPhone()
+    phone.run_session()
+    session_end_time = phone.clock.now
+    close_times = []
+
+    class RecordingTransport(Transport):
+        def close_idle_connection(self):
+            close_times.append(phone.clock.now)
+
+    runner = ClientRunner(phone.device.client, RecordingTransport())
+    await asyncio.sleep(0)
+    phone.clock.now += QUIET_PERIOD_SECONDS
+    await runner.wait_until_idle()
+    assert close_times == [session_end_time + QUIET_PERIOD_SECONDS]

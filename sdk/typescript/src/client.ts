@@ -308,7 +308,7 @@ export class ProtocolClient {
     );
     const scheduleRetry = (shouldDemote: boolean, retryAfterMs?: number) => {
       schedule.recordFailure(isFirstSlate ? MAX_FIRST_SLATE_BACKOFF_MS : MAX_BACKOFF_MS, retryAfterMs);
-      if (shouldDemote) this.transport.demote(response?.gateway ?? primary);
+      if (shouldDemote) this.transport.demote(response instanceof Error ? primary : response.gateway);
       if (schedule.failureCount < MAX_BACKGROUND_FAILURE_COUNT) return;
       if (isSync) this.isSyncRequested = false;
       else this.mayUpload = false;
@@ -316,10 +316,15 @@ export class ProtocolClient {
     await this.enqueue(async () => {
       schedule.inFlight = undefined;
       try {
-        if (!response || this.isClosed) return scheduleRetry(true);
+        if (this.isClosed) return;
+        if (response instanceof Error) {
+          this.emit({ type: "error", error: response });
+          return scheduleRetry(true);
+        }
         if (response.status === 200) return await handleSuccess(response);
         const { code, retryAfterMs, isPermanent } = parseRefusal(response.status, response.body);
         if (isPermanent && handlePermanentRefusal) return await handlePermanentRefusal(code);
+        this.emit({ type: "error", error: new Error(`refused with status ${response.status} ${code}`) });
         if (code === "invalid_token") this.emit({ type: "tokenRefused" });
         if (code === "retry_elsewhere") return scheduleRetry(true);
         // Uploads are shed first, so a refused one says nothing about this gateway's slates.

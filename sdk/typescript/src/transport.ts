@@ -61,7 +61,7 @@ export class Transport {
   }
 
   /**
-   * Return the first response, or undefined if none arrives. A late request also goes to the second gateway:
+   * Return the first response, or the last error if none arrives. A late request also goes to the second gateway:
    * at once if the previous sync was on time, otherwise after a further wait, and then not for a retry.
    */
   async send(
@@ -69,7 +69,7 @@ export class Transport {
     body: Uint8Array<ArrayBuffer>,
     isFirstSlate: boolean,
     schedule: Schedule,
-  ): Promise<GatewayResponse | undefined> {
+  ): Promise<GatewayResponse | Error> {
     const [primary, secondary] = this.ordered;
     const controller = (schedule.inFlight = new AbortController());
     const isSync = path === SYNC_PATH;
@@ -101,11 +101,14 @@ export class Transport {
       }
       return { status: response.status, body: new Uint8Array(await response.arrayBuffer()), gateway };
     };
-    return new Promise<GatewayResponse | undefined>((resolve) => {
+    return new Promise<GatewayResponse | Error>((resolve) => {
       let pendingCount = 0;
       const startAttempt = (gateway: GatewayAddress) => {
         pendingCount++;
-        post(gateway).then(resolve, () => --pendingCount === 0 && resolve(undefined));
+        post(gateway).then(resolve, (cause) => {
+          if (--pendingCount === 0)
+            resolve(new Error(`no response from ${gateway.url}: ${cause?.cause ?? cause}`, { cause }));
+        });
       };
       startAttempt(primary);
       if (secondary && (isHedgeImmediate || schedule.failureCount === 0)) {

@@ -7,8 +7,6 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from random import Random
 
-import msgspec
-
 from splitrank.device.cache import Cache, apply_sync_response, encode_cache_changes, load_cache
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request, Response
@@ -32,7 +30,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
     UploadResponse,
 )
-from splitrank.protocol.refusals import HTTP_STATUSES, PERMANENT_UPLOAD_REFUSALS, Refusal, RefusalCode
+from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
 from splitrank.protocol.token_format import get_device_id, parse_token
 
 # Wall seconds from the start of training or installing to the next request, so that no send time reveals how
@@ -61,15 +59,6 @@ DEFAULT_OPTIONS = DeviceOptions()
 
 class _GatewaysRecord(Message, frozen=True):
     gateways: tuple[GatewayAddress, ...]
-
-
-def _parse_refusal(response: Response) -> Refusal | None:
-    """Return None for an error page that no gateway wrote, such as a proxy's."""
-    try:
-        refusal = msgspec.json.decode(response.body, type=Refusal)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return None
-    return refusal if HTTP_STATUSES[refusal.code] == response.status else None
 
 
 class ProtocolClient:
@@ -115,7 +104,7 @@ class ProtocolClient:
         )
         self._syncs = Schedule(options.clock, options.random_source)
         self._uploads = Schedule(options.clock, options.random_source)
-        self._quiet_until = -math.inf
+        self.quiet_until = -math.inf  # Until this time, the device causes no packet.
         self._is_sync_requested = False
         self._may_upload = False
         self._is_upload_paused = False
@@ -140,7 +129,7 @@ class ProtocolClient:
         if not self.is_in_session:
             return
         self.is_in_session = False
-        self._quiet_until = self._get_quiet_period_end()
+        self.quiet_until = self._get_quiet_period_end()
         if self.has_consent and self.cache.is_training_enabled:
             self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
         if self.get_extra_records():
@@ -260,7 +249,7 @@ class ProtocolClient:
     def _get_sync_due_time(self) -> float:
         if self._syncs.in_flight or not (self.is_in_session or self._is_sync_requested):
             return math.inf
-        return max(self._syncs.due_time, self._quiet_until)
+        return max(self._syncs.due_time, self.quiet_until)
 
     def _get_upload_due_time(self) -> float:
         is_allowed = self._may_upload and self.has_consent and self.cache.is_training_enabled
@@ -270,7 +259,7 @@ class ProtocolClient:
             or not (is_allowed and self.uploader.queue.queued)
         ):
             return math.inf
-        return max(self._uploads.due_time, self._quiet_until)
+        return max(self._uploads.due_time, self.quiet_until)
 
     def _get_quiet_period_end(self) -> float:
         return self.clock.get_monotonic_time() + QUIET_PERIOD_SECONDS * self.clock.time_scale
@@ -314,7 +303,7 @@ class ProtocolClient:
         self._open_upload_window()
 
     def _handle_refusal(self, request: Request, response: Response) -> None:
-        refusal = _parse_refusal(response)
+        refusal = response.parse_refusal()
         self._log_error(f"status {response.status}: {refusal.message if refusal else 'not from a gateway'}")
         if refusal is None:
             self._schedule_retry(request, response.gateway, 0.0)

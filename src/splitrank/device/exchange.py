@@ -3,7 +3,10 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
+
 from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.refusals import HTTP_STATUSES, Refusal
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -26,3 +29,11 @@ class Response(NamedTuple):
     status: int
     body: bytes
     gateway: GatewayAddress  # The gateway that answered.
+
+    def parse_refusal(self) -> Refusal | None:
+        """Return None for an error page that no gateway wrote, such as a proxy's."""
+        try:
+            refusal = msgspec.json.decode(self.body, type=Refusal)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            return None
+        return refusal if HTTP_STATUSES[refusal.code] == self.status else None

@@ -54,8 +54,11 @@ class ClientRunner:
         client = self._client
         while request := client.poll_request():
             self._tasks[request] = self._loop.create_task(self._send(request))
-        delay_seconds = (client.get_due_time() - client.clock.get_monotonic_time()) / client.clock.time_scale
-        if delay_seconds < math.inf:
+        now, due_time = client.clock.get_monotonic_time(), client.get_due_time()
+        if now < client.quiet_until:  # Closing the connection now would reveal how long training took.
+            due_time = client.quiet_until
+        if due_time < math.inf:
+            delay_seconds = (due_time - now) / client.clock.time_scale
             self._timer = self._loop.call_later(max(delay_seconds, 0.001), self._poll)
         elif not self._tasks:
             self._transport.close_idle_connection()

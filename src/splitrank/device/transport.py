@@ -32,6 +32,7 @@ class TransportConfig:
 
     timeout_seconds: float = 10.0
     hedge_margin_seconds: float = 0.04  # How much later than the round trip a step may complete.
+    acknowledgment_seconds: float = 0.5  # How much longer an upload may take, for its replicated write.
     slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
 
 
@@ -182,21 +183,24 @@ class _Race:
     def _restart_timer(self, attempt: _Attempt) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        round_trip_seconds = self._transport.round_trip_seconds
-        margin_seconds = self._transport.config.hedge_margin_seconds
-        delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + margin_seconds
+        config = self._transport.config
+        delay_seconds = _ROUND_TRIP_FACTOR * self._transport.round_trip_seconds + config.hedge_margin_seconds
+        if attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH:
+            delay_seconds += config.acknowledgment_seconds
         self._timer = self._loop.call_later(delay_seconds, self._handle_late_step, attempt)
 
     def _handle_late_step(self, attempt: _Attempt) -> None:
-        is_connecting, is_sent = attempt.stage is _Stage.CONNECTING, attempt.stage is _Stage.SENT
-        if is_sent and attempt.connection.has_response_started:
+        is_connecting = attempt.stage is _Stage.CONNECTING
+        if attempt.stage is _Stage.SENT and attempt.connection.has_response_started:
             return
         attempt.is_late |= not is_connecting
         can_hedge = self._has_untried_gateway() if is_connecting else not self._request.is_after_backoff
-        # An acknowledgment waits for a replicated write, so it is always late by this measure.
-        is_suspect = self._request.is_after_backoff or (is_sent and self._request.path == UPLOADS_PATH)
         is_repeat = self._is_connect_hedged if is_connecting else self.is_hedged
-        if can_hedge and self._transport.is_hedging_allowed and not (is_suspect or is_repeat):
+        if (
+            can_hedge
+            and self._transport.is_hedging_allowed
+            and not (self._request.is_after_backoff or is_repeat)
+        ):
             self._is_connect_hedged |= is_connecting
             self.is_hedged |= not is_connecting
             self._start_attempt()
