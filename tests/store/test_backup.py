@@ -105,7 +105,7 @@ async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
 
 async def test_bad_backup_or_floor_changes_nothing(tmp_path):
     backup_path = tmp_path / "good.backup"
-    async with open_operator(LocalCluster.create(tmp_path / "old", base_port=2000).config) as operator:
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
         await operator.import_catalog(ITEMS)
         await create_backup(operator, backup_path, ignore_progress)
         with pytest.raises(SplitRankError, match="exists"):
@@ -122,7 +122,7 @@ async def test_bad_backup_or_floor_changes_nothing(tmp_path):
         connection = sqlite3.connect(shutil.copy(backup_path, tmp_path / name), isolation_level=None)
         connection.execute(f"{statement} WHERE key = 'catalog/head'")
         connection.close()
-    async with open_operator(LocalCluster.create(tmp_path / "new", base_port=2000).config) as operator:
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
         for name, version_floor, message in [
             ("absent", 10, "unable to open"),
             ("text", 10, "not a database"),

@@ -22,9 +22,7 @@ from tests.support.waiting import wait_until
 
 
 def create_config(directory, node_count, **store_settings):
-    return LocalCluster.create(
-        directory, node_count=node_count, base_port=2000, settings={"store": store_settings}
-    ).config
+    return LocalCluster.create(directory, node_count=node_count, settings={"store": store_settings}).config
 
 
 @pytest.mark.parametrize(("node_count", "expected_size"), [(3, 3), (4, 3), (5, 5), (16, 5)])
