@@ -15,7 +15,9 @@ from splitrank.simulation.harness.resources import get_process_role
 
 
 def count_tcp_connections() -> int:
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
+    names, values = (
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
+    )
     return int(values[names.index("CurrEstab")])
 
 
@@ -37,7 +39,9 @@ def main() -> None:
             "cpu_seconds": role_seconds,
             "used_memory_mib": psutil.virtual_memory().used >> 20,
             "connection_count": count_tcp_connections(),
-            "sent_bytes": {name: each.bytes_sent for name, each in psutil.net_io_counters(pernic=True).items()},
+            "sent_bytes": {
+                name: each.bytes_sent for name, each in psutil.net_io_counters(pernic=True).items()
+            },
         }
         print(json.dumps(sample), flush=True)
         time.sleep(1 - time.time() % 1)

@@ -6,6 +6,14 @@ from typing import Annotated
 
 import typer
 
+from splitrank.catalog.readers.options import DEFAULT_ENCODING
+from splitrank.cli.catalog_options import (
+    ColumnsOption,
+    DecimalSeparatorOption,
+    EncodingOption,
+    FormatOption,
+    create_catalog_options,
+)
 from splitrank.cli.common import console, show_progress
 from splitrank.errors import SplitRankError
 
@@ -16,6 +24,10 @@ app = typer.Typer()
 def demo(
     node_count: Annotated[int, typer.Option("--nodes", min=1, help="1 uses SQLite; 3 or more use etcd.")] = 1,
     catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
+    catalog_format: FormatOption = None,
+    columns: ColumnsOption = None,
+    decimal_separator: DecimalSeparatorOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
     is_web: Annotated[bool, typer.Option("--web", help="Serve a feed for a browser until Ctrl-C.")] = False,
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port of --web; 0 picks a free one.")] = 0,
 ) -> None:
@@ -28,7 +40,8 @@ def demo(
 
     if node_count == 2:
         raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")
-    shop_items = None if catalog_path is None else read_catalog(catalog_path).items
+    options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
+    shop_items = None if catalog_path is None else read_catalog(catalog_path, options).items
     if is_web:
         from splitrank.runtime.signals import run_until_terminated
         from splitrank.simulation.demo.web import run_web_demo

@@ -88,7 +88,7 @@ class _Narrator:
         self._console.print()
         is_reranked = bool(scene.after) and all(tile.is_reranked for tile in scene.after)
         self._check(
-            f"re-ranked the {len(scene.after)} remaining cached items in {1000 * scene.rerank_seconds:.2f} ms",
+            f"re-ranked the {len(scene.after)} remaining items in {1000 * scene.rerank_seconds:.2f} ms",
             is_reranked,
         )
         for group, sign, mark in ((self._dwelled, -1, "+"), (self._skipped, 1, "-")):

@@ -12,7 +12,8 @@ from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import Workload
 
 _HANDSHAKES_PER_SERVER_CORE_SECOND = 500  # Leaves most of a core free while the initial sessions connect.
-_HANDSHAKES_PER_PART_SECOND = 250
+_HANDSHAKES_PER_PART_SECOND = 200
+_RAMP_WARMUP_FRACTION = 0.8
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,8 +38,11 @@ class FleetPlan:
         rate = min(
             _HANDSHAKES_PER_SERVER_CORE_SECOND * core_count, _HANDSHAKES_PER_PART_SECOND * self.part_count
         )
-        ramp_seconds = max(workload.population.scrolling_count / rate, workload.run.warmup_s / 2)
-        return min(ramp_seconds, compute_sync_interval(workload))
+        # Over one mean session, handshakes arrive at their steady rate.
+        gentle_seconds = min(
+            _RAMP_WARMUP_FRACTION * workload.run.warmup_s, compute_mean_session_seconds(workload)
+        )
+        return max(workload.population.scrolling_count / rate, gentle_seconds)
 
     @property
     def lead_seconds(self) -> float:
@@ -60,11 +64,15 @@ def compute_sync_interval(workload: Workload) -> float:
     return GatewayConfig().sync_interval_seconds / workload.run.time_scale
 
 
+def compute_mean_session_seconds(workload: Workload) -> float:
+    """Return the mean duration of a session, in wall seconds."""
+    behaviour = workload.behaviour
+    return behaviour.session_median_sim_s * math.exp(behaviour.session_sigma**2 / 2) / workload.run.time_scale
+
+
 def compute_arrival_rate(workload: Workload) -> float:
     """Return the steady number of session starts per wall second, by Little's law."""
-    behaviour = workload.behaviour
-    mean_seconds = behaviour.session_median_sim_s * math.exp(behaviour.session_sigma**2 / 2)
-    return workload.population.scrolling_count / mean_seconds * workload.run.time_scale
+    return workload.population.scrolling_count / compute_mean_session_seconds(workload)
 
 
 def compute_churn_rate(workload: Workload) -> float:

@@ -41,23 +41,24 @@ class Population:
         self._arrival_timer: asyncio.Handle | None = None
 
     def start_sessions(self, start_time: float) -> None:
-        """Connect the steady-state population over the plan's ramp, and start the arrivals."""
+        """Connect the steady-state population over the plan's ramp. Sessions end and arrive from then on."""
         context, rng = self._context, self._context.rng
         workload, ramp_seconds = context.workload, context.plan.ramp_seconds
         interval_seconds = compute_sync_interval(workload)
         # Sessions in progress are biased toward long ones, and are at a uniform point of their duration.
         length_bias = math.exp(workload.behaviour.session_sigma**2)
         for _ in range(context.plan.get_share(workload.population.scrolling_count, context.part_index)):
-            end_time = start_time + self._draw_duration() * length_bias * rng.random()
+            end_time = start_time + ramp_seconds + self._draw_duration() * length_bias * rng.random()
             phase = rng.random()
-            if (connect_time := start_time + phase * ramp_seconds) < end_time:
-                skipped_seconds = (interval_seconds - ramp_seconds) * (1 - phase)
-                context.call_at(connect_time, self._start_drawn_session, end_time, skipped_seconds)
+            skipped_seconds = max(interval_seconds - ramp_seconds, 0.0) * (1 - phase)
+            context.call_at(
+                start_time + phase * ramp_seconds, self._start_drawn_session, end_time, skipped_seconds
+            )
         for pair_index in range(
             context.part_index, workload.population.privacy_pair_count, context.plan.part_count
         ):
             context.call_at(start_time + rng.random() * ramp_seconds, self._start_pair_session, pair_index)
-        self._plan_arrival(start_time)
+        self._plan_arrival(start_time + ramp_seconds)
 
     def add_rate_factor(self, factor: float) -> None:
         self._rate_factors.append(factor)

@@ -62,6 +62,7 @@ async def run_operator(workload: Workload, config: NodeConfig, start_time: float
     """Apply the catalog and release events, and publish during the drain. Run it on a server."""
     settings = phases.create_settings(workload, start_time)
     async with Worker((), Operations.create, config, workload) as operations:
+        await operations.call(Operations.publish)  # Folds what an earlier run left in the buffer.
         timeline = Timeline(workload, settings, operations=operations)
         await timeline.run()
         await asyncio.sleep(settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - time.time())

@@ -100,14 +100,15 @@ class LocalSimulation:
         return report
 
 
-def _create_server_settings(workload: Workload, *, is_pooled: bool) -> dict[str, Any]:
+def _create_server_settings(workload: Workload, *, is_pooled: bool, is_pinned: bool) -> dict[str, Any]:
     """The shipped configuration, except for topology, time scale and release interval."""
     interval = workload.releases.interval_sim_s
     intervals = {"min_publish_interval_seconds": interval, "max_publish_interval_seconds": interval}
     return {
         "time_scale": workload.run.time_scale,
         "gateway": {
-            "worker_count": math.ceil(workload.server.cores_per_machine),
+            # A pinned node derives its default from the cores that it may use.
+            "worker_count": None if is_pinned else math.ceil(workload.server.cores_per_machine),
             "tls_enabled": workload.connectivity.tls_enabled and not is_pooled,
         },
         "aggregation": {} if interval is None else intervals,
@@ -142,7 +143,9 @@ async def open_simulation(
                         node_count=node_count,
                         kinds={event.kind for event in workload.timeline},
                         seed=workload.run.seed,
-                        settings=_create_server_settings(workload, is_pooled=options.is_pooled),
+                        settings=_create_server_settings(
+                            workload, is_pooled=options.is_pooled, is_pinned=bool(cores.simulator_cores)
+                        ),
                         cores=cores.node_cores,
                     )
                 )

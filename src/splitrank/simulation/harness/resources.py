@@ -14,7 +14,11 @@ import psutil
 
 from splitrank.runtime.resources import get_available_cores
 from splitrank.simulation.checker.records import RunSettings
-from splitrank.simulation.fleet.plan import compute_arrival_rate, compute_sync_interval
+from splitrank.simulation.fleet.plan import (
+    compute_arrival_rate,
+    compute_mean_session_seconds,
+    compute_sync_interval,
+)
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT
 from splitrank.simulation.workload import Workload
 
@@ -58,12 +62,12 @@ def assign_cores(workload: Workload, node_count: int, *, is_pinned: bool) -> Cor
 def choose_process_count(workload: Workload, core_count: int) -> int:
     """Return how many simulator processes the workload's peak needs, within `core_count` if possible."""
     population, run = workload.population, workload.run
-    mean_session_seconds = population.scrolling_count / (compute_arrival_rate(workload) or 1)
+    mean_session_seconds = compute_mean_session_seconds(workload)
     arrival_factor = scrolling_factor = 1.0
     for event in workload.timeline:
         if event.kind in ("session_burst", "upload_burst"):
             arrival_factor = max(arrival_factor, event.get_factor())
-        if event.kind == "session_burst" and mean_session_seconds:
+        if event.kind == "session_burst":
             share = min((event.duration_s or run.duration_s) / mean_session_seconds, 1)
             scrolling_factor = max(scrolling_factor, 1 + (event.get_factor() - 1) * share)
     scrolling_count = population.scrolling_count * scrolling_factor

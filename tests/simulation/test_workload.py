@@ -1,0 +1,90 @@
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+import pytest
+
+from splitrank.simulation import workload as schema
+from splitrank.simulation.harness.local import create_control_workload
+from splitrank.simulation.harness.report import list_failed_bounds
+from splitrank.simulation.workload import WorkloadError, load_workload, scale_to_cluster
+
+ROOT = Path(__file__).parents[2]
+
+
+def parse_workload(tmp_path, text):
+    (tmp_path / "workload.toml").write_text(text)
+    return load_workload(tmp_path / "workload.toml")
+
+
+@pytest.mark.parametrize("path", sorted((ROOT / "workloads").glob("*.toml")), ids=lambda path: path.name)
+def test_shipped_workload_is_valid_and_bounds_safety(path):
+    workload = load_workload(path)
+    assert workload.bounds["max_safety_violation_count"] == 0
+    assert all(event.at_s < workload.run.duration_s for event in workload.timeline)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ("[run]\nduration = 5", "unknown field `duration`"),
+        ("[network]", "unknown field `network`"),
+        ("[run]\ntime_scale = 0", "run.time_scale"),
+        ("[run]\nduration_s = nan", "run.duration_s"),
+        ("[connectivity]\noffline_fraction = 1.5", "connectivity.offline_fraction"),
+        ("[connectivity]\nlate_upload_fraction = 0.1\nlate_version_lag_weights = []", "a positive weight"),
+        ('[[timeline]]\nat_s = 1\nkind = "flood"', "timeline[0].kind"),
+        ('[[timeline]]\nat_s = 1\nkind = "offline"\nfraction = 2', "fraction of offline"),
+        ('[[timeline]]\nat_s = 1\nkind = "session_burst"\nfactor = -1', "factor of session_burst"),
+        ("[pass]\nmax_latency = 1", "max_latency"),
+        ("[pass]\nfeed_lift = 1", "feed_lift"),
+        ("[run", "line 1|end of document"),
+    ],
+)
+def test_invalid_workload_is_refused_with_the_knob(tmp_path, text, expected_message):
+    with pytest.raises(WorkloadError, match=expected_message.replace("[", r"\[")):
+        parse_workload(tmp_path, text)
+
+
+def test_documentation_names_every_knob_event_and_metric():
+    documentation = (ROOT / "docs" / "workloads.md").read_text()
+    tables = [getattr(schema, name) for name in dir(schema) if name.endswith(("Knobs", "TimelineEvent"))]
+    literals = (schema.DeviceEventKind, schema.OperatorEventKind, schema.ServerFaultKind, schema.Trigger)
+    names = [
+        *(field.name for table in tables for field in msgspec.structs.fields(table)),
+        *(name for literal in literals for name in get_args(literal)),
+        *schema.METRIC_NAMES,
+    ]
+    assert [name for name in names if f"`{name}`" not in documentation] == []
+
+
+def test_cluster_table_replaces_machines_and_multiplies_counts(tmp_path):
+    workload = scale_to_cluster(
+        parse_workload(
+            tmp_path,
+            "[cluster]\nmachine_count = 5\npopulation_multiplier = 10\nitem_count = 77\n"
+            "[server]\ncores_per_machine = 2\n[population]\nscrolling_count = 30\nopt_out_fraction = 0.1\n"
+            "[misbehaviour]\nflood_device_count = 2",
+        )
+    )
+    assert (workload.server.machine_count, workload.server.cores_per_machine) == (5, 2)
+    assert (workload.population.scrolling_count, workload.population.opt_out_fraction) == (300, 0.1)
+    assert (workload.misbehaviour.flood_device_count, workload.catalog.item_count) == (20, 77)
+
+
+def test_control_workload_drops_only_late_uploads_outages_and_misbehaviour():
+    workload = load_workload(ROOT / "workloads" / "bad-clients.toml")
+    control = create_control_workload(workload)
+    assert control.connectivity.late_upload_fraction == control.connectivity.offline_fraction == 0
+    assert control.misbehaviour == schema.MisbehaviourKnobs()
+    assert {event.kind for event in workload.timeline} - {event.kind for event in control.timeline} == {
+        "offline",
+        "flapping",
+    }
+    assert (control.run, control.population) == (workload.run, workload.population)
+
+
+def test_bound_fails_without_samples_and_on_infinite_latency():
+    bounds = {"min_feed_lift": 1.5, "max_slate_p99_ms": 100, "max_recovery_s": 20, "max_upload_epsilon": 4}
+    metrics = {"feed_lift": 1.5, "slate_p99_ms": float("inf"), "upload_epsilon": 4}
+    assert list_failed_bounds(bounds, metrics) == ["max_slate_p99_ms", "max_recovery_s"]
