@@ -26,14 +26,15 @@ SLATE_SIZE = 300
 CORE_SIZES = (252, 220, 188)
 FILLER_SIZES = (32, 16, 8, 8)
 PAGE_SIZE = CORE_SIZES[0] + sum(FILLER_SIZES)  # The excess over a slate replaces removed items.
-MAX_PAGE_COUNT = 16
+MAX_PAGE_COUNT = 32
 MIN_INTERLEAVED_PAGE_COUNT = 12  # With fewer pages, interleaving would make every group overlap every page.
 MAX_REGION_COUNT = 256
 SHORTLIST_FACTOR = 8  # Best sellers that the model scores for each item that it selects.
 LEARNED_DEMAND_GAIN = 2.0  # Logarithm of a category's demand factor for each unit of learned log odds.
 _MAX_TOTAL_PAGE_COUNT = 1024
-_DEMAND_RANK_OFFSET = 200  # Keeps a few top ranks from deciding a category's demand.
-_DEMAND_EXPONENT = 1.5
+_DEMAND_RANK_OFFSET_FRACTION = 0.0015  # Keeps a few top ranks from deciding a category's demand.
+_MIN_DEMAND_RANK_OFFSET = 300
+_DEMAND_EXPONENT = 2
 _SCORES_PER_LOG_ODDS = 128
 _GOLDEN_RATIO_32 = 0x9E3779B1
 
@@ -106,7 +107,9 @@ def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max
     """Return each page's indexes into `records`, in order of priority."""
     if len(best_sellers) <= SLATE_SIZE:
         return [best_sellers]
-    page_count = min(max_count, -(-len(best_sellers) // CORE_SIZES[0]))
+    # A small catalog is dealt out whole. A larger one keeps half of its items for personal groups.
+    whole_count = min(-(-len(best_sellers) // CORE_SIZES[0]), MAX_PAGE_COUNT // 2)
+    page_count = min(max(whole_count, len(best_sellers) // (2 * PAGE_SIZE)), max_count)
     selected = _select_items(records, best_sellers, weights, page_count * PAGE_SIZE)
     categories = records["category"][selected]
     order = np.arange(len(selected))
@@ -133,7 +136,9 @@ def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, c
     """Return `count` of `best_sellers`, the best of each category first."""
     categories = records["category"][best_sellers]
     sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
-    rank_demands = (sales_ranks + _DEMAND_RANK_OFFSET) ** -_DEMAND_EXPONENT
+    rank_demands = (
+        sales_ranks + max(_DEMAND_RANK_OFFSET_FRACTION * len(records), _MIN_DEMAND_RANK_OFFSET)
+    ) ** -_DEMAND_EXPONENT
     demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]]).astype(np.float64)
 
     def apportion(indexes: Indexes, total: int) -> Indexes:
