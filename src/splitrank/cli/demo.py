@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from splitrank.catalog.readers.options import DEFAULT_ENCODING
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.cli.catalog_options import (
     ColumnsOption,
     DecimalSeparatorOption,
