@@ -151,8 +151,8 @@ async def run_demo(
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
-        holdout_session_count=150,
-        curve_point_count=5,
+        holdout_session_count=500,
+        curve_point_count=4,
         is_pinned=False,
     )
     async with AsyncExitStack() as stack:

@@ -78,7 +78,7 @@ async def evaluate_versions(
     """Add the qualities of this part's held-out users to its statistics.
 
     Each of `session_versions` ranks whole sessions. That is unbiased, but two similar versions diverge by
-    chance, so every version also ranks the same situations, sampled from those sessions.
+    chance, so every version also ranks the same situations, sampled from the first's and the last's.
     """
     plan, statistics = context.plan, context.statistics
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
@@ -91,10 +91,11 @@ async def evaluate_versions(
         bias_indexes = compute_bias_indexes(candidates)
         for version in session_versions:
             shopper = ShopperSession(context.preferences, user_index, 0, is_late_cohort=is_late_cohort)
+            is_sampled = not is_late_cohort and version in (session_versions[0], session_versions[-1])
             viewports = _scroll_session(shopper, weights[version], candidates, item_indexes)
             for viewport_index, (quality, history, is_available) in enumerate(viewports):
                 session_qualities[version] = session_qualities.get(version, 0.0) + quality
-                if is_late_cohort or (viewport_index + number) % stride or not is_available.any():
+                if not is_sampled or (viewport_index + number) % stride or not is_available.any():
                     continue
                 features = compute_features(candidates, history.interests, history.skips)
                 scores = np.stack([compute_scores(each, features, bias_indexes) for each in weights.values()])

@@ -21,6 +21,9 @@ from splitrank.simulation.harness.workers import Worker
 from splitrank.simulation.workload import Workload
 
 _MODEL_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "control_gain_ratio")
+# The standard error of a lift is about 0.2 / sqrt(session count).
+_BOUNDED_SESSION_COUNT = 1600
+_REPORTED_SESSION_COUNT = 100
 _MAX_ADOPTION_BOUND_SECONDS = 120.0
 
 Parts = Sequence[Worker[FleetPart]]
@@ -60,7 +63,7 @@ def create_plan(
         ca_certificate_path=secret_files.ca_certificate,
         part_count=part_count,
         is_pooled=is_pooled,
-        holdout_session_count=600 if has_model_bound else 60,
+        holdout_session_count=_BOUNDED_SESSION_COUNT if has_model_bound else _REPORTED_SESSION_COUNT,
         history_directory=history_directory,
     )
 
