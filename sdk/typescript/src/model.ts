@@ -19,7 +19,7 @@ const SERVER_SCORE_UNIT = 128;
 const PRICE_RADIUS = 8;
 const INTEREST_RATES = [0.875, 0.25, 0.0625];
 const SKIP_RATES = [0.25, 0.0625];
-const DIVERSITY_PENALTY = 0.0625;
+const DIVERSITY_PENALTY = 1 / 32;
 
 export interface BehaviourEvent {
   item: Item;

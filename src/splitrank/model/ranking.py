@@ -25,7 +25,7 @@ from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
-DIVERSITY_PENALTY = 0.0625
+DIVERSITY_PENALTY = 1 / 32
 
 
 def score_candidates(weights: Weights, candidates: Candidates, history: History) -> FloatArray:

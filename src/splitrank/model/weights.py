@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.framing import ProtocolError
 
-FEATURE_SCHEMA = 1
+FEATURE_SCHEMA = 1  # Covers the features, priors and bounds: a fold depends on them, so an audit does too.
 MAX_WEIGHT_MAGNITUDE = 64.0
 
 Weights = NDArray[np.float32]
@@ -21,39 +21,40 @@ class WeightSpec(NamedTuple):
     upper_bound: float = inf
 
 
-# In the order of `compute_features`. The bounds keep every learned version reacting in the right direction.
+# In the order of `compute_features`. The bounds keep every learned version reacting in the right direction,
+# and keep the server score in the ranking: it has exploration value that a session's labels cannot show.
 FEATURE_SPECS = (
-    WeightSpec("popularity", 1.0),
-    WeightSpec("group_score", 1.0),
+    WeightSpec("popularity", 0.5, 0.25),
+    WeightSpec("group_score", 0.5, 0.5),
     WeightSpec("position"),
-    WeightSpec("revisit", -2.0),
+    WeightSpec("revisit", -1.0),
     WeightSpec("following_4"),
     WeightSpec("following_32"),
     WeightSpec("preceding_32"),
     WeightSpec("nearby_512"),
     WeightSpec("high_similarity", 0.0, 0.0),
-    WeightSpec("latest_category", 1.0, 0.5),
-    WeightSpec("recent_category", 1.0, 0.5),
-    WeightSpec("lasting_category", 0.5),
+    WeightSpec("latest_category", 0.5, 0.25),
+    WeightSpec("recent_category", 0.5, 0.25),
+    WeightSpec("lasting_category", 0.25),
     WeightSpec("latest_department", 0.0, 0.0),
-    WeightSpec("recent_department", 0.25, 0.0),
+    WeightSpec("recent_department", 0.125, 0.0),
     WeightSpec("lasting_department"),
     WeightSpec("latest_brand", 0.0, 0.0),
-    WeightSpec("recent_brand", 0.25, 0.0),
+    WeightSpec("recent_brand", 0.125, 0.0),
     WeightSpec("lasting_brand"),
     WeightSpec("latest_similarity", 0.0, 0.0),
-    WeightSpec("recent_similarity", 0.5, 0.0),
+    WeightSpec("recent_similarity", 0.25, 0.0),
     WeightSpec("lasting_similarity"),
     WeightSpec("latest_price", 0.0, 0.0),
-    WeightSpec("recent_price", 0.25, 0.0),
+    WeightSpec("recent_price", 0.125, 0.0),
     WeightSpec("lasting_price"),
-    WeightSpec("recent_skipped_category", -1.0, upper_bound=-0.5),
-    WeightSpec("lasting_skipped_category", -1.5, upper_bound=0.0),
+    WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.25),
+    WeightSpec("lasting_skipped_category", -0.75, upper_bound=0.0),
     WeightSpec("recent_skipped_department", upper_bound=0.0),
     WeightSpec("lasting_skipped_department", upper_bound=0.0),
     WeightSpec("recent_skipped_brand", upper_bound=0.0),
     WeightSpec("lasting_skipped_brand", upper_bound=0.0),
-    WeightSpec("recent_skipped_similarity", -0.25, upper_bound=0.0),
+    WeightSpec("recent_skipped_similarity", -0.125, upper_bound=0.0),
     WeightSpec("lasting_skipped_similarity", upper_bound=0.0),
 )
 FEATURE_COUNT = len(FEATURE_SPECS)

@@ -95,7 +95,7 @@ def is_order_reproduced(weights: Vector, sample: RankSample) -> bool:
         repeat_counts = np.zeros(len(scores))
         for category in filter(None, displayed_categories[-8:]):
             repeat_counts += categories == category
-        penalized_scores = scores - repeat_counts**2 / 16
+        penalized_scores = scores - repeat_counts**2 / 32
         if not 0 <= index < len(scores) or penalized_scores[index] < penalized_scores.max() - SCORE_TOLERANCE:
             return False
         scores[index] = -np.inf
