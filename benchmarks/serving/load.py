@@ -277,5 +277,5 @@ class _Session:
 
 def run_load(plan: LoadPlan) -> LoadResult:
     raise_open_file_limit()
-    gc.disable()  # A full collection of this many tasks would add hundreds of milliseconds to the latencies.
+    gc.set_threshold(10_000, 10, 10**9)  # A full collection would add its pause to the latencies.
     return uvloop.run(_Fleet(plan).run())

@@ -25,7 +25,6 @@ _SAMPLE_COUNT = 50
 @dataclass(frozen=True, kw_only=True)
 class SaturationResult:
     requests_per_cpu_second: int
-    requests_per_second: int
     bytes_per_response: int
     p99_ms: float
 
@@ -98,7 +97,6 @@ class SaturationLoad:
             raise RuntimeError(f"{summary['error_count']} requests to {url} failed")
         return SaturationResult(
             requests_per_cpu_second=round(summary["request_count"] / cpu_seconds),
-            requests_per_second=round(summary["request_count"] / seconds),
             bytes_per_response=round(summary["byte_count"] / summary["request_count"]),
             p99_ms=summary["p99_us"] / 1000,
         )

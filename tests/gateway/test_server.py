@@ -207,21 +207,6 @@ async def test_requests_that_queued_past_their_expiry_are_not_processed(start_se
     assert echo.bodies.count(b"expired") < 16  # The delay is sampled on one read in 16.
 
 
-async def test_overload_resets_regular_connections_before_first_slate_connections(start_server):
-    echo = await start_server()
-    with (
-        socket.create_connection(("127.0.0.1", echo.port)) as regular,
-        socket.create_connection(("127.0.0.1", echo.first_slate_port)) as first_slate,
-    ):
-        regular.sendall(format_request("/echo", b"regular"))
-        time.sleep(0.7)  # Blocks the server's event loop.
-        first_slate.sendall(format_request("/echo", b"first"))
-        await wait_until(lambda: echo.bodies)
-        with pytest.raises(ConnectionResetError):
-            await asyncio.to_thread(regular.recv, 1)
-    assert echo.bodies == [b"first"]
-
-
 @with_and_without_tls
 async def test_drain_finishes_requests_in_progress_and_refuses_new_connections(start_server, tls_enabled):
     echo = await start_server(tls_enabled=tls_enabled, drain_timeout_seconds=600)

@@ -8,26 +8,20 @@ import asyncio
 import contextlib
 import selectors
 import socket
-import struct
-import sys
 import time
 from collections import OrderedDict
 from dataclasses import dataclass
 from functools import partial
 
-from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import LoadMonitor, get_queue_delay, has_peer_closed
 from splitrank.gateway.connection import Connection
 from splitrank.gateway.http import RequestHandler
+from splitrank.gateway.listener import Listener, shed_connection
 from splitrank.gateway.tls import TlsTerminator
 
-_LISTEN_BACKLOG = 4096
-_SEND_BUFFER_BYTES = 1 << 16  # Holds a whole slate, and bounds the kernel memory of a slow reader.
-_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _READS_PER_SAMPLE = 16
-_BACKLOGGED_DELAY_SECONDS = 0.02
-_MAX_SHED_BATCH = 256
+_PRIORITY_INTERVAL_SECONDS = 0.02
 _SWEEP_INTERVAL_SECONDS = 1.0
 
 
@@ -39,30 +33,6 @@ class ServerLimits:
     transfer_timeout_seconds: float = 15.0
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = 5.0
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
-class _Listener:
-    socket: socket.socket
-    is_first_slate: bool
-    accept_batch: int  # Under overload, the listeners share the handshake capacity in this ratio.
-    max_queue_delay: float  # A connection that has waited longer is reset before TLS.
-
-
-def _open_listening_socket(host: str, port: int) -> socket.socket:
-    """Open a socket that shares `port` with the other workers. Accepted sockets inherit its options."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG, reuse_port=True)
-    except OSError as error:
-        raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-    listener.setblocking(False)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
-    if sys.platform == "linux":
-        # A connection is accepted with its first bytes, so an unused hedged connection costs nothing.
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)
-    return listener
 
 
 class HttpServer:
@@ -83,24 +53,20 @@ class HttpServer:
         self._limits = limits
         # The remaining descriptors serve connections that are closed after one response.
         self._max_persistent_connections = limits.max_connections - limits.max_connections // 16
-        self._listeners: list[_Listener] = []
+        self._listeners: list[Listener] = []
         # The listeners, and first-slate connections before their first response. The event loop serves
         # sockets in order of arrival; while it has a backlog, these are also polled out of order.
         self._priority_selector = selectors.DefaultSelector()
         self._priority_connections: set[Connection] = set()
+        self._last_priority_time = 0.0
         self._reads_until_sample = 1
         self._is_backlog_expiring = False
 
     def listen(self, host: str, port: int, *, is_first_slate: bool) -> int:
         """Start accepting connections, and return the bound port."""
-        listener = _Listener(
-            socket=_open_listening_socket(host, port),
-            is_first_slate=is_first_slate,
-            accept_batch=16 if is_first_slate else 2,
-            max_queue_delay=2.0 if is_first_slate else 0.5,
-        )
+        listener = Listener(host, port, is_first_slate=is_first_slate)
         self._listeners.append(listener)
-        accept_connections = partial(self._accept_connections, listener, listener.accept_batch)
+        accept_connections = partial(self._accept_connections, listener)
         self.loop.add_reader(listener.socket.fileno(), accept_connections)
         self._priority_selector.register(listener.socket, selectors.EVENT_READ, accept_connections)
         return int(listener.socket.getsockname()[1])
@@ -157,28 +123,18 @@ class HttpServer:
             self._reads_until_sample = _READS_PER_SAMPLE
             self._load_monitor.record_delay(queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + time.perf_counter() - started_at)
-            if queue_delay > _BACKLOGGED_DELAY_SECONDS:
+            if min(queue_delay, started_at - self._last_priority_time) > _PRIORITY_INTERVAL_SECONDS:
                 for key, _ in self._priority_selector.select(0):
                     key.data()
+                self._last_priority_time = time.perf_counter()
 
-    def _accept_connections(self, listener: _Listener, accept_batch: int) -> None:
-        for _ in range(accept_batch + _MAX_SHED_BATCH):
-            try:
-                client_socket = listener.socket.accept()[0]
-            except OSError:  # The queue is empty, or the peer has already reset the connection.
-                return
-            queue_delay = get_queue_delay(client_socket)
+    def _accept_connections(self, listener: Listener) -> None:
+        for client_socket in listener.accept_sockets():
             # A device closes the slower of two hedged connections; its handshake would be wasted.
-            is_abandoned = self.tls and queue_delay and has_peer_closed(client_socket)
-            if is_abandoned or queue_delay > listener.max_queue_delay or not self._reserve_descriptor():
-                metrics.CONNECTION_EVENTS.counts["shed"] += 1
-                client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-                client_socket.close()
-                continue
-            self._add_connection(client_socket, is_first_slate=listener.is_first_slate)
-            accept_batch -= 1
-            if not accept_batch:
-                return
+            if (self.tls and has_peer_closed(client_socket)) or not self._reserve_descriptor():
+                shed_connection(client_socket)
+            else:
+                self._add_connection(client_socket, is_first_slate=listener.is_first_slate)
 
     def _reserve_descriptor(self) -> bool:
         if len(self.connections) >= self._limits.max_connections and self.transfer_deadlines:
@@ -214,7 +170,7 @@ class HttpServer:
     async def _drain(self) -> None:
         self._max_persistent_connections = 0
         for listener in self._listeners:
-            self._accept_connections(listener, _LISTEN_BACKLOG)
+            self._accept_connections(listener)
             self.loop.remove_reader(listener.socket.fileno())
             self._priority_selector.unregister(listener.socket)
             listener.socket.close()

@@ -1,0 +1,75 @@
+"""A listening port with admission control before TLS. Measurements are in journal/overload.md."""
+
+import socket
+import struct
+import sys
+import time
+from collections import deque
+
+from splitrank.errors import SplitRankError
+from splitrank.gateway import metrics
+from splitrank.gateway.admission import get_queue_delay
+
+_BACKLOG = 4096
+_SEND_BUFFER_BYTES = 1 << 16  # Holds a whole slate, and bounds the kernel memory of a slow reader.
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_MAX_QUEUE_DELAY_SECONDS = 5.0
+_MAX_BACKLOG_SECONDS = 0.25
+_MAX_SHED_BATCH = 512
+
+
+def shed_connection(client_socket: socket.socket) -> None:
+    """Reset the connection, which tells the device to back off, and leaves no state in the kernel."""
+    metrics.CONNECTION_EVENTS.counts["shed"] += 1
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+    client_socket.close()
+
+
+class Listener:
+    """Shares its port with the other workers of the node."""
+
+    def __init__(self, host: str, port: int, *, is_first_slate: bool) -> None:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            self.socket = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
+        except OSError as error:
+            raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+        self.socket.setblocking(False)
+        # Accepted sockets inherit these options.
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+        if sys.platform == "linux":
+            # A connection is accepted with its first bytes, so an unused hedged connection costs nothing.
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)
+        self.is_first_slate = is_first_slate
+        # Under overload, the two ports share the capacity for handshakes in this ratio.
+        self._batch_size = 64 if is_first_slate else 8
+        self._backlog_start_time: float | None = None
+
+    def accept_sockets(self) -> deque[socket.socket]:
+        """Return the next batch: the oldest connections, or under overload the newest, with the rest reset.
+
+        A queue that has not emptied for _MAX_BACKLOG_SECONDS is overload. In order of arrival, every device
+        would then wait long enough to hedge, and so double the load. Newest first, each is served or refused
+        within one batch, and a full batch is always served.
+        """
+        now = time.monotonic()
+        is_overloaded = now - (self._backlog_start_time or now) > _MAX_BACKLOG_SECONDS
+        batch: deque[socket.socket] = deque()
+        has_backlog = False
+        for _ in range(_MAX_SHED_BATCH if is_overloaded else self._batch_size):
+            try:
+                client_socket = self.socket.accept()[0]
+            except OSError:  # The queue is empty, or the peer has already reset the connection.
+                break
+            if not is_overloaded and get_queue_delay(client_socket) > _MAX_QUEUE_DELAY_SECONDS:
+                shed_connection(client_socket)  # It waited for a paused process.
+                continue
+            batch.append(client_socket)
+            if len(batch) > self._batch_size:
+                shed_connection(batch.popleft())
+                has_backlog = True
+        else:
+            has_backlog = True
+        self._backlog_start_time = (self._backlog_start_time or now) if has_backlog else None
+        return batch
