@@ -38,7 +38,9 @@ def create_demo_workload(node_count: int = 1) -> knobs.Workload:
         ),
         behaviour=knobs.BehaviourKnobs(session_median_sim_s=60, session_sigma=0.4),
         catalog=knobs.CatalogKnobs(item_count=20_000),
-        connectivity=knobs.ConnectivityKnobs(rtt_median_ms=10, response_loss_fraction=0.02),
+        connectivity=knobs.ConnectivityKnobs(
+            tls_enabled=False, rtt_median_ms=10, response_loss_fraction=0.02
+        ),
         releases=knobs.ReleaseKnobs(interval_sim_s=150),
         misbehaviour=knobs.MisbehaviourKnobs(duplicate_upload_fraction=0.02),
     )

@@ -49,7 +49,7 @@ def assign_cores(workload: Workload, node_count: int, *, is_pinned: bool) -> Cor
     cores_per_node = math.ceil(workload.server.cores_per_machine)
     server_core_count = workload.server.machine_count * cores_per_node
     if not is_pinned or len(cores) <= server_core_count or sys.platform != "linux":
-        return CoreAssignment([[]] * node_count, [], max(1, len(cores) // 2))
+        return CoreAssignment([[]] * node_count, [], len(cores))
     loads = psutil.cpu_percent(interval=0.2, percpu=True)
     cores.sort(key=lambda core: (loads[core] if core < len(loads) else 0) // 20)
     node_cores = [
