@@ -234,6 +234,7 @@ def test_device_survives_mutated_responses():
     assert installed_count > 20
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_device_survives_mutated_storage():
     records = create_used_phone().storage.records
     for key, record in records.items():

@@ -72,7 +72,8 @@ export class Feed {
   constructor(records: Records) {
     const record = readRecord(records, "history", HistoryRecord);
     this.featureSpace = record?.featureSpace ?? new Uint8Array();
-    this.history = addEvents(EMPTY_HISTORY, record?.events ?? []);
+    const events = record?.events.filter(({ strength }) => strength >= 0 && strength <= 1) ?? [];
+    this.history = addEvents(EMPTY_HISTORY, events);
     this.session = { history: this.history, events: [] };
   }
 

@@ -28,7 +28,9 @@ class _HistoryRecord(Message, frozen=True):
 def _load_history(records: Mapping[str, bytes]) -> tuple[History, bytes]:
     if record := read_record(records, _HISTORY_KEY, _HistoryRecord):
         try:
-            return decode_history(record.history), record.feature_space
+            history = decode_history(record.history)
+            if (history.interests["strength"] <= 1).all():  # A greater one would make scores infinite.
+                return history, record.feature_space
         except ProtocolError as error:
             _logger.warning("ignoring the stored history: %s", error)
     return History(), b""

@@ -1,0 +1,41 @@
+# Finding a silent gateway without feeding an overload
+
+## The problem
+
+A device learns the live gateways only from a response, so after a machine goes silent its devices each send one more request to it,
+for a whole sync interval. With three machines that is a third of all syncs, and a timeout would be the p99. The starting design raced two
+TCP connects. That misses the common cases: a kept-alive connection has no connect, and the kernel of a paused process still
+accepts. So any late step has to be hedged. But to a device, an overloaded gateway looks the same as a silent one.
+
+## Options
+
+`python -m benchmarks.alternatives.hedging`: 300 devices on kept-alive TLS connections to three real gateways, on loopback of a
+shared host. The devices first see occasional 0.2 s stalls. Then one gateway is stopped for good; then all are stopped 95% of the
+time, in 0.4 s slices, for eight syncs. Three alternating runs:
+
+| Hedge at once | p99 with one gateway silent | Hedges a request while all are slow |
+|---|--:|--:|
+| Never | 10,001 ms | 0 |
+| Always | 47 to 48 ms | 0.92 to 0.95 |
+| While a token bucket allows: one credit for a useless hedge, ten responses to earn it | 1,546 to 1,547 ms | 0.23 |
+| **If the previous sync was on time** | 48 to 52 ms | 0.21 to 0.22 |
+
+An earlier set of three runs gave the chosen policy 48, 48 and 75 ms. The token bucket was built first, by analogy with RPC clients. It
+is wrong for a client that sends one request a minute: one harmless stall spends the credit for ten minutes, longer than a session.
+The one-bit rule forgets a stall after one good sync. It still allows one hedge for each device when an overload starts, and one for each
+new app process.
+
+Reading the socket's unacknowledged bytes would tell a dead machine from a slow one, but not a paused process, and phones do not
+expose it uniformly. It was not built.
+
+## Corrections
+
+- **Connects are not free.** A late connect was first hedged up to twice, on every retry, because a SYN costs a server little. On
+  separate machines with expensive packets, that fed a collapse. Connects now follow the same rule, and a retry after backoff is never
+  hedged at once.
+- **Uploads waited too long.** An acknowledgment is always slower than a slate, so uploads were hedged only after 1.5 s, and upload p99
+  stayed at 1.75 s for a sync interval after a machine loss. They are now hedged after 0.54 s, above the 0.3 s that group commit can take.
+- **No session resumption.** The transport had it, until the server measured a resumed TLS 1.3 handshake at the cost of a full one
+  (339 against 335 µs) and stopped issuing tickets.
+
+The floor is the 40 ms margin plus one new connection. A smaller margin would hedge ordinary jitter, at a handshake each.
