@@ -11,7 +11,7 @@ from splitrank.catalog.encoder import ItemEncoder
 from splitrank.catalog.grouping import (
     MAX_GROUP_SIZE,
     compute_integer_key,
-    encode_scored_group,
+    create_group,
     get_display_fields,
 )
 from splitrank.catalog.item import CatalogError, CatalogItem
@@ -142,8 +142,8 @@ class _DeltaBuilder:
 
     def _write_group(self, group_id: int, region_set_id: int, members: Sequence[_Member]) -> None:
         records = np.frombuffer(b"".join(record.data for record, _ in members), ITEM_DTYPE)
-        encoded = encode_scored_group(self._view.layout, records, [display for _, display in members])
-        self.groups[group_id] = encoded, region_set_id, len(members)
+        displays = [display for _, display in members]
+        self.groups[group_id] = create_group(self._view.layout, records, displays, region_set_id)
 
     def _record_pool_change(self, old_member: _Member, new_member: _Member) -> None:
         """A pooled copy stays usable after a change of price, which devices apply, or of sales rank."""

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.segments import Layout
+from splitrank.catalog.segments import EncodedGroup, Layout
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.groups import DisplayFields, encode_group
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, ItemArray, unpack_vectors
@@ -71,6 +71,13 @@ def encode_scored_group(
     penalties[order] = VARIETY_PENALTY * count_earlier_occurrences(records["category"][order])
     item_scores = np.clip(scores - np.minimum(penalties, _MAX_VARIETY_PENALTY), 0, 255).astype(np.uint8)
     return encode_group(layout.feature_space, records, displays, layout.display_dictionary, item_scores)
+
+
+def create_group(
+    layout: Layout, records: ItemArray, displays: Sequence[DisplayFields], region_set_id: int
+) -> EncodedGroup:
+    content = memoryview(encode_scored_group(layout, records, displays))
+    return content, region_set_id, len(records), int(records["popularity"].max(initial=0))
 
 
 def split_by_key(keys: NDArray[np.integer], indexes: Indexes) -> list[Indexes]:

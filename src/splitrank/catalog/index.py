@@ -66,7 +66,7 @@ class CandidateIndex:
         for group_id, score in scores_by_group.items():
             if group_id in overlapping or missing_count <= _MIN_CORE_SIZE:
                 continue
-            group, region_set, item_count = get_group(group_id)
+            group, region_set, item_count, _ = get_group(group_id)
             if item_count and (
                 not region_set or claims.region.decode() in self._view.region_sets[region_set]
             ):

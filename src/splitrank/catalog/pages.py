@@ -29,9 +29,10 @@ PAGE_SIZE = CORE_SIZES[0] + sum(FILLER_SIZES)  # The excess over a slate replace
 MAX_PAGE_COUNT = 32
 MIN_INTERLEAVED_PAGE_COUNT = 12  # With fewer pages, interleaving would make every group overlap every page.
 MAX_REGION_COUNT = 256
-SHORTLIST_FACTOR = 8  # Best sellers that the model scores for each item that it selects.
+SHORTLIST_FACTOR = 4  # Best sellers that the model scores for each item that it selects.
 LEARNED_DEMAND_GAIN = 2.0  # Logarithm of a category's demand factor for each unit of learned log odds.
 _MAX_TOTAL_PAGE_COUNT = 1024
+_READ_GROUPS_PER_PAGE = 256
 _DEMAND_RANK_OFFSET_FRACTION = 0.0015  # Keeps a few top ranks from deciding a category's demand.
 _MIN_DEMAND_RANK_OFFSET = 300
 _DEMAND_EXPONENT = 2
@@ -42,25 +43,31 @@ RegionPages = dict[str, list[Page | None]]
 
 
 def plan_pages(view: SpaceView, weights: Weights, regions: Collection[str] | None = None) -> RegionPages:
-    """Return new pages for `regions`, by default for all."""
+    """Return new pages for `regions`, by default for all. Only the groups of best sellers are read."""
     all_regions = list_regions(view)
-    groups = [view.get_group(group_id) for group_id in range(view.group_count)]
-    records = read_records(group[0] for group in groups if group[2])
-    item_counts = [group[2] for group in groups]
-    group_ids = np.repeat(np.arange(len(groups), dtype=np.uint32), item_counts)
-    region_set_ids = np.array([group[1] for group in groups], np.intp)[group_ids]
-    # Ties are broken by a hash, so that planning again leaves an unchanged catalog's pages as they are.
-    sort_keys = (255 - records["popularity"]).astype(np.uint64) << 32 | _hash_values(records["item_number"])
-    popularity_order = np.argsort(sort_keys)
     max_page_count = min(MAX_PAGE_COUNT, _MAX_TOTAL_PAGE_COUNT // len(all_regions))
+    groups = view.build_group_table()
+    rank_offset = max(_DEMAND_RANK_OFFSET_FRACTION * groups["item_count"].sum(), _MIN_DEMAND_RANK_OFFSET)
+    sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
+    demand_by_popularity = (sales_ranks + rank_offset) ** -_DEMAND_EXPONENT
+    best_groups = _sort_by_popularity(groups["top_popularity"], np.arange(len(groups)))
+    best_groups = best_groups[groups["item_count"][best_groups] > 0]
     encode_page = _create_page_encoder(view, weights)
     pages: RegionPages = {}
     for region in all_regions if regions is None else regions:
         is_visible = np.array([not codes or region in codes for codes in view.region_sets], np.bool_)
-        visible = popularity_order[is_visible[region_set_ids[popularity_order]]]
+        read_ids = best_groups[is_visible[groups["region_set"][best_groups]]][
+            : _READ_GROUPS_PER_PAGE * max_page_count
+        ]
+        records = read_records(view.get_group(group_id)[0] for group_id in read_ids.tolist())
+        order = _sort_by_popularity(records["popularity"], records["item_number"])
+        records, group_ids = (
+            records[order],
+            np.repeat(read_ids.astype(np.uint32), groups["item_count"][read_ids])[order],
+        )
         pages[region] = [
             encode_page(records["item_number"][indexes], group_ids[indexes])
-            for indexes in _deal_items(records, visible, weights, max_page_count)
+            for indexes in _deal_items(records, demand_by_popularity, weights, max_page_count)
         ]
     return pages
 
@@ -103,14 +110,22 @@ def _hash_values(values: NDArray[np.integer]) -> NDArray[np.uint32]:
     return values.astype(np.uint32) * np.uint32(_GOLDEN_RATIO_32)
 
 
-def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max_count: int) -> list[Indexes]:
-    """Return each page's indexes into `records`, in order of priority."""
-    if len(best_sellers) <= SLATE_SIZE:
-        return [best_sellers]
+def _sort_by_popularity(popularities: NDArray[np.uint8], identifiers: NDArray[np.integer]) -> Indexes:
+    """Ties are broken by a hash, so that planning again leaves an unchanged catalog's pages as they are."""
+    return np.lexsort((_hash_values(identifiers), 255 - popularities))
+
+
+def _deal_items(
+    records: ItemArray, demand_by_popularity: NDArray[np.float64], weights: Weights, max_count: int
+) -> list[Indexes]:
+    """Return each page's indexes into `records`, which has the best seller first, in order of priority."""
+    if len(records) <= SLATE_SIZE:
+        return [np.arange(len(records))]
     # A small catalog is dealt out whole. A larger one keeps half of its items for personal groups.
-    whole_count = min(-(-len(best_sellers) // CORE_SIZES[0]), MAX_PAGE_COUNT // 2)
-    page_count = min(max(whole_count, len(best_sellers) // (2 * PAGE_SIZE)), max_count)
-    selected = _select_items(records, best_sellers, weights, page_count * PAGE_SIZE)
+    whole_count = min(-(-len(records) // CORE_SIZES[0]), MAX_PAGE_COUNT // 2)
+    page_count = min(max(whole_count, len(records) // (2 * PAGE_SIZE)), max_count)
+    demands = np.bincount(records["category"], demand_by_popularity[records["popularity"]]).astype(np.float64)
+    selected = _select_items(records, demands, weights, page_count * PAGE_SIZE)
     categories = records["category"][selected]
     order = np.arange(len(selected))
     if page_count >= MIN_INTERLEAVED_PAGE_COUNT:  # Every page gets some of each category's best items.
@@ -132,14 +147,8 @@ def _deal_items(records: ItemArray, best_sellers: Indexes, weights: Weights, max
     return pages
 
 
-def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, count: int) -> Indexes:
-    """Return `count` of `best_sellers`, the best of each category first."""
-    categories = records["category"][best_sellers]
-    sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
-    rank_demands = (
-        sales_ranks + max(_DEMAND_RANK_OFFSET_FRACTION * len(records), _MIN_DEMAND_RANK_OFFSET)
-    ) ** -_DEMAND_EXPONENT
-    demands = np.bincount(categories, rank_demands[records["popularity"][best_sellers]]).astype(np.float64)
+def _select_items(records: ItemArray, demands: NDArray[np.float64], weights: Weights, count: int) -> Indexes:
+    """Return the indexes of `count` items, the best of each category first. `demands` is by category."""
 
     def apportion(indexes: Indexes, total: int) -> Indexes:
         """Sainte-Laguë apportionment, which passes the share of an exhausted category to the others."""
@@ -147,7 +156,7 @@ def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, c
         divisors = (count_earlier_occurrences(categories) + 0.5) / demands[categories]
         return indexes[np.sort(np.argpartition(divisors, min(total, len(indexes)) - 1)[:total])]
 
-    shortlist = apportion(best_sellers, SHORTLIST_FACTOR * count)
+    shortlist = apportion(np.arange(len(records)), SHORTLIST_FACTOR * count)
     log_odds = _compute_learned_log_odds(weights, records[shortlist])
     categories = records["category"][shortlist]
     item_counts = np.maximum(np.bincount(categories, minlength=len(demands)), 1)
@@ -160,7 +169,7 @@ def _select_items(records: ItemArray, best_sellers: Indexes, weights: Weights, c
 def _create_page_encoder(
     view: SpaceView, weights: Weights
 ) -> Callable[[NDArray[np.uint32], NDArray[np.uint32]], Page]:
-    @lru_cache(maxsize=8192)
+    @lru_cache(maxsize=4096)
     def get_group_items(group_id: int) -> dict[int, tuple[bytes, DisplayFields]]:
         records, displays = view.decode_group(group_id)
         rows = zip(

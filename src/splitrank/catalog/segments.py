@@ -13,8 +13,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-GROUP_DTYPE = np.dtype([("offset", "<u8"), ("length", "<u4"), ("region_set", "<u4"), ("item_count", "<u4")])
-GROUP_ROW = struct.Struct("<QIII")
+GROUP_DTYPE = np.dtype(
+    [
+        ("offset", "<u8"),
+        ("length", "<u4"),
+        ("region_set", "<u4"),
+        ("item_count", "u1"),
+        ("top_popularity", "u1"),
+    ]
+)
+GROUP_ROW = struct.Struct("<QIIBB")
 # An order of the item is answered from the `related_count` groups that start at `related_start`.
 LOCATION_DTYPE = np.dtype(
     [("item_number", "<u4"), ("group_id", "<u4"), ("related_start", "<u4"), ("related_count", "<u4")]
@@ -25,7 +33,7 @@ OTHER_REGION = ""  # Stands for every region that no item names.
 _MAX_EXCESS_COUNT = 7  # One less than the smallest filler.
 
 Location = tuple[int, int, int, int]
-EncodedGroup = tuple[bytes | memoryview, int, int]  # Content, region set and item count.
+EncodedGroup = tuple[memoryview, int, int, int]  # Content, region set, item count and top popularity.
 
 
 class Page(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -108,11 +116,11 @@ class Segment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             return LOCATION_ROW.unpack_from(self.locations, index * LOCATION_ROW.size)
         return None
 
-    def get_group(self, row_index: int) -> tuple[memoryview, int, int]:
-        offset, length, region_set, item_count = GROUP_ROW.unpack_from(
+    def get_group(self, row_index: int) -> EncodedGroup:
+        offset, length, region_set, item_count, top_popularity = GROUP_ROW.unpack_from(
             self.group_rows, row_index * GROUP_ROW.size
         )
-        return self.group_data[offset : offset + length], region_set, item_count
+        return self.group_data[offset : offset + length], region_set, item_count, top_popularity
 
 
 def create_segment(

@@ -10,7 +10,7 @@ from splitrank.catalog.grouping import (
     MAX_GROUP_SIZE,
     Indexes,
     compute_integer_key,
-    encode_scored_group,
+    create_group,
     get_display_fields,
     split_by_key,
     split_into_clusters,
@@ -89,8 +89,7 @@ def build_snapshot(
             report_progress("Building the index", group_id / len(members))
         locations["group_id"][group] = group_id
         displays = [get_display_fields(items[index]) for index in group.tolist()]
-        encoded = encode_scored_group(layout, records[group], displays)
-        groups[group_id] = encoded, int(region_set_ids[group[0]]), len(group)
+        groups[group_id] = create_group(layout, records[group], displays, int(region_set_ids[group[0]]))
     item_keys = np.fromiter((compute_integer_key(item.item_id) for item in items), np.uint64, len(items))
     segment = create_segment(
         layout=layout, region_sets=list(region_sets), groups=groups, item_keys=item_keys, locations=locations

@@ -4,10 +4,13 @@ import asyncio
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.segments import (
+    GROUP_DTYPE,
     REMOVED_GROUP_ID,
+    EncodedGroup,
     Location,
     Segment,
     decode_segment,
@@ -37,10 +40,17 @@ class SpaceView:
         self._group_addresses = addresses.data
         self._newest_segments_first = segments[::-1]
 
-    def get_group(self, group_id: int) -> tuple[memoryview, int, int]:
-        """Return the encoded group, the index of its region set, and its item count, which may be 0."""
+    def get_group(self, group_id: int) -> EncodedGroup:
+        """A group whose items were all removed has no content and an item count of 0."""
         address = self._group_addresses[group_id]
         return self.segments[address >> _ROW_BITS].get_group(address & _ROW_MASK)
+
+    def build_group_table(self) -> NDArray[np.void]:
+        """Return the GROUP_DTYPE row of every group."""
+        table = np.empty(self.group_count, GROUP_DTYPE)
+        for segment in self.segments:
+            table[np.frombuffer(segment.group_ids, "<u4")] = np.frombuffer(segment.group_rows, GROUP_DTYPE)
+        return table
 
     def find_listed_item(self, item_key: int) -> Location | None:
         for segment in self._newest_segments_first:
@@ -49,7 +59,7 @@ class SpaceView:
         return None
 
     def decode_group(self, group_id: int) -> tuple[ItemArray, list[DisplayFields]]:
-        encoded_group, _, item_count = self.get_group(group_id)
+        encoded_group, _, item_count, _ = self.get_group(group_id)
         decoded = decode_groups(self.layout.feature_space, bytes(encoded_group), min(item_count, 1))
         dictionary = self.layout.display_dictionary
         blocks = decoded.display_blocks
