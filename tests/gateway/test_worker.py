@@ -190,6 +190,8 @@ async def test_manifests_are_cacheable_and_their_absence_is_not(gateway):
     published = await gateway.send(MODELS_PATH + "1", method="GET")
     assert decode_frame(published.body, Manifest).model.version == 1
     assert "immutable" in published.headers["cache-control"]
+    latest = await gateway.send(MODELS_PATH + "latest", method="GET")
+    assert (latest.status, latest.headers["cache-control"]) == (200, "no-store")
     for suffix in ("9999", "0", "-1", "1/", "9" * 5000):
         absent = await gateway.send(MODELS_PATH + suffix, method="GET")
         assert (absent.status, absent.headers["cache-control"]) == (404, "no-store")

@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import sys
 
+import aiohttp
 import pytest
 
 from splitrank.aggregation.audit import audit_version
@@ -15,6 +16,7 @@ from splitrank.aggregation.versions import VersionFollower
 from splitrank.cluster.backup import create_backup, restore_backup
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import open_operator
+from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import verify_receipt
@@ -135,3 +137,21 @@ async def test_bad_backup_or_floor_changes_nothing(tmp_path):
                 await restore_backup(operator, tmp_path / name, version_floor, ignore_progress)
             assert await operator.stores.control.get_range("", "~", 1) == []
         assert (await restore_backup(operator, backup_path, 10, ignore_progress)).model.version == 11
+
+
+async def test_devices_sync_after_a_restore_with_the_highest_floor(tmp_path):
+    backup_path, version_floor = tmp_path / "good.backup", 2**31 - 2
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
+        await operator.import_catalog(ITEMS)
+        await create_backup(operator, backup_path, ignore_progress)
+    async with LocalCluster.create(tmp_path / "new") as cluster, open_operator(cluster.config) as operator:
+        await restore_backup(operator, backup_path, version_floor, ignore_progress)
+        await cluster.wait_until_ready()
+        device = Device(gateways=cluster.gateways, token=operator.issue_token("a"), storage=MemoryStorage())
+        with BackgroundRunner(device):
+            device.start_session()
+            await wait_until(lambda: device.model_version == version_floor + 1)
+        async with aiohttp.request(
+            "GET", f"{cluster.gateway_urls[0]}/v1/models/{version_floor + 1}"
+        ) as response:
+            assert response.status == 200

@@ -64,6 +64,10 @@ class Operator:
 
     async def roll_back(self, version: int) -> Manifest:
         feature_space = (await require_manifest(self.stores.control, version)).model.feature_space
+        latest = await require_manifest(self.stores.control, await self.get_latest_version())
+        if feature_space != latest.model.feature_space:
+            # Otherwise, maintenance that has yet to see the rollback could drop this space.
+            await self.catalog.record_served_space(feature_space)
         summary = await self.catalog.get_summary()
         if summary is None or feature_space not in summary.feature_spaces:
             raise SplitRankError(

@@ -26,7 +26,7 @@ from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims, TokenVerifier
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
-_MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,8}|latest)")
+_MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
 _MAX_PENDING_MODEL_READS = 32
 _SHED_UPLOAD_RETRY_MS = 10_000
 
@@ -34,6 +34,7 @@ _FRAME_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}")
 _MANIFEST_HEAD = format_head(
     HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: public, max-age=31536000, immutable"
 )
+_LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: no-store")
 _OK = Response(format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n")
 _PREFLIGHT = Response(
     format_head(
@@ -160,6 +161,7 @@ class DeviceApi:
             manifest = await self._versions.get_manifest(version)
             if manifest is None:
                 raise RefusalError(RefusalCode.NOT_FOUND, f"version {version} has not been published")
-            return Response(_MANIFEST_HEAD, encode_frame(manifest))
+            head = _LATEST_MANIFEST_HEAD if name == "latest" else _MANIFEST_HEAD
+            return Response(head, encode_frame(manifest))
         except Exception as error:
             return _refuse_request(error)
