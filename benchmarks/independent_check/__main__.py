@@ -1,0 +1,176 @@
+"""Check the promises on a history recorded under faults. See journal/independent-check.md.
+
+python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1]
+"""
+
+import argparse
+import asyncio
+import logging
+import pickle
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+from benchmarks.independent_check import serving_checks, upload_checks, wire
+from benchmarks.independent_check.clients import Recorder, run_client, run_version_reader
+from benchmarks.independent_check.devices import Phone
+from benchmarks.independent_check.evidence import Evidence
+from benchmarks.independent_check.faults import (
+    ABSENCE_SECONDS,
+    ITEM_COUNT,
+    RECOVERY_TIMEOUT_SECONDS,
+    Nemesis,
+    create_item,
+)
+from benchmarks.independent_check.history import TIME_SCALE, History
+from benchmarks.independent_check.mutations import detect_mutations
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.operator import open_operator
+
+_CLIENT_COUNT = 160
+_PHONE_COUNT = 12
+_CHECKS = [
+    function
+    for module in (upload_checks, serving_checks)
+    for name, function in vars(module).items()
+    if name.startswith("check_")
+]
+
+
+def _create_settings(node_count):
+    store = {"absent_member_timeout_seconds": ABSENCE_SECONDS, "log_group_count": int(node_count == 5)}
+    return {
+        "time_scale": TIME_SCALE,
+        "gateway": {"sync_interval_seconds": 3600},
+        "aggregation": {
+            "buffer_size": 40,
+            "min_publish_interval_seconds": 3600,
+            "max_publish_interval_seconds": 7200,
+            "max_daily_uploads_per_device": 24,
+        },
+        "store": store if node_count > 1 else {},
+    }
+
+
+async def _collect_outcomes(recorder, token):
+    """Ask again for the outcome of every receipt, until none is pending."""
+    receipts = list(recorder.receipts[token])
+    while receipts:
+        request = wire.SyncRequest(token, 0, b"", 0, 0, receipts[:16])
+        exchange, _, _ = await recorder.send_sync("auditor", request)
+        if exchange.response and all(status for status, _ in exchange.response.message.outcomes):
+            receipts = receipts[16:]
+        else:
+            await asyncio.sleep(1)
+
+
+async def _read_final_state(recorder, token):
+    history = recorder.history
+    for each in list(recorder.receipts):
+        await _collect_outcomes(recorder, each)
+    await asyncio.sleep(2)  # Lets every gateway load the last release.
+    for url in recorder.urls:
+        exchange, _, _ = await recorder.send_sync(url, wire.SyncRequest(token, 0, b"", 0, 0, []), url)
+        history.final_syncs.append(exchange)
+    name = "latest"
+    while name and (manifest := await recorder.read_manifest(name)):
+        name = manifest.parent_version
+
+
+async def record_history(directory, node_count, seed, fault_filter):
+    history, random, is_stopping = History(), Random(seed), asyncio.Event()
+    settings = _create_settings(node_count)
+    async with LocalCluster.create(
+        directory / "cluster", node_count=node_count, settings=settings
+    ) as cluster:
+        async with open_operator(cluster.config) as operator:
+            await operator.import_catalog([create_item(number) for number in range(ITEM_COUNT)])
+            names = [f"client-{index}" for index in range(_CLIENT_COUNT)]
+            names += [f"phone-{index}" for index in range(_PHONE_COUNT)]
+            tokens = {name: operator.issue_token(name) for name in names}
+        await cluster.wait_until_ready()
+        recorder = Recorder(history, cluster.gateway_urls, Random(seed))
+        nemesis = Nemesis(cluster, recorder, directory, random)
+        faults = [name for name in nemesis.list_faults() if fault_filter in name]
+        async with recorder.session:
+            try:
+                async with asyncio.timeout(None) as drain_timeout:
+                    async with asyncio.TaskGroup() as tasks:
+                        for name, token in tokens.items():
+                            tasks.create_task(
+                                Phone(recorder, name, token, tasks).run(is_stopping)
+                                if name.startswith("phone")
+                                else run_client(recorder, name, wire.decode_token(token), tasks, is_stopping)
+                            )
+                        tasks.create_task(run_version_reader(recorder, is_stopping))
+                        for _ in range(2):
+                            tasks.create_task(nemesis.run_operator(is_stopping))
+                        await nemesis.run(random.sample(faults, len(faults)))
+                        is_stopping.set()
+                        history.drain_time = time.time()
+                        drain_timeout.reschedule(
+                            asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS
+                        )
+                    await _read_final_state(recorder, wire.decode_token(tokens["client-0"]))
+            except TimeoutError:
+                history.stalls.append("uploads were still unanswered or pending at the end of the drain")
+    return history
+
+
+def report_verdict(history):
+    """Print each check's result, and return whether all passed and detected their planted violations."""
+    evidence = Evidence(history)
+    statuses = Counter(status for outcomes in evidence.outcomes.values() for status, _ in outcomes)
+    print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
+    print(
+        f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
+        f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost\n"
+        f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
+        f"  {len(evidence.syncs)} syncs, {len(history.removals)} removals, "
+        f"{len(history.trainings)} trainings, "
+        f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
+    )
+    violation_count = 0
+    for check in _CHECKS:
+        violations = list(dict.fromkeys(check(evidence)))
+        violation_count += len(violations)
+        print(f"  {check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")
+    if violation_count:
+        return False
+    detections = detect_mutations(history)
+    missed = [name for name, is_detected in detections.items() if not is_detected]
+    print(
+        f"  detected {sum(detections.values())} of {len(detections)} planted violations",
+        *missed,
+        sep="\n    ",
+    )
+    return not missed
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, nargs="+", choices=(1, 3, 5), default=(1, 3, 5))
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", default="", help="inject only the faults whose name has this text")
+    arguments = parser.parse_args()
+    logging.disable(logging.WARNING)
+    failure_count = 0
+    for node_count in arguments.nodes:
+        directory = Path(tempfile.mkdtemp(prefix="splitrank-check-"))
+        print(f"{node_count} nodes, seed {arguments.seed}, in {directory}", flush=True)
+        history = asyncio.run(record_history(directory, node_count, arguments.seed, arguments.faults))
+        (directory / "history.pickle").write_bytes(pickle.dumps(history))
+        if report_verdict(history):
+            shutil.rmtree(directory)
+        else:
+            failure_count += 1
+            print(f"  FAILED; the history and the nodes' logs are in {directory}")
+    sys.exit(bool(failure_count))
+
+
+if __name__ == "__main__":
+    main()

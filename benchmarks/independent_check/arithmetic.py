@@ -1,0 +1,77 @@
+"""Each version's weights, from docs/model.md and docs/privacy.md. It imports nothing from the product."""
+
+import hashlib
+import math
+import re
+import struct
+from pathlib import Path
+from statistics import NormalDist
+
+import numpy as np
+
+from benchmarks.independent_check.wire import get_device_id
+
+WEIGHT_COUNT = 160
+_QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
+_EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
+_VECTOR_INDEXES = [8, 18, 19, 20, 30, 31]
+_MODEL_PAGE = Path(__file__).parents[2] / "docs" / "model.md"
+
+
+def _read_feature_table():
+    """Return version 1's weights and their lower and upper bounds, as the manual states them."""
+    prior, bounds = (
+        np.zeros(WEIGHT_COUNT),
+        {">=": np.full(WEIGHT_COUNT, -64.0), "<=": np.full(WEIGHT_COUNT, 64.0)},
+    )
+    row_pattern = r"^\| (\d+)-?(\d*) \|.*\| ([-\d., ]+) \|([^|]*)\|$"
+    for first, last, values, limits in re.findall(row_pattern, _MODEL_PAGE.read_text(), re.MULTILINE):
+        start, end = int(first), int(last or first) + 1
+        prior[start:end] = [float(value) for value in values.split(",")]
+        for offset, (relation, value) in enumerate(re.findall(r"([<>]=) ([-\d.]+)", limits)):
+            bounds[relation][start + offset : start + 2 if "first two" in limits else end] = float(value)
+    return prior, bounds[">="], bounds["<="]
+
+
+_PRIOR, _LOWER_BOUNDS, _UPPER_BOUNDS = _read_feature_table()
+
+
+def _compute_codeword(upload):
+    row, is_negated = divmod(upload.payload[0], 2)
+    seed = b"splitrank codebook 1" + struct.pack("<I", upload.base_version) + get_device_id(upload.token)
+    stream = hashlib.shake_128(seed + bytes([row])).digest(WEIGHT_COUNT)
+    return _QUANTILES[list(stream)] * (-1 if is_negated else 1)
+
+
+def _compute_scale(privacy):
+    _, epsilon, clip_norm = privacy
+    bit_count = min(max(math.floor(epsilon + 0.5), 1), 8)
+    threshold = math.floor(math.expm1(epsilon) / (math.expm1(epsilon) + 2**bit_count) * 2**32)
+    return clip_norm * (1 / (32 * _EXPECTED_MAXIMA[bit_count] * (threshold / 2**32)))
+
+
+def compute_weights(manifest, manifests, deltas):
+    """Return the encoded weights and optimizer state that `manifest` must have if it counted `deltas`."""
+    if manifest.kind == "initial":
+        return _PRIOR.astype("<f4").tobytes(), b""
+    if manifest.kind == "rollback":
+        return manifests[manifest.source_version].model.weights, b""
+    parent = manifests[manifest.parent_version]
+    weights = np.frombuffer(parent.model.weights, "<f4").astype(np.float64)
+    if manifest.kind == "feature_space":
+        weights[_VECTOR_INDEXES] = _PRIOR[_VECTOR_INDEXES]
+        return weights.astype("<f4").tobytes(), b""
+    if not deltas:
+        return parent.model.weights, parent.optimizer_state
+    learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule
+    total = np.zeros(WEIGHT_COUNT)
+    for base in sorted({delta.base_version for delta in deltas}, reverse=True):
+        integer_sum = sum(_compute_codeword(delta) for delta in deltas if delta.base_version == base)
+        discount = 1 / math.sqrt(1 + manifest.parent_version - base)
+        total += (discount * _compute_scale(manifests[base].model.privacy)) * integer_sum
+    (divisor,) = struct.unpack("<d", parent.optimizer_state) if parent.optimizer_state else (1.0,)
+    count = max(len(deltas), buffer_size)
+    step = learning_rate * total - (weight_decay * len(deltas)) * (weights - _PRIOR)
+    weights = np.clip(weights + step / (count * divisor), _LOWER_BOUNDS, _UPPER_BOUNDS)
+    divisor = min(divisor + (annealing_rate * len(deltas)) / count, max_divisor)
+    return weights.astype("<f4").tobytes(), struct.pack("<d", divisor)

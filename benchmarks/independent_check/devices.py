@@ -1,0 +1,140 @@
+"""SDK devices that are killed at commits, taken offline, restored from backups and given wrong clocks."""
+
+import asyncio
+import time
+
+from benchmarks.independent_check import wire
+from benchmarks.independent_check.history import TIME_SCALE, Display, Training
+from splitrank.device.client import DeviceOptions
+from splitrank.device.clock import Clock
+from splitrank.device.device import Device
+from splitrank.device.exchange import Response
+from splitrank.device.storage import MemoryStorage
+
+
+class KillError(Exception):
+    """The app was killed immediately before or after a commit."""
+
+
+class _WrongClock(Clock):
+    time_scale = TIME_SCALE
+    offset_seconds = 0.0
+
+    def get_unix_time(self):
+        return time.time() * TIME_SCALE + self.offset_seconds
+
+
+class _KillingStorage(MemoryStorage):
+    def __init__(self, random):
+        super().__init__()
+        self.random, self.kill_probability = random, 0.03
+
+    def commit(self, changes):
+        if self.random.random() < self.kill_probability:
+            raise KillError
+        super().commit(changes)
+        if self.random.random() < self.kill_probability:
+            raise KillError
+
+
+class Phone:
+    def __init__(self, recorder, name, token, tasks):
+        self._recorder, self._name, self._token, self._tasks = recorder, name, token, tasks
+        self._history, self._random = recorder.history, recorder.random
+        self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
+        self._backup, self._lineage, self._offline_until = None, 0, 0.0
+        self._upload_ids = set()
+        self._start_app()
+
+    def _start_app(self):
+        self._device = Device(
+            gateways=self._recorder.urls,
+            token=self._token,
+            storage=self._storage,
+            has_consent=True,
+            options=DeviceOptions(clock=self._clock),
+        )
+        self._record_queue()
+
+    def _record_queue(self):
+        for upload in self._device.client.uploader.queue.queued:
+            if upload.upload_id not in self._upload_ids:
+                self._upload_ids.add(upload.upload_id)
+                self._history.trainings.append(
+                    Training(self._name, time.time(), upload.upload_id, upload.base_version, upload.payload)
+                )
+
+    async def _exchange_requests(self):
+        client = self._device.client
+        while request := client.poll_request():
+            self._history.device_requests.append((self._name, request.path, request.body))
+            if time.time() < self._offline_until:
+                client.handle_failure(request)
+                return
+            fields = wire.decode_frame(request.body)[0]
+            if request.path == wire.SYNC_PATH:
+                exchange, status, body = await self._recorder.send_sync(self._name, wire.SyncRequest(*fields))
+            else:
+                exchange, status, body = await self._recorder.send_upload(self._name, wire.Upload(*fields))
+                if exchange.code in ("no_response", "unavailable"):  # Learn its fate before it expires.
+                    self._tasks.create_task(self._recorder.resolve_upload(self._name, exchange.request))
+            if not status or self._random.random() < 0.15:  # The response is lost.
+                client.handle_failure(request)
+                return
+            client.handle_response(request, Response(status, body, request.gateways[0]))
+
+    async def _run_session(self):
+        device = self._device
+        device.start_session()
+        for _ in range(self._random.randint(1, 4)):
+            await self._exchange_requests()
+            tiles = device.get_next_tiles(4)
+            if device.model_version:
+                self._history.displays.append(
+                    Display(
+                        self._name,
+                        self._lineage,
+                        time.time() < self._offline_until,
+                        device.model_version,
+                        bool(tiles) and all(tile.is_reranked for tile in tiles),
+                        tiles[0].feature_space if tiles else b"",
+                        [
+                            wire.Item(tile.item_number, tile.item.tobytes()[11:23], tile.item_id)
+                            for tile in tiles
+                        ],
+                    )
+                )
+            for tile in tiles:
+                device.record_dwell(tile, self._random.choice([0, 0, 0, 1234, 7777]))
+            await asyncio.sleep(0.3)
+        device.end_session()
+        self._record_queue()
+
+    def _inject_fault(self):
+        draw = self._random.random()
+        if draw < 0.04:
+            self._offline_until = time.time() + self._random.choice([3, 10, 40])
+        elif draw < 0.12:
+            self._clock.offset_seconds += self._random.choice([-3, -1, 1, 3, 400]) * 86400
+        elif draw < 0.2:
+            self._backup = self._storage.create_backup()
+        elif draw < 0.23 and self._backup:
+            queued = self._device.client.uploader.queue.queued
+            self._history.discarded_upload_ids.update(upload.upload_id for upload in queued)
+            self._storage.records, self._lineage = dict(self._backup), self._lineage + 1
+            self._start_app()
+
+    async def run(self, is_stopping):
+        while not is_stopping.is_set():
+            try:
+                await self._run_session()
+                self._inject_fault()
+            except KillError:
+                self._start_app()
+            await asyncio.sleep(self._random.uniform(0.3, 1))
+        self._storage.kill_probability = self._offline_until = 0
+        self._start_app()
+        while (queue := self._device.client.uploader.queue).queued or queue.receipts:
+            self._device.request_sync()
+            await self._exchange_requests()
+            await asyncio.sleep(0.3)

@@ -1,0 +1,37 @@
+"""What clients, devices and the operator sent and got back. Times are the harness's Unix seconds."""
+
+from collections import namedtuple
+from dataclasses import dataclass, field
+
+TIME_SCALE = 7200
+DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window, in wall time.
+MAX_UPLOADS_PER_VERSION = 4
+
+# `code` is "ok", a refusal code or "no_response". `response` is the decoded body of an "ok".
+Exchange = namedtuple("Exchange", "client start end request code response")
+Slate = namedtuple("Slate", "message items error")
+# `lineage` changes when the harness restores the device from a backup.
+Display = namedtuple("Display", "client lineage is_offline version is_reranked feature_space items")
+Training = namedtuple("Training", "client time upload_id base_version payload")
+Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
+
+
+@dataclass
+class History:
+    syncs: list = field(default_factory=list)
+    uploads: list = field(default_factory=list)
+    manifest_reads: list = field(default_factory=list)
+    device_requests: list = field(default_factory=list)  # (client, path, body) from real devices.
+    displays: list = field(default_factory=list)
+    trainings: list = field(default_factory=list)
+    discarded_upload_ids: set = field(default_factory=set)  # Unsent when a device was restored.
+    releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
+    removals: list = field(default_factory=list)  # (revision, item_id) as confirmed to the operator.
+    faults: list = field(default_factory=list)
+    restore: Restore | None = None
+    drain_time: float = 0.0  # From here on, no fault is active and nothing new is uploaded.
+    final_syncs: list = field(default_factory=list)  # One for each gateway.
+    stalls: list = field(default_factory=list)  # Each failure to recover.
+
+    def is_version_lost(self, version):
+        return self.restore is not None and self.restore.backup_version < version < self.restore.epoch

@@ -1,0 +1,180 @@
+"""Planted violations: each changes a passing history in one way, and names the check that must then fail."""
+
+from dataclasses import replace
+
+from benchmarks.independent_check import serving_checks, upload_checks, wire
+from benchmarks.independent_check.evidence import Evidence
+
+
+def _change_field(record, path, change):
+    """Return `record` with `change` applied to the field at the dotted `path`."""
+    if not path:
+        return change(record)
+    name, _, rest = path.partition(".")
+    return record._replace(**{name: _change_field(getattr(record, name), rest, change)})
+
+
+def _change_records(history, name, path, change, predicate=bool, only_last=True):
+    records = list(getattr(history, name))
+    indexes = [index for index, record in enumerate(records) if predicate(record)]
+    for index in indexes[-1:] if only_last else indexes:
+        records[index] = _change_field(records[index], path, change)
+    return replace(history, **{name: records})
+
+
+def _flip_bit(value):
+    return bytes([value[0] ^ 1]) + value[1:]
+
+
+def _list_mutations(history):
+    evidence = Evidence(history)
+    upload, [(_, version)] = next(
+        (upload, outcomes)
+        for upload, outcomes in reversed(evidence.outcomes.items())
+        if not upload.kind and len(evidence.attempts[upload]) == 1 and min(outcomes)[0] == wire.COUNTED
+    )
+    [attempt], manifest = evidence.attempts[upload], evidence.manifests[version]
+    key = (upload.token, attempt.response[1])
+    sync = evidence.syncs[-1]
+
+    def add_records(name, *records):
+        return replace(history, **{name: [*getattr(history, name), *records]})
+
+    def change_outcome(outcome):
+        def rewrite(each):
+            pairs = zip(each.request.receipts, each.response.message.outcomes, strict=True)
+            outcomes = [outcome if (each.request.token, receipt) == key else old for receipt, old in pairs]
+            return _change_field(each, "response.message.outcomes", lambda _: outcomes)
+
+        return _change_records(history, "syncs", "", rewrite, lambda each: each.response, False)
+
+    def change_manifest(path, change):
+        return _change_records(
+            history, "manifest_reads", path, change, lambda each: each.response == manifest, False
+        )
+
+    def change_sync(path, change):
+        return _change_records(history, "syncs", path, change, lambda each: each is sync)
+
+    def change_content(content):
+        return _change_records(history, "uploads", "request", lambda _: content, lambda each: each is attempt)
+
+    other_payload = upload._replace(payload=_flip_bit(upload.payload))
+    early_refusal = attempt._replace(
+        request=upload._replace(upload_id=bytes(16)), code="stale", response=None
+    )
+    old_read = next(each for each in history.manifest_reads if each.response)
+    training = history.trainings[-1]
+    yield upload_checks.check_outcomes, "pending forever", change_outcome([wire.PENDING, 0])
+    yield upload_checks.check_outcomes, "falsely stale", change_outcome([wire.STALE, version])
+    yield upload_checks.check_outcomes, "falsely lost", change_outcome([wire.LOST, 0])
+    yield (
+        upload_checks.check_outcomes,
+        "counted too early",
+        change_outcome([wire.COUNTED, upload.base_version]),
+    )
+    yield (
+        upload_checks.check_retries,
+        "two receipts",
+        add_records("uploads", attempt._replace(response=(upload[1], b"x"))),
+    )
+    yield (
+        upload_checks.check_retries,
+        "two payloads",
+        add_records("uploads", attempt._replace(request=other_payload)),
+    )
+    yield (
+        upload_checks.check_refusals,
+        "counted and stale",
+        add_records("uploads", early_refusal._replace(request=upload)),
+    )
+    yield (
+        upload_checks.check_refusals,
+        "refused too early",
+        add_records("uploads", early_refusal._replace(end=0)),
+    )
+    yield (
+        upload_checks.check_weights,
+        "another version",
+        change_outcome([wire.COUNTED, manifest.parent_version]),
+    )
+    yield upload_checks.check_weights, "another payload", change_content(other_payload)
+    yield upload_checks.check_weights, "one weight bit", change_manifest("response.model.weights", _flip_bit)
+    yield (
+        upload_checks.check_weights,
+        "tallied twice",
+        change_manifest("response.tallies", lambda tallies: tallies * 2),
+    )
+    yield serving_checks.check_versions, "missing version", change_manifest("response", lambda _: None)
+    yield (
+        serving_checks.check_versions,
+        "two contents",
+        change_sync("response.message.model.feature_space", _flip_bit),
+    )
+    yield (
+        serving_checks.check_versions,
+        "old latest",
+        add_records("manifest_reads", old_read._replace(start=sync.end, request="latest")),
+    )
+    yield serving_checks.check_slates, "older version", change_sync("request.version", lambda _: 2**32)
+    yield serving_checks.check_slates, "another tag", change_sync("response.message.feature_space", _flip_bit)
+    yield (
+        serving_checks.check_slates,
+        "other features",
+        change_sync("response.items", lambda items: [*items, items[0]._replace(vector=b"")]),
+    )
+    yield (
+        serving_checks.check_catalog,
+        "removed item",
+        add_records("removals", (sync.response.message.revision, sync.response.items[0].item_id)),
+    )
+    yield (
+        serving_checks.check_catalog,
+        "no evictions",
+        _change_records(
+            history,
+            "syncs",
+            "response.message.changes",
+            lambda old: [old[0], b"", []],
+            lambda each: each.response,
+            False,
+        ),
+    )
+    yield (
+        serving_checks.check_ranking,
+        "version decreases",
+        add_records("displays", history.displays[-1]._replace(version=0)),
+    )
+    yield (
+        serving_checks.check_ranking,
+        "incompatible pair",
+        _change_records(history, "displays", "feature_space", _flip_bit),
+    )
+    yield (
+        serving_checks.check_ranking,
+        "no re-ranking",
+        _change_records(history, "displays", "is_reranked", lambda _: False),
+    )
+    yield (
+        serving_checks.check_device_requests,
+        "appended event",
+        _change_records(
+            history, "device_requests", "", lambda request: (*request[:2], request[2] + b"sku-7")
+        ),
+    )
+    yield (
+        serving_checks.check_device_requests,
+        "dropped upload",
+        add_records("trainings", training._replace(upload_id=bytes(16))),
+    )
+    yield serving_checks.check_budget, "third upload", add_records("trainings", training, training)
+    yield (
+        serving_checks.check_recovery,
+        "lagging gateway",
+        _change_records(history, "final_syncs", "response.message.version", lambda _: 1),
+    )
+
+
+def detect_mutations(history):
+    """Return, by name, whether each planted violation was detected."""
+    return {name: any(check(Evidence(mutated))) for check, name, mutated in _list_mutations(history)}
