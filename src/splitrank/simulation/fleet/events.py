@@ -93,6 +93,8 @@ class DeviceEvent:
         end_time = min(time.time() + duration_seconds, context.settings.end_time)
 
         def release_upload(due_time: float) -> None:
+            if context.drain_started.is_set():
+                return  # A lagging burst would go on sending after the history has been closed.
             if population.deferred:
                 population.release_deferred(population.deferred[next(reversed(population.deferred))])
             elif installation := population.draw_idle_device(is_uniform=True):
