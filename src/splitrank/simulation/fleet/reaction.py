@@ -7,7 +7,7 @@ import numpy as np
 from splitrank.device.feed import Tile
 from splitrank.device.observer import Ranking
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
-from splitrank.model.ranking import score_candidates
+from splitrank.model.ranking import compute_diversity_penalties, score_candidates
 from splitrank.simulation.shop.shoppers import LONG_DWELL_FACTOR, Reaction
 
 _STRONG_SKIP_FACTOR = 0.6  # Of the median dwell.
@@ -49,8 +49,13 @@ def check_reaction(
     direction = -1 if signal.kind == "skip" else 1
     is_related = (ranking.candidates.items["category"] == signal_tile.item["category"])[ranking.is_available]
 
+    penalties = compute_diversity_penalties(ranking.candidates, ranking.displayed_categories)
+
     def sum_related_ranks(history: History) -> int:
-        scores = direction * score_candidates(weights, ranking.candidates, history)[ranking.is_available]
+        scores = (
+            direction
+            * (score_candidates(weights, ranking.candidates, history) - penalties)[ranking.is_available]
+        )
         return int(np.flatnonzero(is_related[np.argsort(-scores, kind="stable")]).sum())
 
     other_events = (
