@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-typescript lint etcd
+.PHONY: install demo test test-typescript lint bench bench-setup etcd
 
 install: .venv/installed
 
@@ -19,8 +19,15 @@ lint: .venv/installed-dev
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
 
+bench: bench-setup
+	.venv/bin/python -m benchmarks.run $(ARGS)
+
+bench-setup: .venv/installed .venv-peers/installed etcd
+	@scripts/install-program nginx nginx nginx libpcre2-8-0
+	@scripts/install-program wrk wrk wrk libluajit-5.1-2
+
 etcd:
-	@scripts/install-etcd
+	@scripts/install-program etcd etcd=3.4 etcd-server
 
 .venv/bin/pip:
 	$(PYTHON) -m venv .venv
@@ -32,3 +39,8 @@ etcd:
 .venv/installed-dev: pyproject.toml constraints.txt | .venv/bin/pip
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@ .venv/installed
+
+.venv-peers/installed: benchmarks/peers/requirements.txt pyproject.toml
+	$(PYTHON) -m venv .venv-peers
+	.venv-peers/bin/pip install --quiet --requirement benchmarks/peers/requirements.txt --editable .
+	touch $@

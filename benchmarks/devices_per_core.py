@@ -1,10 +1,11 @@
 """Holds a number of devices per server core through a feature space change and the loss of a node.
 
-Usage: python -m benchmarks.devices_per_core --devices-per-core 47000 [--pooled] [--nodes 3]
+Usage: python -m benchmarks.devices_per_core --devices-per-core 47000 [--pooled] [--nodes 4]
 
-Each node runs on one core of this machine, etcd included. The catalog is re-encoded on those cores too, at
-idle priority. Five seconds after the new space is published, the last node is paused for good: it neither
-answers nor closes its connections. The exit status is 0 only if the devices were well served.
+Each node, etcd included, runs on its own cores of this machine, and the load generator on the rest: about
+two for each server core. The catalog is re-encoded on the server cores, at idle priority.
+Five seconds after the new space is published, the last node is paused for good: it neither answers nor
+closes its connections. The exit status is 0 only if the devices were well served.
 """
 
 import argparse
@@ -30,7 +31,7 @@ from benchmarks.serving.cluster import (
 )
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.load import LoadPlan, LoadResult
-from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.launcher import LocalCluster, LocalNode
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 
 MAX_SLATE_P99_MS = 100
@@ -38,28 +39,35 @@ MAX_ADOPTION_P99_SECONDS = 120
 SYNC_KINDS = ("sync", "first_sync")
 _START_DELAY_SECONDS = 10
 _WINDOW_SECONDS = 10
+_LOSS_DELAY_SECONDS = 5
+_FAILOVER_SECONDS = 60  # In one sync interval, the lost node's devices reconnect to the others.
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--devices-per-core", type=int, default=47_000)
     parser.add_argument("--pooled", action="store_true", help="plaintext connections shared between devices")
-    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--cores-per-node", type=int, default=2)
     parser.add_argument("--workers", type=int, help="for each node; default: enough for all connections")
-    parser.add_argument("--client-cores", type=int, default=5)
     parser.add_argument("--items", type=int, default=1_000_000)
-    parser.add_argument("--ramp-seconds", type=int, default=60)
-    parser.add_argument("--seconds", type=int, default=200, help="measured; must cover re-encoding and 80 s")
+    parser.add_argument("--ramp-seconds", type=int, default=120)
+    parser.add_argument("--seconds", type=int, default=160, help="measured; must cover re-encoding and 80 s")
     return parser.parse_args()
+
+
+async def measure_utilization(nodes: list[LocalNode], seconds: float) -> float:
+    supervisors = [node.list_processes()[0] for node in nodes]
+    cpu_seconds = get_cpu_seconds(supervisors)
+    await asyncio.sleep(seconds)
+    core_count = sum(len(node.cores) for node in nodes)
+    return round((get_cpu_seconds(supervisors) - cpu_seconds) / seconds / core_count, 2)
 
 
 async def release_and_lose_node(cluster: LocalCluster, plan: LoadPlan, cores: list[int]) -> dict[str, float]:
     """Run the timeline, and return its times and the servers' resource use."""
-    supervisors = get_supervisors(cluster)
     await asyncio.sleep(plan.start_time + plan.ramp_end - time.time())
-    cpu_seconds = get_cpu_seconds(supervisors)
-    await asyncio.sleep(_WINDOW_SECONDS)
-    steady_utilization = (get_cpu_seconds(supervisors) - cpu_seconds) / _WINDOW_SECONDS / len(cores)
+    steady_utilization = await measure_utilization(cluster.nodes, _WINDOW_SECONDS)
     command = ["chrt", "--idle", 0, Path(sys.executable).with_name("splitrank"), "catalog", "reencode"]
     process = await asyncio.create_subprocess_exec(
         *pin_command([*command, "--config", cluster.nodes[0].config_path], cores), stdout=sys.stderr
@@ -67,23 +75,21 @@ async def release_and_lose_node(cluster: LocalCluster, plan: LoadPlan, cores: li
     if await process.wait():
         raise RuntimeError("re-encoding failed")
     release_time = time.time() - plan.start_time
-    await asyncio.sleep(5)
+    await asyncio.sleep(_LOSS_DELAY_SECONDS)
     cluster.nodes[-1].send_signal(signal.SIGSTOP)
-    cpu_seconds, loss_time = get_cpu_seconds(supervisors), time.time() - plan.start_time
-    await asyncio.sleep(plan.end - loss_time - 1)
-    survivor_cpu_seconds = get_cpu_seconds(supervisors) - cpu_seconds
     return {
         "release_s": round(release_time, 1),
-        "loss_s": round(loss_time, 1),
-        "steady_utilization": round(steady_utilization, 2),
-        "utilization_after_loss": round(survivor_cpu_seconds / (plan.end - loss_time) / (len(cores) - 1), 2),
-        "memory_mib_per_node": get_memory_mib(supervisors[:1]),
+        "steady_utilization": steady_utilization,
+        "utilization_after_loss": await measure_utilization(cluster.nodes[:-1], _FAILOVER_SECONDS),
+        "memory_mib_per_node": get_memory_mib(get_supervisors(cluster)[:1]),
     }
 
 
 def summarize_result(result: LoadResult, start: int, end: int, release_time: float) -> dict[str, object]:
     events = sorted({event for event, _ in result.counts})
-    adoption_p99 = float(np.quantile(result.adoption_times or [math.inf], 0.99)) - release_time
+    adoption_p99 = (
+        float(np.quantile(result.adoption_times or [math.inf], 0.99, method="higher")) - release_time
+    )
     slate_p99_ms = result.get_latency_ms(SYNC_KINDS, start, end, 0.99)
     is_degraded = result.get_rate("changes_only", start, end) > 0.01 * result.get_rate("slate", start, end)
     return {
@@ -110,14 +116,17 @@ def summarize_result(result: LoadResult, start: int, end: int, release_time: flo
 async def main() -> int:
     arguments = parse_arguments()
     cores = get_available_cores()[::-1]
-    server_cores, client_cores = cores[: arguments.nodes], cores[arguments.nodes :][: arguments.client_cores]
-    device_count = arguments.devices_per_core * arguments.nodes
+    server_core_count = arguments.nodes * arguments.cores_per_node
+    server_cores, client_cores = cores[:server_core_count], cores[server_core_count:]
+    device_count = arguments.devices_per_core * server_core_count
     connections_per_survivor = 0 if arguments.pooled else device_count / (arguments.nodes - 1)
-    worker_count = arguments.workers or int(connections_per_survivor / (0.9 * raise_open_file_limit())) + 1
+    worker_count = arguments.workers or max(
+        arguments.cores_per_node, math.ceil(connections_per_survivor / (0.9 * raise_open_file_limit()))
+    )
     settings = {"gateway": {"tls_enabled": not arguments.pooled, "worker_count": worker_count}}
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
-        node_cores = [[core] for core in server_cores]
+        node_cores = np.reshape(server_cores, (arguments.nodes, -1)).tolist()
         cluster = await stack.enter_async_context(
             run_cluster(directory, node_cores, arguments.items, settings)
         )

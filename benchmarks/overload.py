@@ -1,4 +1,4 @@
-"""One node on one core, with TLS, under overload.
+"""One node on one core, with TLS, under overload. The load generator needs about ten other cores.
 
 Usage: python -m benchmarks.overload [--scenario surge|sync-all] [--directory REUSED]
 
@@ -23,20 +23,20 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import open_operator
 from splitrank.runtime.resources import get_available_cores
 
-_START_DELAY_SECONDS = 5
-_EVENT_START, _SURGE_END, _END = 40, 60, 100
+_START_DELAY_SECONDS = 3
+_EVENT_START, _SURGE_END, _END = 30, 50, 76
 
 
 async def measure_capacity(cluster: LocalCluster, plan: LoadPlan, client_cores: list[int]) -> float:
     """Return the highest rate of slates, over increasing offered rates of sessions that never retry early."""
-    capacity, rate = 0.0, 800.0
-    while capacity >= 0.9 * rate / 1.25 or not capacity:
+    capacity, rate = 0.0, 1000.0
+    while capacity >= 0.9 * rate / 1.4 or not capacity:
         start_time = time.time() + _START_DELAY_SECONDS
         step = dataclasses.replace(
             plan, start_time=start_time, device_count=0, surge_rate=rate, surge_end=6, end=6
         )
         capacity = max(capacity, (await run_fleet(step, client_cores)).get_rate("slate", 1, 6))
-        rate *= 1.25
+        rate *= 1.4
     return capacity
 
 
@@ -69,11 +69,10 @@ async def main() -> None:
     parser.add_argument("--scenario", choices=["surge", "sync-all"], default="surge")
     parser.add_argument("--devices", type=int, default=15_000, help="resident devices")
     parser.add_argument("--workers", type=int, default=1)
-    parser.add_argument("--client-cores", type=int, default=7)
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--directory", type=Path, help="keeps the cluster and its settings between runs")
     arguments = parser.parse_args()
-    server_core, *client_cores = get_available_cores()[::-1][: arguments.client_cores + 1]
+    server_core, *client_cores = get_available_cores()[::-1]
     settings = {"gateway": {"tls_enabled": True, "worker_count": arguments.workers}}
     report: dict[str, object] = {"scenario": arguments.scenario, "devices": arguments.devices}
     with tempfile.TemporaryDirectory() as temporary_name:
@@ -87,7 +86,7 @@ async def main() -> None:
                 start_time=0,
                 end=_END,
                 device_count=arguments.devices,
-                ramp_end=_EVENT_START - 5,
+                ramp_end=_EVENT_START - 3,
             )
             if arguments.scenario == "surge":
                 capacity = report["capacity_per_s"] = await measure_capacity(cluster, plan, client_cores)

@@ -1,7 +1,7 @@
 """Runs the load generator against a cluster on other machines, and merges the results of several such runs.
 
 On each client machine, with the same --start-time and a different --seed:
-    python -m benchmarks.remote_load run --config node.toml --devices 50000 --start-time UNIX --output 1.pickle
+    python -m benchmarks.remote_load run --config node.toml --devices 50000 --start-time T --output 1.pickle
 Then, on any machine:
     python -m benchmarks.remote_load report --release-time SECONDS *.pickle
 

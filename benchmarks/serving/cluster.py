@@ -16,6 +16,7 @@ from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
 
 REPOSITORY = Path(__file__).parents[2]
+PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
 CATEGORY_COUNT = 1000
 
 

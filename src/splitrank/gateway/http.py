@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from functools import lru_cache
 from http import HTTPStatus
-from typing import NamedTuple
 
 import httptools
 import msgspec
@@ -16,14 +15,14 @@ MAX_HEAD_BYTES = 8192
 _HEAD_TERMINATOR = b"\r\n\r\n"
 
 
-class RequestHead(NamedTuple):
+class RequestHead(msgspec.Struct, frozen=True, gc=False):
     method: str
     path: str
     content_length: int
     is_persistent: bool
 
 
-class Response(NamedTuple):
+class Response(msgspec.Struct, frozen=True, gc=False):
     head: bytes  # From `format_head`.
     body: bytes
 
@@ -52,7 +51,7 @@ def format_refusal(refusal: Refusal) -> Response:
 
 
 def encode_response(response: Response, *, is_persistent: bool) -> bytes:
-    head, body = response
+    head, body = response.head, response.body
     connection_header = b"" if is_persistent else b"Connection: close\r\n"
     return b"".join((head, connection_header, b"Content-Length: %d\r\n\r\n" % len(body), body))
 

@@ -1,0 +1,124 @@
+"""Measures SplitRank and its peers alternately, and writes benchmarks/results/latest.json.
+
+Usage: make bench [ARGS="--items 1000000 --seconds 10 --rounds 3"]
+
+Every rate is per server CPU second, over plaintext keep-alive connections. A ratio is SplitRank's median
+rate divided by the peer's.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import statistics
+import sys
+import tempfile
+from argparse import Namespace
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.peers.nginx import configure_static_nginx
+from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
+from benchmarks.serving.saturation import get_free_port, run_server
+from benchmarks.slates import create_sync_load, measure_node, parse_arguments
+from benchmarks.uploads import measure_flower_updates, measure_splitrank_uploads
+from splitrank.catalog.encoder import encode_catalog
+from splitrank.protocol.digests import compute_item_key
+
+_RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
+_WARMUP_SECONDS = 3
+_RATIOS = {
+    "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
+    "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
+    "uploads_vs_flower": ("splitrank_uploads", "flower_uploads"),
+}
+
+
+class Measurements:
+    def __init__(self) -> None:
+        self.rates: defaultdict[str, list[int]] = defaultdict(list)
+        self.response_bytes: dict[str, int] = {}
+
+    def add_rate(self, name: str, rate: float) -> None:
+        self.rates[name].append(round(rate))
+        print(f"{name:22} {rate:10,.0f} per server CPU second", file=sys.stderr)
+
+
+def write_peer_catalog(path: Path, item_count: int) -> None:
+    items = create_items(item_count)
+    keys = np.frombuffer(b"".join(compute_item_key(item.item_id) for item in items), np.uint64)
+    np.savez(path, records=encode_catalog(items), keys=keys)
+
+
+async def measure_slates(directory: Path, arguments: Namespace, measurements: Measurements) -> None:
+    """All three servers share one core. The two that are not being measured are idle."""
+    print(f"importing {arguments.items:,} items and building the peers' indexes", file=sys.stderr)
+    catalog_path, core = directory / "peer-catalog.npz", arguments.server_core
+    directory.mkdir(exist_ok=True)
+    write_peer_catalog(catalog_path, arguments.items)
+    async with contextlib.AsyncExitStack() as stack:
+        cluster = await stack.enter_async_context(
+            run_cluster(directory / "cluster", [[core]], arguments.items, {})
+        )
+        load = await create_sync_load(cluster, directory, arguments)
+        await measure_node(cluster, load, _WARMUP_SECONDS)
+        slate = sorted(load.sample_responses, key=len)[len(load.sample_responses) // 2]
+        faiss_port, nginx_port = get_free_port(), get_free_port()
+        faiss_command = [PEER_PYTHON, "-m", "benchmarks.peers.fastapi_faiss", faiss_port, catalog_path]
+        peers = {}
+        for name, port, command in (
+            (
+                "fastapi_faiss_slates",
+                faiss_port,
+                [*faiss_command, cluster.secret_files.token_keys, len(slate)],
+            ),
+            ("nginx_slates", nginx_port, configure_static_nginx(directory, nginx_port, slate)),
+        ):
+            peers[name] = (
+                f"http://127.0.0.1:{port}",
+                [await stack.enter_async_context(run_server(command, port, core))],
+            )
+            await load.measure(*peers[name], _WARMUP_SECONDS)
+        for _ in range(arguments.rounds):
+            for name in ("splitrank_slates", *peers):
+                result = await (
+                    load.measure(*peers[name], arguments.seconds)
+                    if name in peers
+                    else measure_node(cluster, load, arguments.seconds)
+                )
+                measurements.add_rate(name, result.requests_per_cpu_second)
+                measurements.response_bytes[name] = result.bytes_per_response
+
+
+async def main() -> None:
+    arguments, measurements = parse_arguments(__doc__), Measurements()
+    initial_load_average = os.getloadavg()[0]
+    with tempfile.TemporaryDirectory() as temporary_name:
+        directory = arguments.directory or Path(temporary_name)
+        await measure_slates(directory, arguments, measurements)
+        for _ in range(arguments.rounds):
+            measurements.add_rate(
+                "splitrank_uploads", await measure_splitrank_uploads(directory, arguments.seconds)
+            )
+            measurements.add_rate(
+                "flower_uploads", await measure_flower_updates(PEER_PYTHON, arguments.seconds)
+            )
+    medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
+    results = {
+        "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()},
+        "rates_per_server_cpu_second": measurements.rates,
+        "response_bytes": measurements.response_bytes,
+        "item_count": arguments.items,
+        "seconds_per_round": arguments.seconds,
+        "machine": describe_machine(),
+        "initial_load_average": round(initial_load_average, 1),
+    }
+    _RESULTS_PATH.parent.mkdir(exist_ok=True)
+    _RESULTS_PATH.write_text(json.dumps(results, indent=2) + "\n")
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
