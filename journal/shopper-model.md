@@ -1,0 +1,51 @@
+# Judging a feed without real shoppers
+
+## Problem
+
+Every quality figure (lifts, reaction, the gain from learning) is computed by a simulator that the same project
+wrote. If the simulated shoppers follow the re-ranker's formula, or their parameters move while the ranker is
+tuned, those figures mean nothing.
+
+## The model
+
+The preference model was written and frozen before any tuning of the ranker or of candidate selection; its
+coefficients have not changed since. It differs from the re-ranker on purpose. It has hidden traits (style, quality,
+category appeal, complements) that the catalog predicts only in part, a latent intent that the ranker must discover
+by showing things, and fatigue, which punishes showing too much of one thing.
+
+Users are derived from the seed and an index, so a population of 100 million costs no memory. The traits of 1M items
+take 0.5 s to generate, and their display fields 2.4 s more.
+
+## Lifts need a counterfactual shopper
+
+Scoring the server's order against the state of the shopper who saw the re-ranked order would be cheaper, but that
+state (fatigue, complements) was caused by the re-ranker. So each full session has two more shoppers with the same
+sequence of intents, who see the server order and the popularity order and build up their own state. All three
+cost 2.7% of the simulator's CPU in a run with 2% full clients.
+
+## Comparing two versions
+
+| Estimator | Noise | Bias |
+|---|---|---|
+| Whole sessions, each version ranking its own | Standard deviation of a paired session: 0.19 to 0.20 of the mean | None |
+| The same, with random draws keyed by item instead of by position | 0.16 for a weight perturbation of 0.01, and 0.22 for 0.1 | None |
+| The next viewport, on situations that all versions share | Adjacent versions agree within about 0.5% | Blind to exploration |
+
+- **First attempt: 60 to 150 whole sessions.** Two lifts of one run read 1.10 and 1.01, and the demo's curve went up
+  and down. The standard error was 1.6 to 2.6%, and the true gain 3 to 4%.
+- **Wrong guess: common random numbers would fix it.** Keying each reaction's draws by item should keep two similar
+  rankers on one trajectory. It gained nothing: one different tile changes the history, and the sessions diverge
+  within a few viewports. Even a perturbation of 0.01 gives nearly the full variance. It was reverted.
+- **Wrong guess: shared situations could replace whole sessions.** After 41,000 uploads they reported a lift of 1.03
+  while whole sessions gave 0.93 and 0.95 in two runs. The disagreement was real: training had driven the
+  server-score weights toward 0, which wins the next viewport and loses exploration. Those weights are now bounded.
+
+So `model_lift` uses whole sessions, 1,600 of them when a bound depends on it (14 ms of CPU each), and
+`version_regression`, which must resolve 1% between neighbours, uses shared situations.
+
+## Reaction
+
+The first version ranked candidates by raw score, and reported 0.80 to 0.92. Nearly all failures were skips of a
+category that led by so wide a margin that a lower score did not change its rank. The tiles that a shopper sees
+follow the score minus the diversity penalty, so the metric now uses that order. The definition changed after a
+bound was missed, so both figures are kept: on skips, 0.90 to 0.93 by raw score, and 0.985 to 0.995 by that order.
