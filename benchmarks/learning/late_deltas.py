@@ -2,8 +2,8 @@
 
     python -m benchmarks.learning.late_deltas --seeds 1 2 3
 
-Half of the late cohort's interests come from another distribution. In the fresh run the same cohort uploads the
-same share, without delay.
+Half of the late cohort's interests come from another distribution. In the fresh run the same cohort uploads
+the same share, without delay.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Recorded sessions of simulated shoppers, so that experiments on training need not scroll again.
 
-Training sessions are replayed with fresh noise and the weights of the moment. Held-out ranking states give the
-quality of any weights: the expected tap rate of the viewport that they would choose.
+Training sessions are replayed with fresh noise and the weights of the moment. Held-out ranking states give
+the quality of any weights: the expected tap rate of the viewport that they would choose.
 """
 
 import math

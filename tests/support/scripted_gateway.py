@@ -53,6 +53,7 @@ def create_group(feature_space, group_number):
     items["department"] = category // 3 + 1
     items["brand"] = numbers * 5 % 23
     items["price_bucket"] = 40 + numbers * 7 % 20
+    items["typical_price_bucket"] = 50 * (numbers % 5 > 0)
     items["popularity"] = 150 + numbers * 37 % 50
     center = np.random.default_rng([*feature_space, category]).normal(size=VECTOR_DIMENSION)
     vectors = center + np.random.default_rng(group_number).normal(size=(GROUP_SIZE, VECTOR_DIMENSION))

@@ -40,6 +40,7 @@ const HistoryRecord = defineRecord({
         brand: uint32,
         priceBucket: uint32,
         popularity: uint32,
+        typicalPriceBucket: uint32,
         vector: defineOptional(defineList(float)),
         serverScore: uint32,
       }),

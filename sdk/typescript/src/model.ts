@@ -4,7 +4,7 @@ import { check, createView } from "./schema.js";
 import { type Item, VECTOR_DIMENSION } from "./slate.js";
 
 export const FEATURE_SCHEMA = 1;
-export const FEATURE_COUNT = 32;
+export const FEATURE_COUNT = 34;
 export const WEIGHT_COUNT = FEATURE_COUNT + 128;
 export const POSITION_FEATURE_INDEX = 2;
 export const CATEGORY_BIAS_SCALE = 0.5;
@@ -113,15 +113,18 @@ export class Candidates {
     const interestNumbers = new Set(weights[3] ? interests.map(({ item }) => item.itemNumber) : []);
     for (let index = 0; index < scores.length; index++) {
       const item = this.items[index];
+      const premium = computePricePremium(item);
       scores[index] =
         (weights[0] * item.popularity + weights[1] * (item.serverScore - item.popularity)) /
           SERVER_SCORE_UNIT +
         (interestNumbers.has(item.itemNumber) ? weights[3] : 0) +
+        weights[9] * premium +
+        weights[10] * Math.abs(premium) +
         CATEGORY_BIAS_SCALE * weights[getBiasIndex(item)];
     }
     if (interests.length > 0) this.addNewestInterest(scores, weights, interests[interests.length - 1]);
-    this.addAttention(scores, weights.slice(9, 24), interests, INTEREST_KERNELS, INTEREST_RATES);
-    this.addAttention(scores, weights.slice(24, 32), skips, SKIP_KERNELS, SKIP_RATES);
+    this.addAttention(scores, weights.slice(11, 26), interests, INTEREST_KERNELS, INTEREST_RATES);
+    this.addAttention(scores, weights.slice(26, 34), skips, SKIP_KERNELS, SKIP_RATES);
     return scores;
   }
 
@@ -203,6 +206,10 @@ export class Candidates {
     for (const value of writtenValues) attributeSums[value] = 0;
   }
 }
+
+/** Return the doublings above the category's typical price, from -2 to 2; 0 if either price is unknown. */
+const computePricePremium = ({ priceBucket, typicalPriceBucket }: Item) =>
+  priceBucket && typicalPriceBucket ? Math.min(Math.max((priceBucket - typicalPriceBucket) / 8, -2), 2) : 0;
 
 const computeProximity = (distance: number, radius: number) =>
   distance > 0 ? Math.max(1 - (distance - 1) / radius, 0) : 0;

@@ -6,7 +6,7 @@ import { check, computeCrc32, createView, splitFrame } from "./schema.js";
 
 export const VECTOR_DIMENSION = 24;
 
-const ATTRIBUTE_SIZE = 11;
+const ATTRIBUTE_SIZE = 12;
 const ROW_SIZE = ATTRIBUTE_SIZE + VECTOR_DIMENSION / 2 + 1; // An item record and its score.
 const GROUP_HEADER_SIZE = 11;
 const MAX_GROUP_COUNT = 64;
@@ -14,7 +14,7 @@ const MAX_ITEM_COUNT = 2048;
 const MAX_DISPLAY_BYTES = 1 << 20;
 const DISPLAY_FIELD_COUNT = 6;
 
-/** A value of 0 in `category`, `department`, `brand` or `priceBucket` means unknown. */
+/** A value of 0 in `category`, `department`, `brand` or a price bucket means unknown. */
 export interface Item {
   itemNumber: number;
   category: number;
@@ -22,6 +22,7 @@ export interface Item {
   brand: number;
   priceBucket: number;
   popularity: number;
+  typicalPriceBucket: number;
   vector: number[] | null; // Of unit length; null in the history after a feature space change.
   serverScore: number;
 }
@@ -55,6 +56,7 @@ function parseItem(record: Uint8Array, groupScore: number): Item {
     brand: view.getUint16(7, true),
     priceBucket: record[9],
     popularity: record[10],
+    typicalPriceBucket: record[11],
     vector: levels.map((level) => level / norm),
     serverScore: groupScore + record[ROW_SIZE - 1],
   };

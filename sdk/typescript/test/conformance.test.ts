@@ -65,7 +65,7 @@ const evaluators: Record<string, (input: any) => object> = {
   slates({ body }) {
     const [, candidates] = decodeSyncResponse(fromHex(body));
     return {
-      attributes: candidates.map(({ item }) => Object.values(item).slice(0, 6)),
+      attributes: candidates.map(({ item }) => Object.values(item).slice(0, 7)),
       vectors: candidates.map(({ item }) => item.vector),
       server_scores: candidates.map(({ item }) => item.serverScore),
       displays: candidates.map(({ display }) => Object.values(display)),

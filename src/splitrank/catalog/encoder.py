@@ -8,10 +8,11 @@ import hashlib
 import math
 import re
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from statistics import median_low
 
 import msgspec
 import numpy as np
@@ -52,6 +53,7 @@ class ItemEncoder:
     shop_projection: Matrix  # One row for each coordinate of the shop's vectors; none if it has none.
     category_rows: dict[int, int]  # By category bucket. Any other category has the last row.
     category_means: Matrix  # Indexed by [has a shop vector, category row].
+    typical_price_buckets: dict[int, int]  # By category bucket; unknown for any other category.
 
     def encode_items(self, items: Sequence[CatalogItem]) -> ItemArray:
         """Return the records of `items`, with `item_number` left 0."""
@@ -63,6 +65,9 @@ class ItemEncoder:
             batch_records["brand"] = [compute_bucket(item.brand) for item in batch]
             batch_records["price_bucket"] = [_compute_price_bucket(item.price) for item in batch]
             batch_records["popularity"] = [_compute_popularity(item.sales_rank) for item in batch]
+            batch_records["typical_price_bucket"] = [
+                self.typical_price_buckets.get(category, 0) for category in batch_records["category"].tolist()
+            ]
             batch_records["vector"] = pack_vectors(self._compute_vectors(batch, batch_records["category"]))
         return records
 
@@ -93,13 +98,20 @@ class ItemEncoder:
 def serialize_encoder(encoder: ItemEncoder) -> bytes:
     matrices = encoder.token_vectors, encoder.shop_projection, encoder.category_means
     matrix_bytes = [matrix.astype("<f4").tobytes() for matrix in matrices]
-    fields = encoder.seed, encoder.vocabulary, encoder.category_rows, matrix_bytes
+    fields = (
+        encoder.seed,
+        encoder.vocabulary,
+        encoder.category_rows,
+        encoder.typical_price_buckets,
+        matrix_bytes,
+    )
     return zlib.compress(msgspec.msgpack.encode(fields), 1)
 
 
 def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
-    seed, vocabulary, category_rows, matrices = msgspec.msgpack.decode(
-        zlib.decompress(serialized), type=tuple[bytes, dict[str, int], dict[int, int], list[bytes]]
+    seed, vocabulary, category_rows, typical_price_buckets, matrices = msgspec.msgpack.decode(
+        zlib.decompress(serialized),
+        type=tuple[bytes, dict[str, int], dict[int, int], dict[int, int], list[bytes]],
     )
     token_vectors, shop_projection, category_means = (
         np.frombuffer(matrix, "<f4").reshape(-1, VECTOR_DIMENSION) for matrix in matrices
@@ -111,6 +123,7 @@ def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
         shop_projection=shop_projection,
         category_rows=category_rows,
         category_means=category_means.reshape(2, -1, VECTOR_DIMENSION),
+        typical_price_buckets=typical_price_buckets,
     )
 
 
@@ -142,6 +155,7 @@ def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
         shop_projection=_fit_shop_projection(sample, categories, rng),
         category_rows={bucket: row for row, bucket in enumerate(buckets.tolist())},
         category_means=np.zeros((2, len(buckets) + 1, VECTOR_DIMENSION), np.float32),
+        typical_price_buckets=_fit_typical_price_buckets(sample),
     )
     vectors, sources = encoder.project_items(sample)
     for source in (0, 1):
@@ -169,6 +183,14 @@ def _compute_price_bucket(price: str) -> int:
         return 0
     doublings = math.log2(min(max(float(price), 1e-3), 1e9))
     return min(max(_PRICE_BUCKET_OF_ONE + round(doublings * PRICE_BUCKETS_PER_DOUBLING), 1), 255)
+
+
+def _fit_typical_price_buckets(sample: Sequence[CatalogItem]) -> dict[int, int]:
+    price_buckets = defaultdict(list)
+    for item in sample:
+        if item.category and item.price:
+            price_buckets[compute_bucket(item.category)].append(_compute_price_bucket(item.price))
+    return {category: median_low(buckets) for category, buckets in price_buckets.items()}
 
 
 def _compute_popularity(sales_rank: int | None) -> int:

@@ -10,7 +10,7 @@ from splitrank.protocol.messages import PriceChange
 from splitrank.store.interface import Store
 
 HEAD_KEY = "catalog/head"
-FORMAT_VERSION = 2  # Covers the head and every blob that it refers to.
+FORMAT_VERSION = 3  # Covers the head and every blob that it refers to.
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 MAX_CHANGE_LOG_BYTES = 2048
 

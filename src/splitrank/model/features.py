@@ -10,18 +10,19 @@ from numpy.typing import NDArray
 
 from splitrank.model.history import EventArray
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, Weights
-from splitrank.protocol.items import VECTOR_DIMENSION, ItemArray, unpack_vectors
+from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, VECTOR_DIMENSION, ItemArray, unpack_vectors
 
 FloatArray = NDArray[np.float32]
 
 POSITION_FEATURE_INDEX = 2  # Zero when ranking; training sets it to absorb position bias.
-DIRECT_FEATURE_COUNT = 9
+DIRECT_FEATURE_COUNT = 11
 SKIP_FEATURE_COUNT = 8
 # The scales give the features similar curvature, so that one step size and one noise level suit them all.
 SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
 _PRICE_RADIUS = 8
+_MAX_PRICE_PREMIUM = 2
 INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
 _SKIP_RATES = np.array([[0.25], [0.0625]], np.float32)  # Recent, lasting.
 
@@ -41,6 +42,7 @@ class Candidates:
     departments: NDArray[np.uint8]
     brands: NDArray[np.uint16]
     prices: NDArray[np.uint8]
+    price_premiums: FloatArray  # Doublings above the category's typical price; 0 if either is unknown.
     popularities: FloatArray
     vectors: FloatArray
 
@@ -54,6 +56,12 @@ def _unpack_item_vectors(items: ItemArray) -> FloatArray:
     return unpack_vectors(packed_vectors).reshape(*items.shape, VECTOR_DIMENSION)
 
 
+def _compute_price_premiums(items: ItemArray) -> FloatArray:
+    prices, typical_prices = items["price_bucket"].astype(np.float32), items["typical_price_bucket"]
+    premiums = (prices - typical_prices) * (prices * typical_prices > 0) / PRICE_BUCKETS_PER_DOUBLING
+    return np.asarray(premiums.clip(-_MAX_PRICE_PREMIUM, _MAX_PRICE_PREMIUM))
+
+
 def prepare_candidates(items: ItemArray, server_scores: NDArray[np.integer]) -> Candidates:
     return Candidates(
         items,
@@ -63,6 +71,7 @@ def prepare_candidates(items: ItemArray, server_scores: NDArray[np.integer]) -> 
         items["department"].copy(),
         items["brand"].copy(),
         items["price_bucket"].copy(),
+        _compute_price_premiums(items),
         items["popularity"].astype(np.float32),
         _unpack_item_vectors(items),
     )
@@ -108,6 +117,8 @@ def compute_direct_features(candidates: Candidates, interests: EventArray) -> Fl
     features = np.zeros(shape, np.float32)
     features[..., 0, :] = candidates.popularities / SERVER_SCORE_UNIT
     features[..., 1, :] = (candidates.server_scores - candidates.popularities) / SERVER_SCORE_UNIT
+    features[..., 9, :] = candidates.price_premiums
+    features[..., 10, :] = np.abs(candidates.price_premiums)
     if not interests.size:
         return features
     is_same_item = interests["item"]["item_number"][..., :, None] == candidates.item_numbers[..., None, :]
@@ -121,7 +132,7 @@ def compute_direct_features(candidates: Candidates, interests: EventArray) -> Fl
     features[..., 6, :] = (offsets < 0) * (1 - gaps / 32)
     features[..., 7, :] = (offsets != 0) * (1 - gaps / 512)
     features[..., 8:9, :] = unpack_event_vectors(latest) @ candidates.vectors.swapaxes(-1, -2)
-    latest_features = features[..., 4:, :]
+    latest_features = features[..., 4:9, :]
     latest_features *= latest_features > 0
     features[..., 8, :] = np.square(np.square(features[..., 8, :]))
     latest_features *= latest["strength"][..., None]

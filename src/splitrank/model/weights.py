@@ -33,6 +33,8 @@ FEATURE_SPECS = (
     WeightSpec("preceding_32"),
     WeightSpec("nearby_512"),
     WeightSpec("high_similarity", 0.0, 0.0),
+    WeightSpec("price_premium"),
+    WeightSpec("price_deviation"),
     WeightSpec("latest_category", 0.5, 0.25),
     WeightSpec("recent_category", 0.5, 0.25),
     WeightSpec("lasting_category", 0.25),

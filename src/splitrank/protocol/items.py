@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 VECTOR_DIMENSION = 24
 
-# A value of 0 in `category`, `department`, `brand` or `price_bucket` means unknown, and matches nothing.
+# A value of 0 in `category`, `department`, `brand` or a price bucket means unknown, and matches nothing.
 # `vector` has a meaning only within one feature space; the other fields are stable across spaces.
 ITEM_DTYPE = np.dtype(
     [
@@ -15,6 +15,7 @@ ITEM_DTYPE = np.dtype(
         ("brand", "<u2"),  # Hash bucket of the brand.
         ("price_bucket", "u1"),  # Logarithmic: PRICE_BUCKETS_PER_DOUBLING steps double the price.
         ("popularity", "u1"),  # 255 for the best seller, falling with the logarithm of the sales rank.
+        ("typical_price_bucket", "u1"),  # The category's median when the feature space was fitted.
         ("vector", "u1", (VECTOR_DIMENSION // 2,)),  # Two 4-bit coordinates a byte, low nibble first.
     ]
 )

@@ -70,7 +70,13 @@ def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -
 def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     items, history = np.frombuffer(sample.items, ITEM_DTYPE), decode_history(sample.history)
     popularity = items["popularity"].astype(np.float64)
+    prices, typical_prices = items["price_bucket"].astype(int), items["typical_price_bucket"].astype(int)
+    premiums = np.where(
+        np.minimum(prices, typical_prices) > 0, np.clip((prices - typical_prices) / 8, -2, 2), 0
+    )
     features = {
+        "price_premium": premiums,
+        "price_deviation": np.abs(premiums),
         "popularity": popularity / 128,
         "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 128,
         "position": np.zeros(len(items)),
