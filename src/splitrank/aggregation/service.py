@@ -34,6 +34,7 @@ class _AggregatorService:
     """Keeps this node's own shards warm, and loads any other while gateways ask for it."""
 
     def __init__(self, config: NodeConfig, stores: Stores, tasks: asyncio.TaskGroup) -> None:
+        self.is_closed = False
         self._config = config
         self._stores = stores
         self._tasks = tasks
@@ -71,6 +72,9 @@ class _AggregatorService:
         return await self._shards[shard].submit_uploads(request.uploads)
 
     def accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if self.is_closed:  # Its handshake began before the listener was closed.
+            writer.transport.abort()
+            return
         task = self._tasks.create_task(self._serve_connection(reader, writer))
         task.add_done_callback(lambda _: writer.transport.abort())
 
@@ -97,5 +101,8 @@ async def run_aggregator(config: NodeConfig, stores: Stores) -> None:
             ssl=context,
             backlog=1024,
         )
-        with contextlib.closing(server):
+        try:
             await asyncio.Event().wait()
+        finally:
+            service.is_closed = True
+            server.close()
