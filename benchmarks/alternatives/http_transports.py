@@ -14,7 +14,7 @@ from typing import Any
 import httptools
 import uvicorn
 import uvloop
-from granian.server.embed import Server as GranianServer
+from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
 from splitrank.gateway.http import RequestHandler, RequestHead, Response, encode_response

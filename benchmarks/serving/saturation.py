@@ -18,6 +18,7 @@ from benchmarks.serving.cluster import REPOSITORY, get_cpu_seconds, pin_command
 from splitrank.protocol.messages import SYNC_PATH
 
 _SCRIPT = Path(__file__).with_name("replay.lua")
+_CLIENT_TLS_CONFIG = Path(__file__).with_name("wrk-openssl.cnf")
 _CONNECTION_COUNT = 32
 _SAMPLE_COUNT = 50
 
@@ -87,7 +88,9 @@ class SaturationLoad:
         ]
         cpu_seconds_before = get_cpu_seconds(servers)
         process = await asyncio.create_subprocess_exec(
-            *pin_command(command, self._client_cores), stdout=asyncio.subprocess.PIPE
+            *pin_command(command, self._client_cores),
+            stdout=asyncio.subprocess.PIPE,
+            env={**os.environ, "OPENSSL_CONF": str(_CLIENT_TLS_CONFIG)},
         )
         self.sample_responses = await fetch_responses(url, self.sample_bodies, seconds * 0.8)
         output, _ = await process.communicate()

@@ -53,3 +53,9 @@ def test_first_slate_port_gets_the_larger_share_and_sheds_nothing_that_fits(queu
     assert accept_indexes(listener) == list(range(64))
     time.sleep(0.3)
     assert accept_indexes(listener) == list(range(64, CONNECTION_COUNT))
+
+
+def test_late_connections_are_served_when_no_newer_one_waits(queue_connections):
+    listener, _ = queue_connections(is_first_slate=True)
+    time.sleep(1.1)
+    assert accept_indexes(listener) == list(range(CONNECTION_COUNT - 64, CONNECTION_COUNT))

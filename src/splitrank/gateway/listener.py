@@ -13,7 +13,8 @@ from splitrank.gateway.admission import get_queue_delay
 _BACKLOG = 4096
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole slate, and bounds the kernel memory of a slow reader.
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_MAX_QUEUE_DELAY_SECONDS = 5.0
+_MAX_QUEUE_DELAY_SECONDS = 1.0
+_OVERLOAD_QUEUE_DELAY_SECONDS = 0.024  # A device hedges after 40 ms.
 _MAX_BACKLOG_SECONDS = 0.25
 _MAX_SHED_BATCH = 512
 
@@ -47,29 +48,27 @@ class Listener:
         self._backlog_start_time: float | None = None
 
     def accept_sockets(self) -> deque[socket.socket]:
-        """Return the next batch: the oldest connections, or under overload the newest, with the rest reset.
+        """Return the next batch of connections, after resetting those that have waited too long.
 
-        A queue that has not emptied for _MAX_BACKLOG_SECONDS is overload. In order of arrival, every device
-        would then wait long enough to hedge, and so double the load. Newest first, each is served or refused
-        within one batch, and a full batch is always served.
+        A queue that has not emptied for _MAX_BACKLOG_SECONDS is overload. With a long queue, every device
+        would wait long enough to hedge, and so double the load; so the limit on waiting becomes short. A
+        connection is reset only to make room for a newer one, so a full batch is served however late.
         """
         now = time.monotonic()
-        is_overloaded = now - (self._backlog_start_time or now) > _MAX_BACKLOG_SECONDS
+        backlog_start_time = self._backlog_start_time or now
+        is_overloaded = now - backlog_start_time > _MAX_BACKLOG_SECONDS
+        max_queue_delay = _OVERLOAD_QUEUE_DELAY_SECONDS if is_overloaded else _MAX_QUEUE_DELAY_SECONDS
         batch: deque[socket.socket] = deque()
-        has_backlog = False
-        for _ in range(_MAX_SHED_BATCH if is_overloaded else self._batch_size):
+        shed_count = 0
+        while shed_count < _MAX_SHED_BATCH:
+            if len(batch) == self._batch_size and get_queue_delay(batch[0]) <= max_queue_delay:
+                break
             try:
-                client_socket = self.socket.accept()[0]
+                batch.append(self.socket.accept()[0])
             except OSError:  # The queue is empty, or the peer has already reset the connection.
                 break
-            if not is_overloaded and get_queue_delay(client_socket) > _MAX_QUEUE_DELAY_SECONDS:
-                shed_connection(client_socket)  # It waited for a paused process.
-                continue
-            batch.append(client_socket)
             if len(batch) > self._batch_size:
                 shed_connection(batch.popleft())
-                has_backlog = True
-        else:
-            has_backlog = True
-        self._backlog_start_time = (self._backlog_start_time or now) if has_backlog else None
+                shed_count += 1
+        self._backlog_start_time = backlog_start_time if len(batch) == self._batch_size else None
         return batch

@@ -68,7 +68,11 @@ class GatewayWorker:
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config))
         self._membership = MembershipFollower(config, stores.control)
         self._upload_client = UploadClient(config)
-        self._rate_limiter = DeviceRateLimiter(config.gateway.device_request_limit)
+        # At a high `time_scale`, scheduled syncs alone would exceed the limit.
+        scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
+        self._rate_limiter = DeviceRateLimiter(
+            config.gateway.device_request_limit + int(2 * scheduled_sync_count)
+        )
         receipt_key = read_secret(self._secret_files.receipt_key)
         self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
         self.load_monitor = LoadMonitor()
