@@ -4,7 +4,7 @@ Usage: python -m benchmarks.devices_per_core --devices-per-core 47000 [--pooled]
 
 Each node, etcd included, runs on its own cores of this machine, and the load generator on the rest: about
 two for each server core. The catalog is re-encoded on the server cores, at idle priority.
-Five seconds after the new space is published, the last node is paused for good: it neither answers nor
+Five seconds after the new space is published, the first node is paused for good: it neither answers nor
 closes its connections. The exit status is 0 only if the devices were well served.
 """
 
@@ -76,12 +76,12 @@ async def release_and_lose_node(cluster: LocalCluster, plan: LoadPlan, cores: li
         raise RuntimeError("re-encoding failed")
     release_time = time.time() - plan.start_time
     await asyncio.sleep(_LOSS_DELAY_SECONDS)
-    cluster.nodes[-1].send_signal(signal.SIGSTOP)
+    cluster.nodes[0].send_signal(signal.SIGSTOP)
     return {
         "release_s": round(release_time, 1),
         "steady_utilization": steady_utilization,
-        "utilization_after_loss": await measure_utilization(cluster.nodes[:-1], _FAILOVER_SECONDS),
-        "memory_mib_per_node": get_memory_mib(get_supervisors(cluster)[:1]),
+        "utilization_after_loss": await measure_utilization(cluster.nodes[1:], _FAILOVER_SECONDS),
+        "memory_mib_per_node": get_memory_mib(get_supervisors(cluster)[-1:]),
     }
 
 

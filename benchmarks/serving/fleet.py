@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import multiprocessing
 import os
 from collections.abc import Sequence
@@ -14,7 +15,8 @@ _MAX_DEVICES_PER_PROCESS = 15_000  # Below an open-file limit of 20,000, with ro
 
 async def run_fleet(plan: LoadPlan, cores: Sequence[int]) -> LoadResult:
     """Divide the devices and the surge of `plan` among processes on `cores`, and merge their results."""
-    process_count = max(len(cores), -(-plan.device_count // _MAX_DEVICES_PER_PROCESS))
+    connection_count = 0 if plan.is_pooled else plan.device_count
+    process_count = max(len(cores), math.ceil(connection_count / _MAX_DEVICES_PER_PROCESS))
     parts = [
         dataclasses.replace(
             plan,

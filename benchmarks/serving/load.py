@@ -1,7 +1,7 @@
 """An open-loop load generator of protocol-only devices, which checks every response.
 
 A device uses the SDK's transport, backoff and gateway list, but keeps no pool and does not rank or train, so
-one core drives about 50,000. `splitrank simulate` runs whole devices and measures the feed as well.
+one core drives about 25,000. `splitrank simulate` runs whole devices and measures the feed as well.
 """
 
 import asyncio
@@ -39,6 +39,7 @@ from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, Refusal, Refu
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.simulation.checker.histogram import Histogram
+from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection
 
 MEAN_SESSION_SECONDS = 250.0  # With one upload a session: 12,000 uploads/s from 3 million devices.
 EMPTY_CACHE_FRACTION = 0.1
@@ -106,7 +107,6 @@ class _Fleet:
         self.clock = Clock()
         self.token_keys = load_token_keys(secret_files.token_keys)
         self.tls_context = create_tls_context(secret_files.ca_certificate)
-        self.idle_transports: defaultdict[str, list[Transport]] = defaultdict(list)
         self.cached_response: SyncResponse | None = None  # What a returning device has from its last session.
 
     def get_time(self) -> float:
@@ -153,7 +153,8 @@ class _Session:
     def __init__(self, fleet: _Fleet) -> None:
         self._fleet = fleet
         self._token = draw_token(fleet.token_keys, fleet.rng, fleet.plan.item_count)
-        self._transport = Transport(fleet.tls_context)
+        connection_type = PooledConnection if fleet.plan.is_pooled else HarnessConnection
+        self._transport = Transport(fleet.tls_context, create_connection=connection_type)
         self._gateways = GatewayList(fleet.plan.gateways, fleet.rng)
         self._schedule = Schedule(fleet.clock, fleet.rng)
         self._ignores_backoff = fleet.rng.random() < fleet.plan.ignore_backoff_fraction
@@ -224,6 +225,8 @@ class _Session:
         )
         schedule = Schedule(fleet.clock, fleet.rng)
         body, _ = await self._send_until_answered("upload", UPLOADS_PATH, request, fleet.get_time(), schedule)
+        if not body:
+            return
         response = decode_frame(body, UploadResponse)
         if response.upload_id != upload_id:
             raise WrongAnswerError("the acknowledgment names another upload")
@@ -245,21 +248,20 @@ class _Session:
                     failure_count=schedule.failure_count,
                 )
                 fleet.count_event(f"{kind}_attempt")
-                pool = fleet.idle_transports[request.gateways[0].url]
-                transport = (pool.pop() if pool else Transport()) if fleet.plan.is_pooled else self._transport
                 try:
-                    status, body, gateway = await transport.send(request)
+                    status, body, gateway = await self._transport.send(request)
                 except TransportError as error:
                     fleet.count_event("connection_failure")
                     retry_after_seconds = 0.0 if error.is_overload else None
                 else:
-                    if fleet.plan.is_pooled:
-                        fleet.idle_transports[gateway.url].append(transport)
                     if status == 200:
                         latency = fleet.get_time() - due_time
                         return body, gateway
                     refusal = msgspec.json.decode(body, type=Refusal)
                     fleet.count_event(f"refusal_{refusal.code}")
+                    if refusal.code is RefusalCode.STALE:  # The upload crossed a feature space change.
+                        latency = fleet.get_time() - due_time
+                        return b"", gateway
                     if refusal.code in PERMANENT_UPLOAD_REFUSALS:
                         raise WrongAnswerError(f"a valid {kind} was refused as {refusal.code}")
                     is_elsewhere = refusal.code is RefusalCode.RETRY_ELSEWHERE
