@@ -61,7 +61,7 @@ async def lose_disk(group, *, is_old, starts_together):
     await group.kill(2)
     await group.write_value("key")
     await group.kill(0, 1)
-    group.members[1].erase()
+    shutil.rmtree(directory)
     if is_old:
         directory.with_name("copy").rename(directory)
     await group.start(*([0, 1, 2] if starts_together else [1, 2]))

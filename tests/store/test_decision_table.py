@@ -16,7 +16,7 @@ from splitrank.store.decision_table import (
 from splitrank.store.raft_log import RaftLog
 
 EMPTY = MemberReport()
-WAIT, BOOTSTRAP, START, REBUILD, RESEED = Action
+WAIT, BOOTSTRAP, START, REBUILD, RESEED, STOP = Action
 
 
 def create_members(names):
@@ -114,6 +114,11 @@ CASES_WITHOUT_QUORUM = {
         ],
         [WAIT, WAIT, START],
         [WAIT, WAIT, START],
+    ),
+    "a removed member still runs": (
+        [create_report("A", 9, voters="AB"), create_report("B", 5), create_report("C", 7, is_running=True)],
+        [WAIT, WAIT, STOP],
+        [START, WAIT, WAIT],
     ),
     "disks of two clusters": (
         [create_report("A", 9, cluster_id=2), create_report("B", 5), create_report("C", 5)],

@@ -7,7 +7,10 @@ import shutil
 import pytest
 
 from splitrank.store.decision_table import OVERRIDE_COMMAND
+from splitrank.store.etcd_group import EtcdGroup
+from splitrank.store.etcd_process import EtcdProcess
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.reports import ReportClient
 from splitrank.store.status import override_waiting_members
 from splitrank.store.stores import open_stores
 from tests.support.etcd import EtcdCluster
@@ -75,6 +78,13 @@ def copy_disk(cluster, index):
     return restore_disk
 
 
+async def suspend_member(cluster, process):
+    """Write more than the sockets buffer, so that the member misses what follows."""
+    process.suspend()
+    for index in range(20):
+        await write_value(cluster, f"filler/{index}", bytes(1 << 19))
+
+
 def prepare_disk_loss(cluster, index, disk):
     return copy_disk(cluster, index) if disk == "old" else lambda: cluster.erase_disk(index)
 
@@ -125,9 +135,7 @@ async def test_group_waits_for_the_only_member_that_holds_a_write(cluster, disk)
 async def test_old_disk_does_not_form_a_quorum_with_a_running_member_that_is_behind(cluster):
     restore_disk = copy_disk(cluster, B)
     (paused_process,) = cluster.list_processes(C)
-    paused_process.suspend()
-    for index in range(20):  # More than the sockets buffer for the paused member.
-        await write_value(cluster, f"filler/{index}", bytes(1 << 19))
+    await suspend_member(cluster, paused_process)
     await write_value(cluster, "key")
     await cluster.kill(A, B)
     restore_disk()
@@ -182,6 +190,82 @@ async def test_last_copy_reseeds_the_group_with_writes_past_its_commit_index(tmp
         await write_value(cluster, "key")
         await cluster.kill(A, B)
         cluster.erase_disk(leader)
+        cluster.start(A, B, C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_interrupted_rebuild_does_not_let_an_old_disk_reseed_the_group(tmp_path, monkeypatch):
+    """A's old disk lists only A and B. B erased its own disk to rejoin, and C alone holds the write."""
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        restore_disk = copy_disk(cluster, A)
+        cluster.start(C)
+        await cluster.wait_until_healthy()
+        await cluster.kill(B)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        erased = asyncio.Event()
+
+        async def block_after_erase(group, name):
+            erased.set()
+            await asyncio.Future()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdGroup, "add_learner", block_after_erase)
+            cluster.start(B)
+            await erased.wait()
+            await cluster.kill(A, B, C)
+        restore_disk()
+        cluster.start(A, B)
+        await wait_for_state(cluster, A, "no answer from node-3")
+        cluster.start(C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_old_disk_does_not_form_a_quorum_with_a_running_member_that_was_removed(tmp_path, monkeypatch):
+    """C was removed while paused. With B's old disk, which lists it, it could elect a leader before A."""
+    fetch_reports = ReportClient.fetch_reports
+
+    async def fetch_reports_without_c(client, group_index, **options):
+        return {**await fetch_reports(client, group_index, **options), "node-3": None}
+
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        restore_disk = copy_disk(cluster, B)
+        (removed_process,) = cluster.list_processes(C)
+        await suspend_member(cluster, removed_process)
+        with monkeypatch.context() as patch:
+            patch.setattr(ReportClient, "fetch_reports", fetch_reports_without_c)
+            await wait_for_voter_count(cluster, 2)
+            await write_value(cluster, "key")
+            await cluster.kill(A, B)
+        restore_disk()
+        cluster.start(A, B)
+        await wait_until(lambda: cluster.list_processes(B))
+        assert not removed_process.is_running()
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_group_restarts_after_a_promotion_that_no_node_has_recorded(tmp_path, monkeypatch):
+    promote_learner, promoted = EtcdGroup.promote_learner, asyncio.Event()
+
+    async def block_after_promotion(group, member_id):
+        patch.setattr(EtcdProcess, "save_members", lambda *_: None)
+        await promote_learner(group, member_id)
+        promoted.set()
+        await asyncio.Future()
+
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        cluster.erase_disk(B)
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdGroup, "promote_learner", block_after_promotion)
+            cluster.start(A, B)
+            await promoted.wait()
+            await cluster.kill(A, B)
         cluster.start(A, B, C)
         await assert_on_every_member(cluster, "key")
 

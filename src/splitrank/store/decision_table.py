@@ -41,6 +41,7 @@ class Action(StrEnum):
     START = "start"  # Start from the local disk.
     REBUILD = "rebuild"  # Leave the group, erase the disk and join as a new member.
     RESEED = "reseed"  # Become the group's only member. The others then rebuild from this one.
+    STOP = "stop"  # Only for a running member.
 
 
 class Decision(NamedTuple):
@@ -108,6 +109,13 @@ def decide_without_quorum(
     ranking = [key for key in ranking if not _is_recorded_learner(answers, key)] or ranking
     members = next((answers[key].members for key in ranking if answers[key].members), ())
     voter_ids = {member.member_id for member in members if member.is_voter}
+    # A removed member that has not learned of its removal would vote for an old disk that still lists it.
+    member_ids = {member.member_id for member in members}
+    unlisted = [key for key in logs if answers[key].is_running and logs[key].member_id not in member_ids]
+    if members and unlisted and not accept_data_loss:
+        if name in unlisted:
+            return Decision(Action.STOP, "the most recent log does not list this member")
+        return _wait_for_override(f"{', '.join(unlisted)} must first stop a member that was removed")
     voters = [key for key in ranking if logs[key].member_id in voter_ids or not members]
     quorum_size = get_quorum_size(len(voter_ids) or len(reports))
     usable = [key for key in voters if answers[key].has_free_space and not answers[key].is_damaged]
@@ -132,6 +140,10 @@ def decide_without_quorum(
             return Decision(Action.START, "no member has a more recent log")
         if name == stopped[0] and len(usable) - len(stopped) < quorum_size:
             return Decision(Action.START, "the members with more recent logs are running and need this one")
+    # After a promotion that no node recorded, an odd number of voters needs one more for its quorum.
+    is_learner = name in logs and logs[name].member_id in member_ids - voter_ids
+    if is_learner and len(voter_ids) % 2 and len(usable) - len(stopped) >= quorum_size:
+        return Decision(Action.START, "this learner may have been promoted, and its vote is then needed")
     return Decision(Action.WAIT, "the members with more recent logs start first")
 
 

@@ -97,17 +97,27 @@ class EtcdProcess:
     def save_members(self, members: tuple[GroupMember, ...]) -> None:
         write_atomically(self._members_path, msgspec.json.encode(_MembersFile(STORE_FORMAT_VERSION, members)))
 
-    def erase(self) -> None:
-        """A crash leaves the whole directory or none of it."""
+    def erase_log(self, members: tuple[GroupMember, ...]) -> None:
+        """Record `members`, then erase etcd's files. A crash leaves all of those files or none.
+
+        Without the record, this node would look like a lost disk, and forget who may hold later writes.
+        """
+        self._create_directory()
+        self.save_members(members)
         erased_directory = self.directory.with_suffix(".erased")
         shutil.rmtree(erased_directory, ignore_errors=True)
-        if self.directory.exists():
-            self.directory.rename(erased_directory)
-            sync_directory(self.directory.parent)
+        if (self.directory / "member").exists():
+            (self.directory / "member").rename(erased_directory)
+            sync_directory(self.directory)
             shutil.rmtree(erased_directory)
 
+    def _create_directory(self) -> None:
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for directory in self.directory.parents[:3]:
+            sync_directory(directory)
+
     async def start(self, peer_urls: Mapping[str, str], new_group_token: str = "") -> None:
-        """Start serving. etcd reads the arguments only if the directory is empty."""
+        """Start serving. etcd reads the arguments only if it has no log."""
         address, listen_host = self._config.address, self._config.listen_host
         files = SecretFiles(self._config.secrets_directory)
         tls_flags = {
@@ -161,9 +171,7 @@ class EtcdProcess:
                 await self.stop()
 
     async def _spawn(self, flags: Mapping[str, object], working_directory: str | None = None) -> None:
-        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for directory in self.directory.parents[:3]:
-            sync_directory(directory)
+        self._create_directory()
         flags = {
             **_TUNING_FLAGS,
             **flags,

@@ -129,8 +129,9 @@ class _MemberSupervisor:
             for member in members:
                 if member.name == name:
                     await self._group.remove_member(member.member_id)
-            await asyncio.to_thread(self._process.erase)
-            self._members, self._exit_count = (), 0
+            other_members = tuple(member for member in members if member.name != name)
+            await asyncio.to_thread(self._process.erase_log, other_members)
+            self._members, self._exit_count = other_members, 0
         if action is Action.REBUILD:
             peer_urls = await self._group.add_learner(name)
         elif action is Action.RESEED:
@@ -210,7 +211,7 @@ class _MemberSupervisor:
             is_token_outdated = action is Action.BOOTSTRAP and self._bootstrap_token != _get_group_token(
                 reports
             )
-            is_stuck = action is Action.RESEED or is_token_outdated
+            is_stuck = action in (Action.RESEED, Action.STOP) or is_token_outdated
         return None if is_stuck else _MONITOR_INTERVAL_SECONDS
 
     async def _follow_membership(self) -> float | None:
