@@ -11,7 +11,7 @@ and no upload queue, and those decide what the server sees in a failure.
 | Option | Cost | What it would miss |
 |---|---|---|
 | A full `Device` for every session | About 2 ms for each viewport, so 0.75 ms a second for each device | Nothing |
-| The SDK's `ProtocolClient` and transport, without the re-ranker | About 0.3 ms a second for each device | Ranking, which the server cannot observe |
+| The SDK's `ProtocolClient` and transport, without the re-ranker | About 0.07 ms a second for each device | Ranking, which the server cannot observe |
 | A hand-written client | Not built | Every bug in the SDK's retry, hedging and storage logic |
 
 The second was chosen for all but a sample of sessions. A profile of one process (6,000 devices, 2% full clients,
@@ -26,15 +26,15 @@ The second was chosen for all but a sample of sessions. A profile of one process
 | 3% | The streaming checker |
 
 Handshakes and sockets are the floor for any client with its own verified connection, and nothing else exceeds 10%.
-The first estimate, 0.6 ms for a sync and 3 ms for a session, was too low by 40%; the process count now assumes
-1 ms and 5 ms.
+The first estimate, 0.6 ms for a sync and 3 ms for a session, predicted 0.2 cores for this process, which used
+0.53; the process count now assumes 1 ms and 5 ms, and aims at a load of 0.4.
 
 ## Starting in a steady state
 
 Starting every initial session at once is a storm of handshakes that no steady state contains.
 
 1. **Spread over one sync interval.** That is still four times the steady handshake rate, because a mean session
-   lasts four intervals. On virtual machines it overloaded servers that could carry the steady load.
+   lasts four intervals. A gateway load test on virtual machines collapsed under such a start.
 2. **Spread over one mean session, with no arrivals and no session ends until then.** Handshakes come at exactly the
    steady rate, and the run is in its steady state when the ramp ends. This is what a long warm-up now does.
 
