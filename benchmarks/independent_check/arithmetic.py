@@ -11,10 +11,10 @@ import numpy as np
 
 from benchmarks.independent_check.wire import get_device_id
 
-WEIGHT_COUNT = 160
+WEIGHT_COUNT = 162
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
-_VECTOR_INDEXES = [8, 18, 19, 20, 30, 31]
+_VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
 _MODEL_PAGE = Path(__file__).parents[2] / "docs" / "model.md"
 
 

@@ -99,7 +99,7 @@ class Phone:
                         bool(tiles) and all(tile.is_reranked for tile in tiles),
                         tiles[0].feature_space if tiles else b"",
                         [
-                            wire.Item(tile.item_number, tile.item.tobytes()[11:23], tile.item_id)
+                            wire.Item(tile.item_number, tile.item["vector"].tobytes(), tile.item_id)
                             for tile in tiles
                         ],
                     )

@@ -120,10 +120,9 @@ def check_weights(evidence):
             deltas = [
                 each for each in uploads if not each.kind and each.base_version >= manifest.min_base_version
             ]
-            expected = compute_weights(manifest, evidence.manifests, deltas)
-            if (_count_uploads(uploads), expected) == (
-                tallies,
-                (manifest.model.weights, manifest.optimizer_state),
+            published = manifest.model.weights, manifest.optimizer_state
+            if _count_uploads(uploads) == tallies and published == compute_weights(
+                manifest, evidence.manifests, deltas
             ):
                 undecided.difference_update(extra)
                 break

@@ -81,7 +81,7 @@ def decode_items(response, groups):
         )
         for index in range(count):
             record = records[index::count]
-            items.append(Item(int.from_bytes(record[:4], "little"), record[11:23], fields[index].decode()))
+            items.append(Item(int.from_bytes(record[:4], "little"), record[12:24], fields[index].decode()))
         groups = groups[end:]
     if groups:
         raise ValueError(f"{len(groups)} bytes follow the last group")

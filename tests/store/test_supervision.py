@@ -270,6 +270,22 @@ async def test_group_restarts_after_a_promotion_that_no_node_has_recorded(tmp_pa
         await assert_on_every_member(cluster, "key")
 
 
+async def test_voter_restarts_while_a_learner_still_names_it_as_the_leader(cluster, monkeypatch):
+    async def skip_promotion(group, member_id):
+        await asyncio.sleep(0.1)
+
+    await cluster.kill(C)
+    cluster.erase_disk(C)
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdGroup, "promote_learner", skip_promotion)
+        cluster.start(C)
+        await wait_for_state(cluster, C, "learner")
+        await write_value(cluster, "key")
+        await cluster.kill(leader := await cluster.find_leader())
+    cluster.start(leader)
+    await assert_on_every_member(cluster, "key")
+
+
 async def test_override_recovers_from_one_running_node_and_acknowledges_nothing_on_one_copy(cluster):
     await write_value(cluster, "key")
     assert await cluster.stores.control.get_value("key")  # Node A's member has applied it.

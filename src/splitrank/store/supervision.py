@@ -63,7 +63,7 @@ class _MemberSupervisor:
         self._state = "starting"
         self._is_admitted = self._has_leader = self._is_leader = False
         self._exit_count = self._member_id = 0
-        self._retry_time = self._override_deadline = self._leader_time = 0.0
+        self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
         self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
         self._absence_counts: Counter[int] = Counter()
 
@@ -188,12 +188,15 @@ class _MemberSupervisor:
             self._has_leader = self._is_leader = False
         else:
             self._member_id = status.header.member_id
-            self._has_leader, self._is_leader = bool(status.leader), status.leader == self._member_id
+            # A learner has no election timeout, so it names its last leader even when that one is gone.
+            is_outdated = status.isLearner and time.monotonic() - self._listed_time > _ELECTION_SECONDS
+            self._has_leader = bool(status.leader) and not is_outdated
+            self._is_leader = status.leader == self._member_id
         if self._has_leader:
             self._leader_time, self._override_deadline = time.monotonic(), 0.0
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
-        if self._state in ("leader", "follower"):
+        if self._state in ("leader", "follower", "learner"):
             self._set_state("running without a quorum", logging.WARNING)
         return _RETRY_INTERVAL_SECONDS
 
@@ -219,6 +222,7 @@ class _MemberSupervisor:
         own_entry = next((member for member in members if member.name == self._config.name), None)
         if own_entry is None or own_entry.member_id != self._member_id:
             return _RETRY_INTERVAL_SECONDS
+        self._listed_time = time.monotonic()
         if members != self._members:
             await asyncio.to_thread(self._process.save_members, members)
             self._members = members
