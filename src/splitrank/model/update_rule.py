@@ -36,8 +36,8 @@ def create_update_rule(buffer_size: int) -> UpdateRule:
     """Return the default rule. An upload has the same effect in any buffer of up to 1,000 uploads."""
     size_factor = min(buffer_size / 1000, 1.0)
     return UpdateRule(
-        learning_rate=2.0 * size_factor,
-        weight_decay=0.004 * size_factor,
+        learning_rate=5.0 * size_factor,
+        weight_decay=0.005 * size_factor,
         buffer_size=buffer_size,
         annealing_rate=0.05 * size_factor,
         max_step_divisor=4.0,

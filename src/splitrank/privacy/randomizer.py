@@ -13,7 +13,7 @@ from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import Mechanism, PrivacyParameters
 
-DEFAULT_PRIVACY = PrivacyParameters(mechanism=Mechanism.CODEBOOK, epsilon=4.0, clip_norm=0.5)
+DEFAULT_PRIVACY = PrivacyParameters(mechanism=Mechanism.CODEBOOK, epsilon=4.0, clip_norm=0.25)
 MIN_EPSILON = 0.1
 MAX_EPSILON = 16.0
 

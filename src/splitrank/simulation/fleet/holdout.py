@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -24,6 +25,7 @@ from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSessi
 
 FIRST_HELD_OUT_USER = 1 << 50
 _VIEWPORT_COUNT = 30
+_MAX_DISPLAYED_FRACTION = 0.25
 _SLATE_COUNT = 2
 _FETCH_TIMEOUT_SECONDS = 60.0
 _MIN_SITUATION_STRIDE = 5
@@ -52,7 +54,9 @@ def _scroll_session(
     """Yield each viewport's summed tap probability, and the history and the availability after it."""
     history, is_available = History(), np.ones(len(item_indexes), np.bool_)
     categories: list[int] = []
-    for _ in range(_VIEWPORT_COUNT):
+    # A session that displays its whole pool collects the same taps in any order.
+    tile_limit = _MAX_DISPLAYED_FRACTION * len(item_indexes)
+    for _ in range(min(_VIEWPORT_COUNT, math.ceil(tile_limit / VIEWPORT_TILE_COUNT))):
         scores = score_candidates(weights, candidates, history)
         selected = select_tiles(scores, candidates, is_available, categories, VIEWPORT_TILE_COUNT)
         is_available[selected] = False
@@ -68,8 +72,22 @@ def _scroll_session(
         yield sum(reaction.tap_probability for reaction in reactions), history, is_available
 
 
-async def evaluate_versions(
+async def fetch_held_out_caches(context: PartContext, *, is_late_cohort: bool) -> dict[int, Cache]:
+    """Return the pools of this part's held-out users, by number.
+
+    Call it before any training. Later slates carry the model's learned priors in their items and server
+    scores, which would credit the initial version with what its successors learned.
+    """
+    numbers = range(context.part_index, context.plan.holdout_session_count, context.plan.part_count)
+    return {
+        number: await fetch_cache(context, FIRST_HELD_OUT_USER + number, is_late_cohort=is_late_cohort)
+        for number in numbers
+    }
+
+
+def evaluate_versions(
     context: PartContext,
+    caches: Mapping[int, Cache],
     weights: Mapping[int, Weights],
     session_versions: Sequence[int],
     *,
@@ -80,12 +98,11 @@ async def evaluate_versions(
     Each of `session_versions` ranks whole sessions. That is unbiased, but two similar versions diverge by
     chance, so every version also ranks the same situations, sampled from the first's and the last's.
     """
-    plan, statistics = context.plan, context.statistics
+    statistics = context.statistics
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
     stride = min(max(_MIN_SITUATION_STRIDE, len(weights) // 10), _VIEWPORT_COUNT // 2)
-    for number in range(context.part_index, plan.holdout_session_count, plan.part_count):
+    for number, cache in caches.items():
         user_index = FIRST_HELD_OUT_USER + number
-        cache = await fetch_cache(context, user_index, is_late_cohort=is_late_cohort)
         candidates = build_candidate_list(cache).candidates
         item_indexes = context.catalog.get_item_indexes(candidates.items["item_number"], cache)
         bias_indexes = compute_bias_indexes(candidates)

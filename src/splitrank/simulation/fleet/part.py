@@ -10,6 +10,7 @@ from typing import Self
 import msgspec
 import psutil
 
+from splitrank.device.cache import Cache
 from splitrank.model.weights import Weights
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
@@ -19,7 +20,12 @@ from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import run_flood
 from splitrank.simulation.fleet.events import DeviceEvent
-from splitrank.simulation.fleet.holdout import FIRST_HELD_OUT_USER, evaluate_versions, fetch_cache
+from splitrank.simulation.fleet.holdout import (
+    FIRST_HELD_OUT_USER,
+    evaluate_versions,
+    fetch_cache,
+    fetch_held_out_caches,
+)
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.fleet.population import Population
 from splitrank.simulation.fleet.statistics import FleetStatistics
@@ -43,6 +49,7 @@ class FleetPart:
         self._population = Population(self._context)
         self._gateway_urls = [gateway.url for gateway in plan.gateways]
         self._summary = b""
+        self._held_out_caches: dict[bool, dict[int, Cache]] = {}  # By membership of the late cohort.
 
     @classmethod
     async def create(cls, plan: FleetPlan, part_index: int) -> Self:
@@ -53,6 +60,10 @@ class FleetPart:
         for number in range(_INITIAL_CACHE_COUNT):
             user_index = 2 * FIRST_HELD_OUT_USER + context.part_index * _INITIAL_CACHE_COUNT + number
             context.recent_caches.append(await fetch_cache(context, user_index))
+        for is_late_cohort in {False, context.workload.connectivity.late_upload_fraction > 0}:
+            self._held_out_caches[is_late_cohort] = await fetch_held_out_caches(
+                context, is_late_cohort=is_late_cohort
+            )
 
     async def run_traffic(self, settings: RunSettings) -> None:
         """Run the warm-up, the measured interval and the devices' share of the drain."""
@@ -134,9 +145,8 @@ class FleetPart:
         )
 
     async def evaluate_models(self, weights: Mapping[int, Weights], session_versions: Sequence[int]) -> None:
-        await evaluate_versions(self._context, weights, session_versions, is_late_cohort=False)
-        if self._context.workload.connectivity.late_upload_fraction:
-            await evaluate_versions(self._context, weights, session_versions, is_late_cohort=True)
+        for is_late_cohort, caches in self._held_out_caches.items():
+            evaluate_versions(self._context, caches, weights, session_versions, is_late_cohort=is_late_cohort)
 
     async def get_result(self) -> PartResult:
         context = self._context
