@@ -179,7 +179,8 @@ class Installation:
         if is_full:
             session.scroller = Scroller(self, app, now)
 
-    def end_session(self) -> None:
+    def end_session(self, *, is_cut_short: bool = False) -> None:
+        """A session that the drain cuts short does not train, or all devices would upload at once."""
         session, app, context = self.session, self.app, self._context
         if session is None or app is None:
             return
@@ -192,9 +193,11 @@ class Installation:
         if session.empty_cache_time and time.time() - session.empty_cache_time > _NEVER_SERVED_SECONDS:
             context.statistics.add_sample("first_slate_seconds", math.inf)
         self._record(Transition.SESSION_END)
-        app.end_session(is_inverted=self.is_inverted)
-        self.needs_upload = bool(app.client.uploader.queue.queued)
-        self._stop_app_when_idle(app)
+        if is_cut_short:
+            self._stop_app()
+        else:
+            app.end_session(is_inverted=self.is_inverted)
+            self._stop_app_when_idle(app)
         self._on_session_end(self)
 
     def queue_earlier_upload(self) -> None:
@@ -217,12 +220,12 @@ class Installation:
 
     def begin_drain(self) -> None:
         self.set_offline(_TUNNEL, False)
-        self.end_session()
+        self.end_session(is_cut_short=True)
         self.send_queued_uploads()
 
     def shut_down(self) -> None:
         """Stop for good: timers that are still pending then have no effect."""
-        self.end_session()
+        self.end_session(is_cut_short=True)
         self._stop_app()
         self.needs_upload = False
 
