@@ -39,6 +39,7 @@ MAX_ADOPTION_P99_SECONDS = 120
 SYNC_KINDS = ("sync", "first_sync")
 _START_DELAY_SECONDS = 10
 _WINDOW_SECONDS = 10
+_SETTLING_SECONDS = 8  # The ramp opens connections several times faster than the steady state.
 _LOSS_DELAY_SECONDS = 5
 _FAILOVER_SECONDS = 60  # In one sync interval, the lost node's devices reconnect to the others.
 
@@ -66,7 +67,7 @@ async def measure_utilization(nodes: list[LocalNode], seconds: float) -> float:
 
 async def release_and_lose_node(cluster: LocalCluster, plan: LoadPlan, cores: list[int]) -> dict[str, float]:
     """Run the timeline, and return its times and the servers' resource use."""
-    await asyncio.sleep(plan.start_time + plan.ramp_end - time.time())
+    await asyncio.sleep(plan.start_time + plan.ramp_end + _SETTLING_SECONDS - time.time())
     steady_utilization = await measure_utilization(cluster.nodes, _WINDOW_SECONDS)
     command = ["chrt", "--idle", 0, Path(sys.executable).with_name("splitrank"), "catalog", "reencode"]
     process = await asyncio.create_subprocess_exec(
@@ -138,7 +139,7 @@ async def main() -> int:
             start_time=time.time() + _START_DELAY_SECONDS,
             end=arguments.ramp_seconds + arguments.seconds,
             device_count=device_count,
-            ramp_end=arguments.ramp_seconds,
+            ramp_end=arguments.ramp_seconds - _SETTLING_SECONDS,
             is_pooled=arguments.pooled,
         )
         result, timeline = await asyncio.gather(
