@@ -184,6 +184,23 @@ async def test_silent_kept_alive_connection_is_hedged(start_server):
     assert first.connection_count == 1
 
 
+async def test_response_that_beats_the_early_connect_causes_no_second_request(start_server):
+    first, second = await start_server(), await start_server()
+    first.is_answering.clear()
+
+    class DistantConnection(Connection):
+        async def connect(self):
+            if second.address.url.endswith(self.endpoint.authority):
+                first.is_answering.set()
+                await asyncio.Future()
+            await super().connect()
+
+    transport = Transport(config=HEDGING, create_connection=DistantConnection)
+    transport.round_trip_seconds = 0.1
+    assert (await transport.send(create_request(first.address, second.address))).gateway == first.address
+    assert (len(first.requests), second.requests) == (1, [])
+
+
 async def test_silent_gateway_is_hedged_slowly_after_a_late_response(start_server):
     silent, healthy = await start_server(), await start_server()
     silent.is_answering.clear()

@@ -16,6 +16,7 @@ from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
 _MAX_ATTEMPT_COUNT = 3
 _ROUND_TRIP_FACTOR = 1.2
+_MAX_CONNECT_LEAD_FRACTION = 0.8  # Of the time by which a step may exceed the round trip.
 
 
 class TransportError(SplitRankError):
@@ -48,6 +49,12 @@ class _Attempt:
     connection: Connection
     stage: _Stage
     is_late: bool = False
+
+    def is_waiting_in(self, stage: _Stage) -> bool:
+        return self.stage is stage and not (stage is _Stage.SENT and self.connection.has_response_started)
+
+    def mark_if_late(self, stage: _Stage) -> None:
+        self.is_late |= self.is_waiting_in(stage)
 
 
 @cache
@@ -183,17 +190,25 @@ class _Race:
     def _restart_timer(self, attempt: _Attempt) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        config = self._transport.config
-        delay_seconds = _ROUND_TRIP_FACTOR * self._transport.round_trip_seconds + config.hedge_margin_seconds
+        config, round_trip_seconds = self._transport.config, self._transport.round_trip_seconds
+        delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + config.hedge_margin_seconds
+        # A hedge spends its first round trip on a TCP connect, which costs a gateway little. So it can start
+        # that much before the step is late, and still cause no handshake if the step is on time.
+        lead_seconds = min(
+            round_trip_seconds, _MAX_CONNECT_LEAD_FRACTION * (delay_seconds - round_trip_seconds)
+        )
         if attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH:
             delay_seconds += config.acknowledgment_seconds
-        self._timer = self._loop.call_later(delay_seconds, self._handle_late_step, attempt)
+        self._timer = self._loop.call_later(
+            delay_seconds - lead_seconds, self._hedge_step, attempt, lead_seconds
+        )
 
-    def _handle_late_step(self, attempt: _Attempt) -> None:
+    def _hedge_step(self, attempt: _Attempt, lead_seconds: float) -> None:
         is_connecting = attempt.stage is _Stage.CONNECTING
-        if attempt.stage is _Stage.SENT and attempt.connection.has_response_started:
+        if not attempt.is_waiting_in(attempt.stage):
             return
-        attempt.is_late |= not is_connecting
+        if not is_connecting:
+            self._loop.call_later(lead_seconds, attempt.mark_if_late, attempt.stage)
         can_hedge = self._has_untried_gateway() if is_connecting else not self._request.is_after_backoff
         is_repeat = self._is_connect_hedged if is_connecting else self.is_hedged
         if (
