@@ -38,4 +38,18 @@ expose it uniformly. It was not built.
 - **No session resumption.** The transport had it, until the server measured a resumed TLS 1.3 handshake at the cost of a full one
   (339 against 335 µs) and stopped issuing tickets.
 
-The floor is the 40 ms margin plus one new connection. A smaller margin would hedge ordinary jitter, at a handshake each.
+## Starting the connect early
+
+On separate machines, a silent loss raised per-second slate p99 from 22 to 30 ms to 90 to 110 ms for a whole sync interval, since
+each device of the lost machine pays the margin once. A smaller margin would hedge ordinary jitter, at a handshake each. But a hedge
+spends its first round trip on a TCP connect, which a gateway does not even accept until data arrives. So the connect now starts up to
+a round trip before the step is late, and a response that arrives in time cancels it before any handshake.
+
+`workloads/machine-loss.toml` shortened to 40 s, 60 ms median round trip, alternating runs on a shared host:
+
+| | Slate p99 of the run, ms | Slate recovery, s | Load average |
+|---|---|---|---|
+| Connect when late | 86, 83, 115 | not within the run, three times | 31, 37, 26 |
+| Connect early | 42, 59, 116 | 0, 0, 12 | 23, 27, 55 |
+
+On loopback, with no round trip to hide it in, the floor is still the 40 ms margin plus one new connection.
