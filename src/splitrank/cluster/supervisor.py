@@ -47,7 +47,7 @@ async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
     metrics_directory = config.data_directory / "metrics"
     shutil.rmtree(metrics_directory, ignore_errors=True)
     metrics_directory.mkdir()
-    worker_count = config.gateway.worker_count or len(get_available_cores())
+    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
     async with asyncio.TaskGroup() as group:
         for role in [Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
             group.create_task(_supervise_child(role, config_path, metrics_directory))
@@ -56,7 +56,7 @@ async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
 async def run_node(config: NodeConfig, config_path: Path) -> None:
     """Run until cancelled. etcd stops last, so that draining gateways can finish their uploads."""
     load_token_keys(SecretFiles(config.secrets_directory).token_keys)
-    raise_open_file_limit()
+    raise_open_file_limit()  # Inherited by etcd and the other children.
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with (config.data_directory / "lock").open("w") as lock_file:
         try:

@@ -1,0 +1,19 @@
+import pytest
+
+from splitrank.config.gateway import GatewayConfig
+
+
+@pytest.mark.parametrize(
+    ("settings", "open_file_limit", "expected_count"),
+    [
+        ({}, 1 << 20, 4),
+        ({}, 20_000, 12),
+        ({}, 1024, 12),
+        ({"load_balancer_url": "https://feed.example.com"}, 1024, 4),
+        ({"worker_count": 5}, 1024, 5),
+    ],
+)
+def test_default_worker_count_compensates_for_a_low_open_file_limit(
+    settings, open_file_limit, expected_count
+):
+    assert GatewayConfig(**settings).get_worker_count(4, open_file_limit) == expected_count
