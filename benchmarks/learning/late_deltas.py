@@ -20,6 +20,7 @@ from benchmarks.alternatives.staleness_rules import (
 )
 from benchmarks.feed.shop import Shop
 from benchmarks.learning.population import (
+    FINAL_VERSION_COUNT,
     Cohort,
     compute_worst_regression,
     create_federation,
@@ -33,7 +34,6 @@ from splitrank.simulation.shop.shoppers import PreferenceModel
 
 LATE_INTEREST_SKEW = 0.5
 DRIFT_FRACTION = 0.5
-FINAL_VERSION_COUNT = 10  # The gain is the mean over these.
 RULES = {
     "weighted by lag": Federation,
     "blind delta averaging": BlindDeltaAveraging,
@@ -123,4 +123,4 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    run_seeds(__doc__, run_shop, version_count=100)
+    run_seeds(__doc__, run_shop, version_count=60)

@@ -23,6 +23,7 @@ from splitrank.protocol.versions import PrivacyParameters
 from splitrank.simulation.replay.federation import Federation
 
 BUFFER_SIZE = AggregationConfig().buffer_size
+FINAL_VERSION_COUNT = 10
 _HELD_OUT_FRACTION = 0.3
 _WARM_UP_VERSION_COUNT = 5
 
@@ -38,6 +39,12 @@ class Cohort:
 
     def measure_lift(self, weights: Weights) -> float:
         return self.meter.measure_quality(weights) / self.initial_quality
+
+    def measure_final_lift(self, federation: Federation) -> float:
+        """Return the mean lift of the last FINAL_VERSION_COUNT versions."""
+        return np.mean(
+            list(map(self.measure_lift, list(federation.weights_by_version.values())[-FINAL_VERSION_COUNT:]))
+        )
 
     def upload_session(self, federation: Federation, lag: int = 0) -> None:
         """Train a random session on the version `lag` before the latest, and upload its delta."""
@@ -103,7 +110,7 @@ def run_seeds(
 ) -> None:
     """Parse the command line, and call `run` for each seed in its own process."""
     parser = create_parser(description)
-    parser.set_defaults(users=2000, versions=version_count)
+    parser.set_defaults(items=200_000, users=700, versions=version_count)
     arguments = parser.parse_args()
     with multiprocessing.Pool(len(arguments.seeds)) as pool:
         pool.starmap(_run_seed, [(run, arguments, seed) for seed in arguments.seeds])
