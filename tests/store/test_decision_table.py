@@ -96,6 +96,11 @@ CASES_WITHOUT_QUORUM = {
         [START, WAIT, START],
     ),
     "two empty": ([create_report("A", 9), EMPTY, EMPTY], [WAIT] * 3, [RESEED, WAIT, WAIT]),
+    "one empty, and one left for a rebuild that the survivor has not recorded": (
+        [create_report("A", 9), MemberReport(members=create_members("AC")), EMPTY],
+        [RESEED, WAIT, WAIT],
+        [RESEED, WAIT, WAIT],
+    ),
     "one of two voters empty": (
         [create_report("A", 9, voters="AB"), EMPTY, create_report("C", 5)],
         [RESEED, WAIT, WAIT],

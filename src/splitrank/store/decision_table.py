@@ -106,7 +106,7 @@ def decide_without_quorum(
 
     # The sort is stable, so every node breaks ties in the same way.
     ranking = sorted(sorted(logs), key=lambda node_name: logs[node_name].position, reverse=True)
-    ranking = [key for key in ranking if not _is_recorded_learner(answers, key)] or ranking
+    ranking = [key for key in ranking if not _is_rebuilding(answers, key)] or ranking
     members = next((answers[key].members for key in ranking if answers[key].members), ())
     voter_ids = {member.member_id for member in members if member.is_voter}
     # A removed member that has not learned of its removal would vote for an old disk that still lists it.
@@ -122,7 +122,10 @@ def decide_without_quorum(
     if not usable:
         return Decision(Action.WAIT, "no member can start; see etcd's messages in each node's log")
     if not accept_data_loss:
-        if (len(voter_ids) or len(reports)) - len(voters) >= quorum_size:
+        # A node that has left the group to be rebuilt did so only after the others held its writes.
+        departed_count = sum(_has_departed(answers, member) for member in members)
+        voter_count = (len(voter_ids) or len(reports)) - departed_count
+        if voter_count - len(voters) >= get_quorum_size(voter_count):
             return _wait_for_override("a majority of the members lost their disks")
         if logs[usable[0]].position < logs[ranking[0]].position:
             return _wait_for_override(f"{ranking[0]} has the most recent log but cannot start")
@@ -147,13 +150,16 @@ def decide_without_quorum(
     return Decision(Action.WAIT, "the members with more recent logs start first")
 
 
-def _find_own_entry(answers: Mapping[str, MemberReport], name: str) -> GroupMember | None:
-    return next((member for member in answers[name].members if member.name == name), None)
-
-
 def _is_recorded_voter(answers: Mapping[str, MemberReport], name: str) -> bool:
-    return (entry := _find_own_entry(answers, name)) is not None and entry.is_voter
+    return any(member.name == name and member.is_voter for member in answers[name].members)
 
 
-def _is_recorded_learner(answers: Mapping[str, MemberReport], name: str) -> bool:
-    return (entry := _find_own_entry(answers, name)) is not None and not entry.is_voter
+def _is_rebuilding(answers: Mapping[str, MemberReport], name: str) -> bool:
+    return name in answers and bool(answers[name].members) and not _is_recorded_voter(answers, name)
+
+
+def _has_departed(answers: Mapping[str, MemberReport], member: GroupMember) -> bool:
+    """Return whether the node of the voter `member` has since begun a rebuild."""
+    if not member.is_voter or not _is_rebuilding(answers, member.name):
+        return False
+    return (log := answers[member.name].log) is None or log.member_id != member.member_id
