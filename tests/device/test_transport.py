@@ -209,6 +209,34 @@ async def test_silent_gateway_is_hedged_slowly_after_a_late_response(start_serve
     assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
 
 
+@pytest.mark.parametrize("is_after_backoff", [False, True])
+async def test_lost_request_is_repeated_although_the_other_gateways_are_silent(
+    start_server, is_after_backoff
+):
+    server = await start_server()
+    lost_requests = []
+
+    class LossyConnection(Connection):
+        async def connect(self):
+            if not server.address.url.endswith(self.endpoint.authority):
+                await asyncio.Future()
+            await asyncio.sleep(0.02)  # Late, so the first connect to a silent gateway is cancelled.
+            await super().connect()
+
+        async def exchange(self, request):
+            if not lost_requests:
+                lost_requests.append(request)
+                await asyncio.Future()
+            return await super().exchange(request)
+
+    config = TransportConfig(timeout_seconds=20, hedge_margin_seconds=0.001, slow_hedge_seconds=0.2)
+    request = dataclasses.replace(
+        create_request(server.address, *GATEWAYS[:2]), is_after_backoff=is_after_backoff
+    )
+    response = await Transport(config=config, create_connection=LossyConnection).send(request)
+    assert response.gateway == server.address
+
+
 async def test_hedging_stops_when_every_gateway_is_slow(start_server):
     servers = [await start_server(), await start_server()]
     for server in servers:

@@ -133,8 +133,9 @@ def encode_cache_changes(previous: Cache, cache: Cache) -> dict[str, bytes | Non
     changes: dict[str, bytes | None] = {_CACHE_KEY: encode_frame(record)}
     if cache.model is not None and cache.model is not previous.model:
         changes[_MODEL_KEY] = encode_frame(cache.model)
-    if cache.slate_counter != previous.slate_counter:
-        changes[_get_slate_key(cache.slate_counter)] = cache.slates[0].body
+    for slate in cache.slates:
+        if slate.sequence > previous.slate_counter:
+            changes[_get_slate_key(slate.sequence)] = slate.body
     return changes
 
 

@@ -209,7 +209,7 @@ class _Race:
             return
         if not is_connecting:
             self._loop.call_later(lead_seconds, attempt.mark_if_late, attempt.stage)
-        can_hedge = self._has_untried_gateway() if is_connecting else not self._request.is_after_backoff
+        can_hedge = not is_connecting or self._has_untried_gateway()
         is_repeat = self._is_connect_hedged if is_connecting else self.is_hedged
         if (
             can_hedge
@@ -219,10 +219,16 @@ class _Race:
             self._is_connect_hedged |= is_connecting
             self.is_hedged |= not is_connecting
             self._start_attempt()
-        elif can_hedge and self._attempt_count < _MAX_ATTEMPT_COUNT:
-            self._timer = self._loop.call_later(
-                self._transport.config.slow_hedge_seconds, self._start_attempt
-            )
+        else:
+            self._timer = self._loop.call_later(self._transport.config.slow_hedge_seconds, self._hedge_slowly)
+
+    def _hedge_slowly(self) -> None:
+        """At the limit of open attempts, a silent connect gives way; a sent request may yet be answered."""
+        connecting = [attempt for attempt in self._tasks if attempt.stage is _Stage.CONNECTING]
+        if len(self._tasks) >= _MAX_ATTEMPT_COUNT and connecting:
+            self._cancel_attempt(connecting[0])
+        if len(self._tasks) < _MAX_ATTEMPT_COUNT:
+            self._start_attempt()
 
     async def _run_attempt(self, attempt: _Attempt) -> None:
         try:

@@ -51,13 +51,13 @@ class SimulatedStorage(MemoryStorage):
         super().commit(changes)
         self.count_operation()
 
-    def set_cache(self, cache: Cache | None) -> None:
-        """Keep only the upload state, and the model and newest slate of `cache`."""
+    def set_cache(self, cache: Cache, slate_count: int) -> None:
+        """Keep only the upload state, and the model and the newest `slate_count` slates of `cache`."""
         self.records = {
             key: value for key, value in self.records.items() if key in (*_NEW_RECORDS, UPLOADS_KEY)
         }
-        if cache is not None and cache.slates:
-            super().commit(encode_cache_changes(_EMPTY_CACHE, replace(cache, slates=cache.slates[:1])))
+        if slates := cache.slates[:slate_count]:
+            super().commit(encode_cache_changes(_EMPTY_CACHE, replace(cache, slates=slates)))
 
 
 class SampledTrainer:
@@ -131,9 +131,9 @@ class App(DeviceRecorder):
             self.client.end_session(SampledTrainer(self._context, -1.0 if is_inverted else 1.0))
 
     def _time_install(self, cache: Cache) -> None:
-        start_time = time.time()
+        start_time, start_cpu_seconds = time.time(), time.thread_time()
         self._install_pool(cache)
-        self.install_interval = (start_time, time.time() - start_time)
+        self.install_interval = (start_time, time.thread_time() - start_cpu_seconds)
 
     def record_rankings(self) -> None:
         """Pass rankings to the checker, which would otherwise count toward the re-rank time."""

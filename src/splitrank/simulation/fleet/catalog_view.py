@@ -42,6 +42,17 @@ class CatalogView:
         self._inserted_count += notice.inserted_count
         self._inserted_count -= sum(index >= self.inventory.listed_count for index in notice.removed_indexes)
 
+    def list_popular_items(self, position: int, count: int) -> tuple[list[int], int]:
+        """Return `count` unremoved items of the popularity order from `position`, and the next position."""
+        order = self.inventory.popularity_order
+        indexes: list[int] = []
+        end_position = position + len(order)
+        while len(indexes) < count and position < end_position:
+            if (index := int(order[position % len(order)])) not in self.removal_times:
+                indexes.append(index)
+            position += 1
+        return indexes, position
+
     def get_superseded_time(self, revision: int) -> float:
         """Return when the catalog moved past `revision`; infinity if it has not."""
         position = bisect.bisect_right(self._notices, revision, key=lambda each: each.revision)

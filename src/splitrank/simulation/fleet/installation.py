@@ -122,7 +122,7 @@ class Installation:
         if app is not None:
             self.needs_upload = bool(app.client.uploader.queue.queued)
             if app.device is None and not self.storage.is_killed:
-                self.storage.set_cache(app.client.cache)  # An idle light client keeps one slate.
+                self.storage.set_cache(app.client.cache, 1)  # Saves memory; a light client shows no tile.
             app.close()
         self.storage.is_killed = False
 
@@ -138,11 +138,13 @@ class Installation:
         if self._idle_task is None:
             self._idle_task = self._context.start_task(wait_and_stop())
 
-    def _provide_cache(self) -> None:
-        """Give a device that is new to the run the cache of an earlier session."""
+    def _provide_cache(self, *, is_full: bool) -> None:
+        """Give a device that is new to the run the cache of an earlier session: if full, a whole pool."""
         if not self.has_cache:
             caches = self._context.recent_caches
-            self.storage.set_cache(caches[self.link.rng.randrange(len(caches))])
+            slate_count = max(len(cache.slates) for cache in caches) if is_full else 1
+            cache = self.link.rng.choice([cache for cache in caches if len(cache.slates) >= slate_count])
+            self.storage.set_cache(cache, slate_count)
             self.has_cache = True
 
     def start_session(self, end_time: float, *, is_full: bool, skipped_seconds: float | None = None) -> None:
@@ -156,11 +158,11 @@ class Installation:
         session.skipped_seconds = skipped_seconds or 0.0
         empty_cache_fraction = workload.population.empty_cache_fraction * (skipped_seconds is None)
         if link.draw_knob("empty_cache_fraction", empty_cache_fraction):
-            self.storage.set_cache(None)
+            self.storage.set_cache(Cache(), 0)
             self.has_cache = True
             self._record(Transition.STORAGE_REPLACED)
             session.empty_cache_time = now if link.is_online and context.is_measured(now) else None
-        self._provide_cache()
+        self._provide_cache(is_full=is_full)
         self._record(Transition.SESSION_START)
         self.storage.remaining_operation_count = 0
         if link.rng.random() < workload.misbehaviour.app_kill_fraction:
@@ -202,7 +204,7 @@ class Installation:
 
     def queue_earlier_upload(self) -> None:
         """Train as at the end of a session that took place before the run."""
-        self._provide_cache()
+        self._provide_cache(is_full=False)
         app = self._launch_app(is_full=False)
         app.start_session()
         app.end_session(is_inverted=self.is_inverted)
@@ -278,7 +280,7 @@ class Installation:
             action()
 
     def _handle_upload_queued(self, upload: QueuedUpload) -> None:
-        if not self.is_late or self.app is None:
+        if not self.is_late or self.app is None or self._context.drain_started.is_set():
             return
         weights = self._context.workload.connectivity.late_version_lag_weights
         version = upload.base_version + 1 + self.link.rng.choices(range(len(weights)), weights)[0]

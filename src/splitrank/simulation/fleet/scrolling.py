@@ -96,12 +96,13 @@ class Scroller:
         self._timer = context.call_at(next_time, self._show_viewport, next_time)
         is_measured = context.is_measured(intended_time)
         previous_ranking, previous_visible = app.last_ranking, self._visible
-        start_counter = time.perf_counter()
+        # CPU time, because a phone does not share its core with the servers and a thousand other devices.
+        start_counter = time.thread_time()
         for tile, reaction in previous_visible:
-            start_counter = time.perf_counter()  # The order follows the last event.
+            start_counter = time.thread_time()  # The order follows the last event.
             record_reaction(self._device, tile, reaction)
         tiles = self._device.get_next_tiles(VIEWPORT_TILE_COUNT)
-        rerank_seconds = time.perf_counter() - start_counter
+        rerank_seconds = time.thread_time() - start_counter
         app.record_rankings()
         ranking = app.last_ranking if tiles else None
         if ranking is not None:
@@ -114,9 +115,10 @@ class Scroller:
         reactions = self._shopper.view_tiles(indexes)
         self._visible = list(zip(tiles, reactions, strict=True))
         server_order_reactions = self._server_order_shopper.view_tiles(self._take_server_order(len(tiles)))
-        popular_tiles = context.preferences.get_popular_tiles(self._popularity_position, len(tiles))
+        popular_tiles, self._popularity_position = context.catalog.list_popular_items(
+            self._popularity_position, len(tiles)
+        )
         popularity_reactions = self._popularity_shopper.view_tiles(popular_tiles)
-        self._popularity_position += len(tiles)
         previous_intent, self._intent = self._intent, self._shopper.intent
         if not is_measured:
             return
