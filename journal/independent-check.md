@@ -1,0 +1,92 @@
+# An independent check of the promises
+
+The simulator and its checker were written beside the product, so they can share its blind spots. This check was
+written from the manual. Its wire format, arithmetic and checks import nothing from `splitrank`; the harness
+uses the product only to start nodes, issue tokens, act as the operator and run real `Device` objects.
+
+```sh
+python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 15 minutes; etcd must be on PATH
+python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
+```
+
+It exits with 1 on a violation or an undetected planted violation, and then keeps the history and the nodes' logs.
+The seed fixes the order of the faults, not their timing. `arithmetic.py` reads the priors and bounds from
+`docs/model.md`, so a manual that disagrees with the code fails the check too.
+
+## Promises and their checks
+
+| Promise | Source | Check |
+|---|---|---|
+| An acknowledged upload is saved, and counted in exactly one later version or reported stale; every gateway agrees, at any later time | README 1, 4 | `outcomes` |
+| After a restore, only uploads acknowledged after the backup are `lost`, and those are never counted | store.md | `outcomes` |
+| A retry gets the original's receipt; one identifier is never acknowledged with two contents | aggregation.md | `retries` |
+| `stale`, `expired`, `conflict` and `malformed` are truthful and never early | protocol.md | `refusals` |
+| Counted means present: each version's tallies, weights and optimizer state follow bit for bit; a refused upload is absent; a version holds at most 4 uploads of a device | model.md, aggregation.md | `weights` |
+| A number has one content and never disappears; `latest` never decreases; a confirmed rollback or re-encoding exists | README 2 | `versions` |
+| A response is never older than the device; model, tag and item vectors belong together | README 2, 3 | `slates` |
+| A confirmed removal is permanent and reaches each pool; pools are replaced after a restore | protocol.md | `catalog` |
+| A device's versions increase across kills; it re-ranks only compatible inputs, offline too | README 2, 3, 4 | `ranking` |
+| A request holds only earlier responses' fields or a queued upload's single byte; a queued upload is never dropped | README 5 | `device_requests` |
+| At most two uploads a day, across kills, restores and wrong clocks | protocol.md | `budget` |
+| Within the stated assumptions, the cluster recovers without the operator | guarantees.md | `recovery` |
+
+## Method
+
+160 protocol clients upload without pause, each request to a random gateway. They add concurrent duplicates,
+conflicting payloads, invalid payloads and retries of uploads of any age. Most acknowledged uploads are never sent
+again, so a retry cannot conceal a loss. Twelve real devices are killed immediately before or after commits, lose
+responses, go offline, are restored from backups and have their clocks moved. Two operators roll back, re-encode,
+publish and change the catalog throughout. A day lasts 12 s, so retention and the privacy budget cycle many times.
+
+Each fault begins right after an acknowledgment or the first sight of a version:
+
+- SIGKILL and SIGSTOP of whole nodes, and of each kind of process alone, on up to a majority; SIGKILL of all nodes.
+- Empty and old disks on a minority: alone, beside lagging nodes, and beside nodes removed for absence. In the last
+  two, the lagging and the damaged nodes return first, as a majority without the latest writes.
+- **Overlapping faults**: for 30 s every node fails repeatedly and independently, without waiting for recovery.
+- Backup, loss of every disk, and restore.
+
+Sensitivity is tested twice. Every passing run plants 27 violations in its own history, one at a time, and the named
+check must fail. And three defects were planted once in the product:
+
+| Planted defect | Checks that failed |
+|---|---|
+| Deduplication looks at the last 3 batches only | `outcomes`, `retries`, `weights` |
+| The staleness discount stops falling at lag 5 | `weights`, in 2 of 8 folds |
+| The supervisor does not wait for a silent node | `outcomes`, `retries`, `refusals`, `weights`, `versions`, `catalog` |
+
+## Findings
+
+Each was reproduced, fixed, and has a regression test. Aggregation, deduplication and the device SDK had none.
+
+| # | Effect | Cause | Fix | Found by |
+|--:|---|---|---|---|
+| 1 | **Acknowledged writes lost**, with one old disk of three | A rebuild erased the node's record of the members with its log. If all nodes then crashed, and an old disk listed only itself and that node, nobody waited for the third node, and the old disk reseeded the group | The record is replaced, not erased | Reading |
+| 2 | **Two leaders, and acknowledged writes invisible**, with one old disk of three | A member removed while paused still ran. It and an old disk that listed it elected a leader while the best member was starting | A running member that the most recent disk does not list stops first | Reading |
+| 3 | The store waits forever, even with the override | A learner has no election timeout and names a dead leader forever. A restarted voter saw "a leader" and waited for a write that needed its own vote | A learner reports a leader only after a recent linearizable read | Overlapping faults |
+| 4 | The store waits forever | All nodes crashed after a promotion that enlarged the quorum and before any recorded it | Such a learner starts too | Reading |
+| 5 | The store needlessly waits for the override | A voter that had left for a rebuild counted as a second lost disk | It is not counted | Overlapping faults |
+| 6 | After a restore with `--version-floor` of 2,097,151 or more, **every device discards every response** | The catalog revision, epoch × 2^32, exceeded the protocol's 53 bits. The manual called a higher floor harmless | Epoch × 2^21 | Reading |
+| 7 | Versions of ten digits were `not_found` | The URL pattern allowed nine | Ten | Reading |
+| 8 | A cache could serve `/v1/models/latest` for a year | It was marked `immutable` | `no-store` | Reading |
+| 9 | The latest version could have a feature space that the catalog had dropped, which no restarted gateway can serve | Maintenance acted on the served model from before a rollback | A rollback records its space first | Reading |
+
+Findings 1 to 5 all involve a membership change. The decision table's argument and its property test assume fixed
+membership. My own single faults, each followed by recovery,
+passed on the code that had all five. Findings 3 and 5 came from the overlapping schedule, each within its
+first few runs, so that is where more seeds are best spent.
+
+My first reproduction of finding 2 passed: the paused member read its own removal from its socket buffer on
+resuming. It needed 10 MB of writes first. Two early failures were the check's own: priors copied from a manual that
+had since changed, and removals compared across a restore.
+
+## Not covered
+
+- Network partitions, power loss, full or corrupt disks and overload; see `benchmarks/fault_campaign.py` and `workloads/`.
+- The Gaussian mechanism, the noise's distribution, the order of tiles, the SDK's HTTP transport and the TypeScript SDK.
+  Devices are driven at the sans-I/O interface, so their request bodies are checked, but not headers or timing.
+- Suspicions from reading that were not reproduced. Each needs a coincidence within about a second:
+  - An old disk *copied* while its group was below its usual size, after a reseed or during two rebuilds, lists
+    few enough voters to form a quorum with old disks alone.
+  - With five nodes, simultaneous rebuilds can shrink a group to three voters, which tolerates one lost disk, not two.
+- A device that loses both of its files is a new installation, and has a new privacy budget.
