@@ -2,7 +2,7 @@
 
     python -m benchmarks.learning.poisoning --seeds 1 2 3
 
-The attackers collude, know the honest model, and skip both clipping noise and randomized response.
+The attackers collude, know the honest model, and add no noise.
 """
 
 import argparse

@@ -59,12 +59,12 @@ class Dataset:
 
 def split_sessions(log: TapLog) -> tuple[list[IndexArray], list[IndexArray]]:
     """Return the training and test sessions. No training tap is later than the first test tap."""
-    first_taps = np.unique(log.session_indexes, return_index=True)[1]
+    _, first_taps, sessions_of_taps = np.unique(log.session_indexes, return_index=True, return_inverse=True)
     training_count = int(TRAINING_FRACTION * len(first_taps))
     if training_count == 0:
         raise EventLogError(f"the log must have at least 2 sessions, got {len(first_taps)}")
     first_test_tap = np.sort(first_taps)[training_count]
-    session_starts = first_taps[log.session_indexes]
+    session_starts = first_taps[sessions_of_taps]
     kept = np.flatnonzero(
         (session_starts >= first_test_tap) | (np.arange(len(session_starts)) < first_test_tap)
     )

@@ -11,7 +11,7 @@ from splitrank.catalog.readers.delimited import TableError
 
 _NUMBER = re.compile(r"[0-9]+(?:[.,][0-9]+)?")
 _DAY_AND_MONTH = re.compile(r"([0-9]{1,2})([-./])([0-9]{1,2})\2[0-9]{2}")
-_FOUR_DIGIT_YEAR = re.compile(r"[0-9]{4}")
+_YEAR = re.compile(r"\b[0-9]{4}\b|[A-Za-z]-[0-9]{2}\b")  # The second as in 03-Jan-26.
 _MONTH_COUNT = 12
 
 
@@ -48,9 +48,8 @@ def _parse_date(text: str, timestamp_format: str | None, is_day_first: bool) -> 
         return datetime.fromisoformat(text)
     except ValueError:
         has_day_and_month = bool(_DAY_AND_MONTH.match(text))
-        has_month_name = bool(re.search(r"[A-Za-z]{3}", text))
-        if "E+" in text or not (has_day_and_month or has_month_name or _FOUR_DIGIT_YEAR.match(text)):
-            raise ValueError("not a date") from None
+        if "E+" in text or not (has_day_and_month or _YEAR.search(text)):
+            raise ValueError("not a date with a year") from None
         return dateutil.parser.parse(text, dayfirst=is_day_first and has_day_and_month)
 
 

@@ -1,0 +1,74 @@
+"""The codebook against the Gaussian mechanism at epsilon 2, 4 and 8: noise, and quality on a real event log.
+
+python -m benchmarks.learning.mechanisms CATALOG EVENTS --seeds 0 1 2
+"""
+
+import argparse
+import itertools
+from pathlib import Path
+from random import Random
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.learning.population import create_federation, print_result
+from splitrank.catalog.readers.files import read_catalog
+from splitrank.model.weights import WEIGHT_COUNT
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta, sum_payloads
+from splitrank.protocol.versions import Mechanism, PrivacyParameters
+from splitrank.simulation.replay.dataset import build_dataset
+from splitrank.simulation.replay.evaluation import train_federated
+from splitrank.simulation.replay.event_log import EventLogOptions, read_taps
+from splitrank.simulation.replay.scoring import evaluate_rankers, list_targets
+
+NOISE_TRIAL_COUNT = 5000
+
+
+def measure_noise(privacy: PrivacyParameters, seed: int) -> dict[str, float]:
+    """Return the gain and the variance per coordinate of one decoded upload of a unit vector."""
+    random, privacy = Random(seed), replace(privacy, clip_norm=1.0)
+    delta = np.random.default_rng(seed).standard_normal(WEIGHT_COUNT)
+    delta /= np.linalg.norm(delta)
+    device_ids = (random.randbytes(16) for _ in range(NOISE_TRIAL_COUNT))
+    uploads = [(device_id, randomize_delta(delta, privacy, device_id, 1, random)) for device_id in device_ids]
+    decoded = compute_delta_scale(privacy) * np.array(
+        [sum_payloads([each], privacy, 1, WEIGHT_COUNT) for each in uploads]
+    )
+    return {
+        "gain": (decoded @ delta).mean(),
+        "variance": decoded.var(axis=0).mean(),
+        "bytes": len(uploads[0][1]),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("catalog", type=Path)
+    parser.add_argument("events", type=Path)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
+    arguments = parser.parse_args()
+    items = read_catalog(arguments.catalog).items
+    dataset = build_dataset(
+        items, read_taps(arguments.events, [item.item_id for item in items], EventLogOptions())
+    )
+    targets = list_targets(dataset.test_sessions)
+    for seed, epsilon, mechanism in itertools.product(arguments.seeds, (2.0, 4.0, 8.0), Mechanism):
+        privacy = replace(DEFAULT_PRIVACY, mechanism=mechanism, epsilon=epsilon)
+        federation = create_federation(seed, privacy=privacy)
+        train_federated(dataset, federation, seed, lambda _: None)
+        models = [federation.weights_by_version[3], federation.weights]
+        *_, early, final = evaluate_rankers(
+            dataset, targets, models, np.random.default_rng(seed), lambda _: None
+        )
+        print_result(
+            seed=seed,
+            epsilon=epsilon,
+            mechanism=mechanism.name,
+            ndcg_after_2_versions=early,
+            ndcg_at_10=final,
+            **measure_noise(privacy, seed),
+        )
+
+
+if __name__ == "__main__":
+    main()

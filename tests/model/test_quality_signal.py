@@ -1,0 +1,58 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitrank.aggregation.lineage import create_manifest
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality, select_reference_version
+from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.versions import BaseTally, VersionKind
+
+
+class Lineage:
+    def __init__(self, seed=0):
+        self.manifests = []
+        self._generator = np.random.default_rng(seed)
+        self.publish(VersionKind.INITIAL)
+
+    def publish(self, kind=VersionKind.FOLD, win_rate=0.5, report_count=100):
+        """The new version tallies reports on its parent."""
+        parent = self.manifests[-1] if self.manifests else None
+        manifest = create_manifest(AggregationConfig(), parent, kind, b"", create_initial_weights())
+        model = replace(manifest.model, reference_version=select_reference_version(kind, self.manifests))
+        win_count = int(self._generator.binomial(report_count, win_rate))
+        tallies = (BaseTally(parent.model.version, 0, report_count, win_count),) if parent else ()
+        self.manifests = [*self.manifests, replace(manifest, model=model, tallies=tallies)][-QUALITY_WINDOW:]
+        return assess_quality(self.manifests)
+
+
+@pytest.mark.parametrize("report_count", [100, 300_000])
+def test_equal_quality_raises_no_alert_at_any_volume(report_count):
+    lineage = Lineage()
+    assert not any(lineage.publish(report_count=report_count).alert for _ in range(1000))
+
+
+def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it():
+    lineage = Lineage()
+    for _ in range(20):
+        lineage.publish(win_rate=0.62)
+    lineage.publish(VersionKind.OVERRIDE, report_count=0)
+    defective_version = lineage.manifests[-1].model.version
+    alert = [lineage.publish(win_rate=0.3) for _ in range(10)][-1].alert
+    assert 10 < alert.rollback_version < alert.first_degraded_version == defective_version
+    assert lineage.publish(VersionKind.ROLLBACK).alert is None
+    assert lineage.publish().reference_version == lineage.manifests[-2].model.version
+
+
+def test_a_slow_decline_accumulates_against_one_reference():
+    lineage = Lineage()
+    signals = [lineage.publish(win_rate=0.5 - 0.002 * index) for index in range(80)]
+    assert signals[-1].alert.rollback_version == 1
+
+
+def test_a_new_feature_space_has_no_reference_from_the_old_one():
+    lineage = Lineage()
+    assert lineage.publish().reference_version == 1
+    assert lineage.publish(VersionKind.FEATURE_SPACE).reference_version == 0
+    assert lineage.publish(win_rate=0).reference_version == 3
+    assert assess_quality(lineage.manifests).report_count == 0

@@ -1,0 +1,114 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.special import log_softmax
+
+from splitrank.model.examples import Session, build_examples, gather_histories
+from splitrank.model.features import compute_features, compute_scores
+from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.training import compare_models, compute_derivatives, train_session
+from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT, create_initial_weights
+from tests.support.items import create_bounded_weights, create_candidates, create_events, create_items
+
+FEATURE_INDEXES = {spec.name: index for index, spec in enumerate(FEATURE_SPECS)}
+generators = st.integers(0, 2**32).map(np.random.default_rng)
+event_kinds = st.sampled_from([(EventKind.TAP,), tuple(EventKind)])
+
+
+def create_session(generator, kinds, event_count, history_count=10):
+    items = create_items(generator, 40)
+    return Session(
+        history=History().add_events(create_events(generator, items, history_count)),
+        events=create_events(generator, items, event_count, kinds),
+        slate=create_candidates(items[:25]),
+    )
+
+
+def create_impression_session(generator, is_tapped):
+    """`is_tapped` takes an item and its position in the viewport."""
+    items = create_items(generator, 64)
+    events = (
+        create_event(
+            item,
+            EventKind.TAP if is_tapped(item, index % 4) else EventKind.SKIP,
+            server_score=int(item["popularity"]),
+            position=index % 4,
+        )
+        for index, item in enumerate(items)
+    )
+    return Session(history=History(), events=join_events(*events), slate=create_candidates(items[:0]))
+
+
+@settings(max_examples=30)
+@given(generators, event_kinds)
+def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
+    examples = build_examples(create_session(generator, kinds, 30))
+    weights, direction = create_bounded_weights(generator), generator.standard_normal(WEIGHT_COUNT)
+
+    def compute_log_likelihood(step):
+        scores = compute_scores(weights + step * direction, examples.features, examples.bias_indexes)
+        return (examples.labels * log_softmax(np.where(examples.is_present, scores, -1e9), axis=1)).sum()
+
+    expected = (compute_log_likelihood(1e-5) - compute_log_likelihood(-1e-5)) / 2e-5
+    assert compute_derivatives(weights, examples).gradient @ direction == pytest.approx(expected, abs=1e-2)
+
+
+@settings(max_examples=30)
+@given(generators, st.integers(0, 100))
+def test_batched_histories_give_the_features_that_ranking_saw(generator, history_count):
+    session = create_session(generator, tuple(EventKind), 120, history_count)
+    ends = np.array([0, 1, 17, 120])
+    batched = compute_features(session.slate, *gather_histories(session.history, session.events, ends))
+    for features, end in zip(batched, ends, strict=True):
+        history = session.history.add_events(session.events[:end])
+        expected = compute_features(session.slate, history.interests, history.skips)
+        np.testing.assert_allclose(features, expected, atol=1e-5)
+
+
+@settings(max_examples=50)
+@given(generators, event_kinds, st.integers(0, 40), st.sampled_from([1, 64]))
+def test_delta_is_finite_for_any_session_and_extreme_weights(generator, kinds, event_count, magnitude):
+    weights = np.float32(magnitude * generator.uniform(-1, 1, WEIGHT_COUNT))
+    delta = train_session(weights, create_session(generator, kinds, event_count, history_count=0))
+    assert delta.shape == (WEIGHT_COUNT,) and np.isfinite(delta).all()
+
+
+@pytest.mark.parametrize("event_count", [0, 20])
+def test_session_without_a_positive_label_gives_a_zero_delta_and_a_tie(event_count):
+    generator = np.random.default_rng(0)
+    session = create_session(generator, (EventKind.SKIP,), event_count)
+    assert not train_session(create_initial_weights(), session).any()
+    assert compare_models(create_initial_weights(), create_bounded_weights(generator), session) == 0
+
+
+def test_position_bias_goes_to_the_position_weight():
+    generator = np.random.default_rng(1)
+    weights = np.zeros(WEIGHT_COUNT, np.float32)
+    sessions = [create_impression_session(generator, lambda _, position: position == 0) for _ in range(100)]
+    delta = np.mean([train_session(weights, session) for session in sessions], axis=0)
+    assert (
+        delta[FEATURE_INDEXES["position"]] > 5 * np.abs(np.delete(delta, FEATURE_INDEXES["position"])).max()
+    )
+
+
+def test_taps_alone_teach_brand_affinity_against_the_slate():
+    items = create_items(np.random.default_rng(2), 200)
+    taps = join_events(*(create_event(item, EventKind.TAP) for item in items[items["brand"] == 3][:8]))
+    session = Session(history=History(), events=taps, slate=create_candidates(items))
+    delta = train_session(np.zeros(WEIGHT_COUNT, np.float32), session)
+    assert np.argmax(delta) == FEATURE_INDEXES["latest_brand"]
+
+
+def test_later_taps_outside_the_slate_are_not_negatives():
+    items = create_items(np.random.default_rng(3), 10)
+    taps = join_events(*(create_event(item, EventKind.TAP) for item in items[:4]))
+    examples = build_examples(Session(history=History(), events=taps, slate=create_candidates(items[3:])))
+    assert examples.is_present[:, :3].tolist() == [[1, 0, 1], [0, 1, 1], [0, 0, 1]]
+    assert examples.is_present[:, 3:].all()
+
+
+def test_comparison_prefers_the_model_that_ranks_tapped_items_first():
+    session = create_impression_session(np.random.default_rng(4), lambda item, _: item["popularity"] > 200)
+    weights = np.float32(np.arange(WEIGHT_COUNT) == FEATURE_INDEXES["popularity"])
+    assert compare_models(weights, -weights, session) == -compare_models(-weights, weights, session) > 0

@@ -1,0 +1,57 @@
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, WEIGHT_COUNT, create_initial_weights
+
+RULE = create_update_rule(1000)
+
+
+def create_sum(lag, delta_count, delta=0.01):
+    return DeltaSum(lag, delta_count, np.full(WEIGHT_COUNT, delta_count), delta)
+
+
+def compute_step(delta_sums, optimizer_state=INITIAL_OPTIMIZER_STATE):
+    """Return the change of the last weight, which starts at 0 and has no bound of its own."""
+    return fold_deltas(create_initial_weights(), optimizer_state, delta_sums, RULE).weights[-1]
+
+
+def test_a_late_buffer_takes_a_smaller_step():
+    assert compute_step([create_sum(0, 1000)]) == pytest.approx(0.01 * RULE.learning_rate)
+    assert compute_step([create_sum(3, 1000)]) == pytest.approx(0.005 * RULE.learning_rate)
+
+
+def test_step_is_proportional_up_to_a_full_buffer_and_constant_beyond():
+    full_step = compute_step([create_sum(0, 1000)])
+    assert compute_step([create_sum(0, 100)]) == pytest.approx(full_step / 10)
+    assert compute_step([create_sum(0, 1_000_000)]) == pytest.approx(full_step)
+
+
+def test_a_fold_without_deltas_changes_nothing():
+    weights = np.full(WEIGHT_COUNT, -3, np.float32)
+    result = fold_deltas(weights, b"12345678", [create_sum(0, 0)], RULE)
+    assert result.weights.tobytes() == weights.tobytes() and result.optimizer_state == b"12345678"
+
+
+def test_step_anneals_to_a_floor_and_unconstrained_weights_return_to_the_prior():
+    weights, state = create_initial_weights() + 1, INITIAL_OPTIMIZER_STATE
+    for _ in range(3000):
+        weights, state = fold_deltas(weights, state, [create_sum(0, 1000, delta=0.0)], RULE)
+    np.testing.assert_allclose(weights, create_initial_weights(), atol=0.05)
+    expected = 0.01 * RULE.learning_rate / RULE.max_step_divisor
+    assert compute_step([create_sum(0, 1000)], state) == pytest.approx(expected)
+
+
+@given(st.integers(0, 2**32).map(np.random.default_rng), st.sampled_from([1e-6, 1e-3, 1e3]))
+def test_fold_is_within_bounds_and_independent_of_order(generator, scale):
+    delta_sums = [
+        DeltaSum(lag, 300, generator.integers(-9999, 9999, WEIGHT_COUNT), scale) for lag in range(5)
+    ]
+    first, second = (
+        fold_deltas(create_initial_weights(), b"", sums, RULE).weights
+        for sums in (delta_sums, delta_sums[::-1])
+    )
+    assert first.tobytes() == second.tobytes()
+    assert ((first >= LOWER_BOUNDS) & (first <= UPPER_BOUNDS)).all()
