@@ -58,7 +58,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--categories", type=int, default=100)
     parser.add_argument("--category-skew", type=float, default=1.0)
     parser.add_argument("--users", type=int, default=300, help="measured users, with 3 sessions each")
-    parser.add_argument("--versions", type=int, default=10, help="versions to train, of 1,000 uploads each")
+    parser.add_argument("--versions", type=int, default=8, help="versions to train, of 1,000 uploads each")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--directory", type=Path, help="keeps imported catalogs between runs")
     return parser

@@ -36,6 +36,7 @@ _SAMPLE_SIZE = 50_000
 _BATCH_SIZE = 20_000
 _MAX_VOCABULARY_SIZE = 20_000
 _POWER_ITERATION_COUNT = 6
+_RESIDUAL_WEIGHT = 0.5  # See journal/item-encoder.md.
 _MEAN_SHRINKAGE_COUNT = 8  # Pseudo-count that keeps a small category's mean from cancelling its items.
 _DIGITS_PATTERN = re.compile(r"[0-9]+")
 _TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|[^\W_\u3040-\u30ff\u3400-\u9fff]+")
@@ -240,7 +241,7 @@ def _fit_token_vectors(
     components = _fit_components(matrix, categories, rng)
     residual_norms = np.sqrt(np.maximum(1 - np.sum(components**2, axis=1, keepdims=True), 0))
     residuals = _normalize_rows(rng.standard_normal(components.shape, np.float32)) * residual_norms
-    return vocabulary, np.asarray((components + 0.25 * residuals) * weights[:, None], np.float32)
+    return vocabulary, np.asarray((components + _RESIDUAL_WEIGHT * residuals) * weights[:, None], np.float32)
 
 
 def _fit_shop_projection(

@@ -30,13 +30,13 @@ MAX_PAGE_COUNT = 32
 MIN_INTERLEAVED_PAGE_COUNT = 12  # With fewer pages, interleaving would make every group overlap every page.
 MAX_REGION_COUNT = 256
 SHORTLIST_FACTOR = 4  # Best sellers that the model scores for each item that it selects.
-LEARNED_DEMAND_GAIN = 2.0  # Logarithm of a category's demand factor for each unit of learned log odds.
+LEARNED_DEMAND_GAIN = 4.0  # Logarithm of a category's demand factor for each unit of learned log odds.
 _MAX_TOTAL_PAGE_COUNT = 1024
 _READ_GROUPS_PER_PAGE = 256
 _DEMAND_RANK_OFFSET_FRACTION = 0.0015  # Keeps a few top ranks from deciding a category's demand.
 _MIN_DEMAND_RANK_OFFSET = 300
 _DEMAND_EXPONENT = 2
-_SCORES_PER_LOG_ODDS = 128
+_MAX_SCORES_PER_LOG_ODDS = 512
 _GOLDEN_RATIO_32 = 0x9E3779B1
 
 RegionPages = dict[str, list[Page | None]]
@@ -162,7 +162,7 @@ def _select_items(records: ItemArray, demands: NDArray[np.float64], weights: Wei
     item_counts = np.maximum(np.bincount(categories, minlength=len(demands)), 1)
     mean_log_odds = np.bincount(categories, log_odds, len(demands)) / item_counts
     demands *= np.exp(np.clip(LEARNED_DEMAND_GAIN * mean_log_odds, -1, 1))
-    scores = records["popularity"][shortlist] + _SCORES_PER_LOG_ODDS * log_odds
+    scores = records["popularity"][shortlist] + _compute_score_scale(weights) * log_odds
     return apportion(shortlist[np.argsort(-scores, kind="stable")], count)
 
 
@@ -189,7 +189,9 @@ def _create_page_encoder(
         is_listed = np.array([item is not None for item in found], np.bool_)
         records = np.frombuffer(b"".join(item[0] for item in found if item), ITEM_DTYPE)
         displays = [item[1] for item in found if item]
-        scores = records["popularity"] + _SCORES_PER_LOG_ODDS * _compute_learned_log_odds(weights, records)
+        scores = records["popularity"] + _compute_score_scale(weights) * _compute_learned_log_odds(
+            weights, records
+        )
 
         def encode_ranges(ranges: Iterable[tuple[int, int]]) -> tuple[tuple[memoryview, int], ...]:
             groups = []
@@ -209,6 +211,14 @@ def _create_page_encoder(
         )
 
     return encode_page
+
+
+def _compute_score_scale(weights: Weights) -> float:
+    """Return the popularity that the model values like one unit of log odds."""
+    records = np.zeros(2, ITEM_DTYPE)
+    records["popularity"][1] = 255
+    log_odds_per_score = float(np.diff(compute_item_priors(weights, records))[0]) / 255
+    return 1 / max(log_odds_per_score, 1 / _MAX_SCORES_PER_LOG_ODDS)
 
 
 def _compute_learned_log_odds(weights: Weights, records: ItemArray) -> NDArray[np.float32]:
