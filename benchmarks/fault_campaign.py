@@ -35,7 +35,6 @@ OTHER_FAULTS = [
 ]
 FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
 RELEASE_INTERVAL_SECONDS = 3
-# The promises assume that a majority of the disks is not lost before the first of them is rebuilt.
 FAULTS_PER_DISK_LOSS = 4
 
 

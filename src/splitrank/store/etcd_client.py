@@ -127,7 +127,7 @@ class EtcdClient:
                     await asyncio.sleep(_RETRY_DELAY_SECONDS)
         finally:
             for attempt in attempts:
-                _discard_future(attempt)
+                discard_future(attempt)
         self._responsive_member = None
         raise StoreUnavailableError(f"no etcd member answered ({cause}); run `splitrank store status`")
 
@@ -150,7 +150,7 @@ class EtcdClient:
         except RpcError as error:
             cause = error.details()
         finally:
-            _discard_future(attempt)
+            discard_future(attempt)
         if attempt.done() and not attempt.cancelled() and attempt.exception() is None:
             return attempt.result()
         self._responsive_member = None
@@ -172,6 +172,6 @@ def create_group_client(config: NodeConfig, group_index: int) -> EtcdClient:
     return EtcdClient(urls[offset:] + urls[:offset], SecretFiles(tls_directory))
 
 
-def _discard_future(future: asyncio.Future[Any]) -> None:
+def discard_future(future: asyncio.Future[Any]) -> None:
     future.cancel()
     future.add_done_callback(lambda done: done.cancelled() or done.exception())

@@ -19,7 +19,7 @@ from splitrank.store.decision_table import (
     decide_without_quorum,
     get_quorum_size,
 )
-from splitrank.store.etcd_client import RpcError
+from splitrank.store.etcd_client import RpcError, discard_future
 from splitrank.store.etcd_group import EtcdGroup
 from splitrank.store.etcd_process import EtcdProcess, find_etcd
 from splitrank.store.interface import StoreUnavailableError
@@ -108,6 +108,18 @@ class _MemberSupervisor:
         accept_data_loss = time.monotonic() < self._override_deadline
         return decide_without_quorum(self._config.name, reports, accept_data_loss=accept_data_loss)
 
+    async def _commit_probe(self) -> bool:
+        """Return False as soon as the others have lost their leader, rather than after the timeout."""
+        probe = asyncio.create_task(self._group.commit_probe())
+        try:
+            while not (await asyncio.wait([probe], timeout=_MONITOR_INTERVAL_SECONDS))[0]:
+                if not _has_leader(await self._fetch_reports()):
+                    return False
+            await probe
+            return True
+        finally:
+            discard_future(probe)
+
     async def _start_if_safe(self) -> bool:
         name, peer_urls = self._config.name, self._group.peer_urls
         if self._exit_count >= _DAMAGED_EXIT_COUNT and time.monotonic() > self._retry_time:
@@ -115,7 +127,8 @@ class _MemberSupervisor:
         reports = await self._fetch_reports()
         members: tuple[GroupMember, ...] = ()
         if _has_leader(reports):
-            await self._group.commit_probe()
+            if not await self._commit_probe():
+                return False
             members = await self._group.list_members()
             action, reason = decide_with_quorum(name, await self.create_report(), members)
         else:

@@ -26,7 +26,8 @@ __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "Serve
 SERVER_FAULT_KINDS = frozenset(get_args(ServerFaultKind))
 _NETWORK_KINDS = {"partition", "partition_one_way", "power_loss"}
 _DISK_KINDS = {"power_loss", "disk_full", "disk_slow"}
-_REPLICA_KINDS = {"partition", "partition_one_way", "empty_disk", "old_disk"}
+_DISK_LOSS_KINDS = {"empty_disk", "old_disk"}
+_REPLICA_KINDS = {"partition", "partition_one_way", *_DISK_LOSS_KINDS}
 _NOMINAL_WRITE_SECONDS = 0.001  # `disk_slow` multiplies this latency.
 _DEFAULT_FACTORS = {"disk_slow": 50.0, "server_clock_step": 3600.0}
 _REJOIN_TIMEOUT_SECONDS = 60.0
@@ -67,7 +68,8 @@ class ServerFaults:
         self._network: PrivateNetwork | None = None
         self._obstacles = dict.fromkeys(_REPLICA_KINDS if node_count == 1 else (), "the cluster has one node")
         self._is_draining = asyncio.Event()
-        self._fault_tasks: set[asyncio.Task[None]] = set()
+        self._fault_tasks: set[asyncio.Task[object]] = set()
+        self._disk_loss_lock = asyncio.Lock()
         self._stack = contextlib.AsyncExitStack()
 
     async def __aenter__(self) -> Self:
@@ -139,7 +141,11 @@ class ServerFaults:
         """
         if event.kind in self._obstacles:
             raise FaultNotExercisedError(self._obstacles[event.kind])
-        task = asyncio.create_task(self._run_fault(event, self._select_machines(event.target)))
+        is_repaired_loss = event.kind == "machine_loss" and event.duration_s is not None
+        run_fault = (
+            self._run_disk_loss if is_repaired_loss or event.kind in _DISK_LOSS_KINDS else self._run_fault
+        )
+        task = asyncio.create_task(run_fault(event))
         self._fault_tasks.add(task)
         task.add_done_callback(self._fault_tasks.discard)
         await asyncio.shield(task)
@@ -154,7 +160,19 @@ class ServerFaults:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._is_draining.wait(), duration_seconds)
 
-    async def _run_fault(self, event: TimelineEvent, machines: list[Machine]) -> None:
+    async def _run_disk_loss(self, event: TimelineEvent) -> None:
+        """Lose one disk at a time: the promises assume that each is rebuilt before the next is lost."""
+        async with self._disk_loss_lock:
+            if self._is_draining.is_set():
+                raise FaultNotExercisedError("an earlier lost disk was not rebuilt before the drain")
+            for machine in await self._run_fault(event):
+                while not (
+                    machine.is_lost or self._is_draining.is_set() or await is_node_voting(machine.node.config)
+                ):
+                    await asyncio.sleep(0.2)
+
+    async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
+        machines = self._select_machines(event.target)
         record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
         self.records.append(record)
 
@@ -174,6 +192,7 @@ class ServerFaults:
             await asyncio.gather(*map(run_on_machine, machines))
         if not (event.kind == "machine_loss" and event.duration_s is None):
             record.end_time = time.time()
+        return machines
 
     async def _restart_gracefully(self, machine: Machine) -> None:
         async with machine.keep_stopped(is_graceful=True):

@@ -142,4 +142,6 @@ class Machine:
                 self.erase_disk()
                 self._get_store_directory().mkdir(parents=True, exist_ok=True)
                 await run_command("cp", "-a", f"{copy}/.", self._get_store_directory())
+                # Otherwise a later power loss would turn the old disk into a damaged one.
+                await run_command("find", self._get_store_directory(), "-exec", "sync", "{}", "+")
             shutil.rmtree(copy)
