@@ -124,13 +124,14 @@ class Feed:
             pool, ranking = self.pool, self._rank(count)
         if ranking.selected_indexes:
             self._observer.on_rank(ranking)
+        items = pool.candidates.items.take(ranking.selected_indexes)  # A copy, so a tile retains no pool.
         return [
             Tile(
                 **pool.displays[index]._asdict(),
                 is_reranked=ranking.is_reranked,
                 model_version=pool.cache.model_version,
                 position=position,
-                item=pool.candidates.items[index].copy(),
+                item=items[position],
                 server_score=int(pool.candidates.server_scores[index]),
                 feature_space=pool.cache.feature_space,
             )

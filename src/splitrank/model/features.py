@@ -4,11 +4,12 @@ Every function accepts leading batch dimensions, so that ranking, training and r
 """
 
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.history import EventArray
+from splitrank.model.history import MAX_SKIP_COUNT, EventArray
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, Weights
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, VECTOR_DIMENSION, ItemArray, unpack_vectors
 
@@ -21,6 +22,7 @@ SKIP_FEATURE_COUNT = 8
 SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
+_PADDING_ITEM_NUMBER = np.uint32(2**32 - 1)  # No catalog assigns this many numbers.
 _PRICE_RADIUS = 8
 _MAX_PRICE_PREMIUM = 2
 INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
@@ -84,6 +86,7 @@ def compute_attention(strengths: FloatArray, rates: FloatArray) -> FloatArray:
     return np.ascontiguousarray(attention[..., ::-1], np.float32)
 
 
+@lru_cache(maxsize=MAX_SKIP_COUNT + 1)
 def compute_skip_attention(skip_count: int) -> FloatArray:
     return compute_attention(np.ones(skip_count, np.float32), _SKIP_RATES)
 
@@ -121,8 +124,8 @@ def compute_direct_features(candidates: Candidates, interests: EventArray) -> Fl
     features[..., 10, :] = np.abs(candidates.price_premiums)
     if not interests.size:
         return features
-    is_same_item = interests["item"]["item_number"][..., :, None] == candidates.item_numbers[..., None, :]
-    features[..., 3, :] = is_same_item.any(axis=-2, where=(interests["strength"] > 0)[..., None])
+    item_numbers = np.where(interests["strength"] > 0, interests["item"]["item_number"], _PADDING_ITEM_NUMBER)
+    features[..., 3, :] = (item_numbers[..., :, None] == candidates.item_numbers[..., None, :]).any(axis=-2)
     # Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery.
     latest = interests[..., -1:]
     offsets = (candidates.item_numbers - latest["item"]["item_number"].astype(np.int64)).astype(np.float32)

@@ -63,9 +63,9 @@ class History:
 
     def add_events(self, events: EventArray) -> "History":
         is_interest = events["strength"] > 0
-        return History(
-            join_events(self.interests, events[is_interest])[-MAX_INTEREST_COUNT:],
-            join_events(self.skips, events[~is_interest])[-MAX_SKIP_COUNT:],
+        return History(  # On a nested record type, `compress` is several times as fast as a boolean index.
+            join_events(self.interests, events.compress(is_interest))[-MAX_INTEREST_COUNT:],
+            join_events(self.skips, events.compress(~is_interest))[-MAX_SKIP_COUNT:],
         )
 
     def drop_vectors(self) -> "History":

@@ -86,7 +86,7 @@ def select_tiles(
     categories = list(displayed_categories)
     selected = []
     for _ in range(min(count, int(np.count_nonzero(is_available)))):
-        index = int(np.argmax(remaining_scores - compute_diversity_penalties(candidates, categories)))
+        index = int((remaining_scores - compute_diversity_penalties(candidates, categories)).argmax())
         selected.append(index)
         remaining_scores[index] = -np.inf
         categories.append(int(candidates.categories[index]))

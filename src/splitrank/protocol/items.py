@@ -24,6 +24,7 @@ PRICE_BUCKETS_PER_DOUBLING = 8
 ItemArray = NDArray[np.void]
 
 _LEVEL_OFFSET = 7.5
+_LEVELS_BY_BYTE = np.array([(byte & 15, byte >> 4) for byte in range(256)], np.float32) - _LEVEL_OFFSET
 _LEVELS_PER_STANDARD_DEVIATION = 3.0  # Near the minimum-error uniform 4-bit quantizer of a Gaussian.
 
 
@@ -36,9 +37,6 @@ def pack_vectors(unit_vectors: NDArray[np.floating]) -> NDArray[np.uint8]:
 
 def unpack_vectors(packed_vectors: NDArray[np.uint8]) -> NDArray[np.float32]:
     """Return the unit vectors of the `vector` field."""
-    levels = np.empty((len(packed_vectors), VECTOR_DIMENSION), np.float32)
-    levels[:, 0::2] = packed_vectors & 15
-    levels[:, 1::2] = packed_vectors >> 4
-    levels -= _LEVEL_OFFSET
+    levels = _LEVELS_BY_BYTE.take(packed_vectors, axis=0).reshape(-1, VECTOR_DIMENSION)
     levels /= np.sqrt(np.einsum("ij,ij->i", levels, levels))[:, None]
     return levels
