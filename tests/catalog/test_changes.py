@@ -43,6 +43,17 @@ async def test_changes_list_evictions_and_latest_prices_since_a_revision(tmp_pat
     assert index.get_changes(0).replace_pool
 
 
+async def test_older_price_changes_become_evictions_before_pools_are_replaced(tmp_path):
+    async with open_catalog(tmp_path, create_items(1200)) as catalog:
+        for start in range(0, 1200, 100):
+            await catalog.writer.apply_changes([create_item(start + i, price="1.00") for i in range(100)], [])
+        _, index = await catalog.wait_for_index()
+    changes = index.get_changes(6)
+    assert list_evicted(changes) == list(range(500, 1100))
+    assert sorted(change.item_number for change in changes.price_changes) == list(range(1100, 1200))
+    assert index.get_changes(1).replace_pool
+
+
 async def test_removing_most_best_sellers_replaces_pools_and_keeps_slates_full(tmp_path):
     async with open_catalog(tmp_path, create_items(4000)) as catalog:
         await catalog.writer.apply_changes([], [f"item-{index}" for index in range(3000)])

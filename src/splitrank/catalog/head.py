@@ -12,7 +12,8 @@ from splitrank.store.interface import Store
 HEAD_KEY = "catalog/head"
 FORMAT_VERSION = 3  # Covers the head and every blob that it refers to.
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
-MAX_CHANGE_LOG_BYTES = 2048
+MAX_CHANGE_LOG_BYTES = 4096
+MAX_PRICE_LOG_BYTES = 1536  # Older price changes become evictions, which take less than a third of the bytes.
 
 
 class Space(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,13 +45,17 @@ class ChangeLog(msgspec.Struct, frozen=True):
     entries: tuple[ChangeEntry, ...] = ()
 
     def append_entry(self, entry: ChangeEntry) -> "ChangeLog":
-        entries = [*self.entries, entry] if entry.wire_size else list(self.entries)
-        oldest_revision = self.oldest_revision
-        excess_bytes = sum(entry.wire_size for entry in entries) - MAX_CHANGE_LOG_BYTES
-        while excess_bytes > 0:
-            dropped = entries.pop(0)
-            oldest_revision, excess_bytes = dropped.revision, excess_bytes - dropped.wire_size
-        return ChangeLog(oldest_revision, tuple(entries))
+        kept_entries: list[ChangeEntry] = []
+        log_bytes = 0
+        for kept in reversed([*self.entries, entry] if entry.wire_size else self.entries):
+            if log_bytes + kept.wire_size > MAX_PRICE_LOG_BYTES:
+                repriced = (change.item_number for change in kept.price_changes)
+                kept = ChangeEntry(kept.revision, (*kept.evicted_item_numbers, *repriced), ())
+            log_bytes += kept.wire_size
+            if log_bytes > MAX_CHANGE_LOG_BYTES:
+                return ChangeLog(kept.revision, tuple(reversed(kept_entries)))
+            kept_entries.append(kept)
+        return ChangeLog(self.oldest_revision, tuple(reversed(kept_entries)))
 
 
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
