@@ -8,23 +8,30 @@ from typing import ClassVar
 
 from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.gateways import Endpoint
+from splitrank.simulation.server_faults.network import DEVICE_OCTETS, PRIVATE_PREFIXES
 
 _SOURCE_ADDRESS_COUNT = 250 * 250
 _source_numbers = itertools.count()
+
+
+def _choose_source(host: str) -> tuple[str, int] | None:
+    """One source address has only about 28,000 ports, so connections to local servers spread over many."""
+    number, prefix = next(_source_numbers), host.rpartition(".")[0]
+    if prefix in PRIVATE_PREFIXES:
+        return f"{prefix}.{DEVICE_OCTETS[number % len(DEVICE_OCTETS)]}", 0
+    if sys.platform == "linux" and host == "127.0.0.1":
+        third_octet, fourth_octet = divmod(number % _SOURCE_ADDRESS_COUNT, 250)
+        return f"127.1.{third_octet}.{fourth_octet + 1}", 0
+    return None
 
 
 class HarnessConnection(Connection):
     _stall_seconds = 0.0
 
     async def connect(self) -> None:
-        # One source address has only about 28,000 ports, so loopback connections spread over 127.1/16.
-        third_octet, fourth_octet = divmod(next(_source_numbers) % _SOURCE_ADDRESS_COUNT, 250)
-        source = (f"127.1.{third_octet}.{fourth_octet + 1}", 0)
+        host, port = self.endpoint.host, self.endpoint.port
         await asyncio.get_running_loop().create_connection(
-            lambda: self,
-            self.endpoint.host,
-            self.endpoint.port,
-            local_addr=source if sys.platform == "linux" and self.endpoint.host == "127.0.0.1" else None,
+            lambda: self, host, port, local_addr=_choose_source(host)
         )
 
     def stall_next_transfer(self, stall_seconds: float) -> None:

@@ -1,6 +1,6 @@
 """A private network: one namespace for each machine, on a bridge that the harness's host also joins.
 
-Every neighbour entry is static. A fault points an entry at an unused hardware address, or unplugs a
+Every machine's neighbour entry is static. A fault points one at an unused hardware address, or unplugs a
 machine, so packets vanish without any error, as they do when a real machine or link fails.
 """
 
@@ -10,6 +10,9 @@ from collections.abc import Iterable
 
 from splitrank.simulation.server_faults.namespaces import Namespace, run_command
 
+# RFC 2544 reserves this range for tests.
+PRIVATE_PREFIXES = frozenset(f"198.{second}.{third}" for second in (18, 19) for third in range(256))
+DEVICE_OCTETS = range(128, 254)  # Source addresses of devices, which would run out of ports on a single one.
 _HARNESS_INDEX = 253
 _UNUSED_INDEX = 254
 
@@ -36,10 +39,13 @@ class PrivateNetwork:
         self._switch = await Namespace.create("net")
         await self._run_on_switch("link add switch up type bridge")
         routes = await run_command("ip", "route")
-        prefixes = [f"198.{second}.{third}" for second in (18, 19) for third in range(256)]  # RFC 2544
-        self._prefix = random.SystemRandom().choice([key for key in prefixes if f"{key}." not in routes])
+        self._prefix = random.SystemRandom().choice(
+            [key for key in PRIVATE_PREFIXES if f"{key}." not in routes]
+        )
         link_name = f"splitr{self._switch.pid}"
-        await run_command("ip", "-batch", "-", input_text=self._format_link_setup(_HARNESS_INDEX, link_name))
+        commands = [self._format_link_setup(_HARNESS_INDEX, link_name)]
+        commands += [f"address add {self._prefix}.{octet}/32 dev {link_name}" for octet in DEVICE_OCTETS]
+        await run_command("ip", "-batch", "-", input_text="\n".join(commands))
         await self._run_on_switch(f"link set port{_HARNESS_INDEX} up master switch")
         for index in range(self._machine_count):
             await self.connect_machine(index)
