@@ -90,3 +90,17 @@ had since changed, and removals compared across a restore.
     few enough voters to form a quorum with old disks alone.
   - With five nodes, simultaneous rebuilds can shrink a group to three voters, which tolerates one lost disk, not two.
 - A device that loses both of its files is a new installation, and has a new privacy budget.
+
+## Results
+
+After the fixes, with `--seed 2`, on a heavily shared 32-core VM with etcd 3.4.23. Every `lost` upload was
+acknowledged after the start of the restored backup.
+
+| Nodes | Faults | Acknowledged | Counted | Stale | Lost | Versions recomputed | Slowest recovery | Violations | Planted and detected |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 12 | 6,334 | 5,331 | 93 | 910 | 88 | 2.3 s | 0 | 27 of 27 |
+| 3 | 22 | 16,647 | 15,891 | 172 | 584 | 245 | 21.9 s | 0 | 27 of 27 |
+| 5 | 22 | 29,331 | 27,578 | 1,272 | 481 | 356 | 36.6 s | 0 | 27 of 27 |
+
+Six more runs of `--nodes 3 --faults overlapping`, with seeds 4 to 9, had no violation either. Seed 4 had failed
+twice before: those are findings 3 and 5.
