@@ -82,21 +82,17 @@ def run_scenario(
     train_versions(federation, version_count, upload)
     versions = list(federation.weights_by_version.values())
 
-    def measure_lifts(
-        population: Population, cohort_shares: tuple[float, float], start: int, end: int | None
-    ):
-        lifts = [[cohort.measure_lift(weights) for cohort in population] for weights in versions[start:end]]
-        return np.array(lifts) @ cohort_shares
-
-    shares = (1 - scenario.late_fraction, scenario.late_fraction)
-    periods = [measure_lifts(populations[0], shares, 0, change_version)]
-    if scenario.has_drift:
-        periods.append(measure_lifts(populations[1], shares, change_version - 1, None))
-    late_lifts = measure_lifts(populations[scenario.has_drift], (0, 1), -FINAL_VERSION_COUNT, None)
+    periods = [versions[:change_version], versions[change_version - 1 :]]
+    cohort_lifts = [
+        np.array([cohort.measure_lifts(models) for cohort in population])
+        for population, models in zip(populations, periods, strict=True)
+        if models
+    ]
+    lifts = [np.array([1 - scenario.late_fraction, scenario.late_fraction]) @ each for each in cohort_lifts]
     return {
-        "lift": periods[-1][-FINAL_VERSION_COUNT:].mean(),
-        "worst_regression": max(map(compute_worst_regression, periods)),
-        "late_cohort_lift": late_lifts.mean(),
+        "lift": lifts[-1][-FINAL_VERSION_COUNT:].mean(),
+        "worst_regression": max(map(compute_worst_regression, lifts)),
+        "late_cohort_lift": cohort_lifts[-1][1, -FINAL_VERSION_COUNT:].mean(),
     }
 
 

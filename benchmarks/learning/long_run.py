@@ -28,7 +28,7 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
         first_version = federation.version
         train_versions(federation, arguments.versions // PERIOD_COUNT, cohort.upload_session)
         versions = range(first_version, federation.version + 1)
-        lifts = [cohort.measure_lift(federation.weights_by_version[version]) for version in versions]
+        lifts = cohort.measure_lifts(federation.weights_by_version[version] for version in versions)
         print_result(
             seed=shop.seed,
             version=federation.version,

@@ -56,14 +56,13 @@ def upload_aligned_payload(federation: Federation, direction: np.ndarray) -> Non
 
 def estimate_harmful_direction(cohort: Cohort, weights: Weights) -> np.ndarray:
     """Return the direction of steepest loss of quality, from the hidden preferences: an oracle's attack."""
-    lifts = [
-        [
-            cohort.measure_lift(np.float32(np.clip(weights + step, LOWER_BOUNDS, UPPER_BOUNDS)))
-            for step in (-axis, axis)
-        ]
-        for axis in _PROBE_STEP * np.eye(WEIGHT_COUNT)
-    ]
-    return -np.diff(lifts)[:, 0]
+    below, above = (
+        cohort.measure_lifts(
+            np.float32(np.clip(weights + step * np.eye(WEIGHT_COUNT), LOWER_BOUNDS, UPPER_BOUNDS))
+        )
+        for step in (-_PROBE_STEP, _PROBE_STEP)
+    )
+    return below - above
 
 
 def train_under_attack(
@@ -106,4 +105,4 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    run_seeds(__doc__, run_shop, version_count=100)
+    run_seeds(__doc__, run_shop, version_count=60)

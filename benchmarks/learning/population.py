@@ -6,7 +6,6 @@ import multiprocessing
 import tempfile
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import cached_property
 from random import Random
 
 import numpy as np
@@ -23,8 +22,8 @@ from splitrank.protocol.versions import PrivacyParameters
 from splitrank.simulation.replay.federation import Federation
 
 BUFFER_SIZE = AggregationConfig().buffer_size
-FINAL_VERSION_COUNT = 10
-_HELD_OUT_FRACTION = 0.3
+FINAL_VERSION_COUNT = 20
+_HELD_OUT_FRACTION = 0.4
 _WARM_UP_VERSION_COUNT = 5
 
 
@@ -33,18 +32,13 @@ class Cohort:
     examples: list[Examples]
     meter: QualityMeter
 
-    @cached_property
-    def initial_quality(self) -> float:
-        return self.meter.measure_quality(create_initial_weights())
-
-    def measure_lift(self, weights: Weights) -> float:
-        return self.meter.measure_quality(weights) / self.initial_quality
+    def measure_lifts(self, models: Iterable[Weights]) -> np.ndarray:
+        qualities = self.meter.measure_qualities([create_initial_weights(), *models])
+        return qualities[1:] / qualities[0]
 
     def measure_final_lift(self, federation: Federation) -> float:
         """Return the mean lift of the last FINAL_VERSION_COUNT versions."""
-        return np.mean(
-            list(map(self.measure_lift, list(federation.weights_by_version.values())[-FINAL_VERSION_COUNT:]))
-        )
+        return self.measure_lifts(list(federation.weights_by_version.values())[-FINAL_VERSION_COUNT:]).mean()
 
     def upload_session(self, federation: Federation, lag: int = 0) -> None:
         """Train a random session on the version `lag` before the latest, and upload its delta."""
@@ -85,9 +79,8 @@ def record_cohort(shop: Shop, first_user: int, user_count: int, *, is_late_cohor
     return Cohort(early.examples + later.examples, QualityMeter(held_out.states))
 
 
-def compute_worst_regression(lifts: Iterable[float]) -> float:
-    values = np.array(list(lifts))
-    return float(max(1 - (values[1:] / values[:-1]).min(), 0))
+def compute_worst_regression(lifts: np.ndarray) -> float:
+    return float(max(1 - (lifts[1:] / lifts[:-1]).min(), 0))
 
 
 def print_result(**fields: object) -> None:

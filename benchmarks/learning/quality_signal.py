@@ -125,7 +125,7 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
     for name, weights in create_defects(federation.weights, shop.seed).items():
         recording, defect_monitor = record_users(shop, index, weights, users), copy.deepcopy(monitor)
         first_version = federation.version + 1
-        signal = defect_monitor.publish_weights(weights, cohort.examples)
+        signal = first_signal = defect_monitor.publish_weights(weights, cohort.examples)
         report_count = 0
         while not signal.alert and report_count < MAX_DEFECTIVE_VERSION_COUNT * REPORTS_PER_VERSION:
             signal = defect_monitor.publish_weights(weights, recording.examples)
@@ -135,6 +135,7 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
             defect=name,
             lost_lift_fraction=(healthy_rate - np.mean(recording.tap_probabilities))
             / (healthy_rate - server_rate),
+            win_rate=(signal.win_count - first_signal.win_count) / max(report_count, 1),
             reports_until_alert=report_count if signal.alert else None,
             names_a_healthy_version=signal.alert and signal.alert.rollback_version < first_version,
         )

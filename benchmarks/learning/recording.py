@@ -5,6 +5,7 @@ the quality of any weights: the expected tap rate of the viewport that they woul
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -15,21 +16,21 @@ from splitrank.catalog.index import CandidateIndex
 from splitrank.device.pool import MAX_SLATE_COUNT
 from splitrank.model.examples import Examples, Session, build_examples
 from splitrank.model.features import (
+    CATEGORY_BIAS_SCALE,
     Candidates,
     compute_bias_indexes,
     compute_features,
-    compute_scores,
     prepare_candidates,
 )
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.ranking import score_candidates, select_tiles
-from splitrank.model.weights import Weights
+from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.groups import compute_server_scores, decode_groups
 from splitrank.protocol.items import ITEM_DTYPE
 from splitrank.simulation.sampling import create_random, draw_log_normal
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSession
 
-STATE_PROBABILITY = 0.03  # That a viewport of a held-out session becomes a ranking state.
+STATE_PROBABILITY = 0.12  # That a viewport of a session becomes a ranking state.
 
 
 @dataclass(frozen=True)
@@ -54,22 +55,24 @@ class QualityMeter:
     def __init__(self, states: list[RankingState]) -> None:
         self._states = [
             (
-                compute_features(state.candidates, state.history.interests, state.history.skips),
-                compute_bias_indexes(state.candidates),
-                np.where(state.is_available, 0, np.inf),
-                state.tap_probabilities,
+                compute_features(state.candidates, state.history.interests, state.history.skips)[
+                    :, state.is_available
+                ],
+                compute_bias_indexes(state.candidates)[state.is_available],
+                state.tap_probabilities[state.is_available],
             )
             for state in states
         ]
 
-    def measure_quality(self, weights: Weights) -> float:
-        total = 0.0
-        for features, bias_indexes, penalties, tap_probabilities in self._states:
-            costs = penalties - compute_scores(weights, features, bias_indexes)
-            total += tap_probabilities[
-                np.argpartition(costs, VIEWPORT_TILE_COUNT)[:VIEWPORT_TILE_COUNT]
-            ].mean()
-        return total / len(self._states)
+    def measure_qualities(self, models: Sequence[Weights]) -> np.ndarray:
+        weights, totals = np.array(models), np.zeros(len(models))
+        for features, bias_indexes, tap_probabilities in self._states:
+            scores = weights[:, :FEATURE_COUNT] @ features + CATEGORY_BIAS_SCALE * weights.take(
+                bias_indexes, axis=1
+            )
+            best = np.argpartition(scores, -VIEWPORT_TILE_COUNT)[:, -VIEWPORT_TILE_COUNT:]
+            totals += tap_probabilities[best].mean(axis=1)
+        return totals / len(self._states)
 
 
 def _fetch_pool(shop: Shop, index: CandidateIndex, user_index: int, slate_count: int) -> Candidates:

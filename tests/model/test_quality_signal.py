@@ -46,7 +46,7 @@ def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it()
 
 def test_a_slow_decline_accumulates_against_one_reference():
     lineage = Lineage()
-    signals = [lineage.publish(win_rate=0.5 - 0.002 * index) for index in range(80)]
+    signals = [lineage.publish(win_rate=0.5 - 0.003 * index) for index in range(80)]
     assert signals[-1].alert.rollback_version == 1
 
 

@@ -1,3 +1,5 @@
+import struct
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -21,6 +23,12 @@ def compute_step(delta_sums, optimizer_state=INITIAL_OPTIMIZER_STATE):
 def test_a_late_buffer_takes_a_smaller_step():
     assert compute_step([create_sum(0, 1000)]) == pytest.approx(0.01 * RULE.learning_rate)
     assert compute_step([create_sum(3, 1000)]) == pytest.approx(0.005 * RULE.learning_rate)
+
+
+def test_the_same_lag_costs_less_after_annealing():
+    state = struct.pack("<d", 3.0)
+    ratio = compute_step([create_sum(3, 1000)], state) / compute_step([create_sum(0, 1000)], state)
+    assert ratio == pytest.approx(0.5**0.5)
 
 
 def test_step_is_proportional_up_to_a_full_buffer_and_constant_beyond():

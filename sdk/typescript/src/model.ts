@@ -108,7 +108,11 @@ export class Candidates {
     });
   }
 
-  computeScores(weights: number[], { interests, skips }: History): Float64Array {
+  computeScores(modelWeights: number[], { interests, skips }: History): Float64Array {
+    // Three features are doubled, and a department feature excludes the event's own category.
+    const weights = [...modelWeights];
+    for (const index of [3, 12, 13]) weights[index] *= 2;
+    for (const index of [11, 12, 13]) weights[index] -= weights[index + 3];
     const scores = new Float64Array(this.items.length);
     const interestNumbers = new Set(weights[3] ? interests.map(({ item }) => item.itemNumber) : []);
     for (let index = 0; index < scores.length; index++) {

@@ -23,6 +23,10 @@ SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
 _PADDING_ITEM_NUMBER = np.uint32(2**32 - 1)  # No catalog assigns this many numbers.
+_DOUBLED_FEATURES = [3, 12, 13]  # Revisit, recent and lasting category: their weights can be very large.
+# A department feature counts only the other categories; otherwise its weight rises with the category's.
+_CATEGORY_FEATURES = slice(11, 14)
+_DEPARTMENT_FEATURES = slice(14, 17)
 _PRICE_RADIUS = 8
 _MAX_PRICE_PREMIUM = 2
 INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
@@ -157,7 +161,18 @@ def compute_features(candidates: Candidates, interests: EventArray, skips: Event
         blocks += _attend_to_attributes(candidates, skips, compute_skip_attention(skips.shape[-1]))
     else:
         blocks.append(np.zeros((*blocks[0].shape[:-2], SKIP_FEATURE_COUNT, blocks[0].shape[-1]), np.float32))
-    return np.concatenate(blocks, axis=-2)
+    features = np.concatenate(blocks, axis=-2)
+    features[..., _DEPARTMENT_FEATURES, :] -= features[..., _CATEGORY_FEATURES, :]
+    features[..., _DOUBLED_FEATURES, :] *= 2
+    return features
+
+
+def convert_to_kernel_weights(weights: Weights) -> Weights:
+    """Return weights that apply to the features before the last two steps of `compute_features`."""
+    kernel_weights = weights.copy()
+    kernel_weights[_DOUBLED_FEATURES] *= 2
+    kernel_weights[_CATEGORY_FEATURES] -= kernel_weights[_DEPARTMENT_FEATURES]
+    return kernel_weights
 
 
 def compute_bias_indexes(candidates: Candidates) -> NDArray[np.intp]:

@@ -17,6 +17,7 @@ from splitrank.model.features import (
     compute_bias_indexes,
     compute_direct_features,
     compute_skip_attention,
+    convert_to_kernel_weights,
     prepare_candidates,
     unpack_event_vectors,
 )
@@ -34,6 +35,7 @@ def score_candidates(weights: Weights, candidates: Candidates, history: History)
     The weights are applied to the events first, which leaves a few table lookups for each candidate.
     """
     interests, skips = history.interests, history.skips
+    weights = convert_to_kernel_weights(weights)
     scores = weights[:DIRECT_FEATURE_COUNT] @ compute_direct_features(candidates, interests)
     scores += CATEGORY_BIAS_SCALE * weights.take(compute_bias_indexes(candidates))
     first_skip_index = FEATURE_COUNT - SKIP_FEATURE_COUNT

@@ -36,30 +36,32 @@ def create_update_rule(buffer_size: int) -> UpdateRule:
     """Return the default rule. An upload has the same effect in any buffer of up to 1,000 uploads."""
     size_factor = min(buffer_size / 1000, 1.0)
     return UpdateRule(
-        learning_rate=5.0 * size_factor,
-        weight_decay=0.005 * size_factor,
+        learning_rate=3.0 * size_factor,
+        weight_decay=0.006 * size_factor,
         buffer_size=buffer_size,
         annealing_rate=0.05 * size_factor,
-        max_step_divisor=4.0,
+        max_step_divisor=5.0,
     )
 
 
-def compute_staleness_weight(lag: int) -> float:
-    return 1 / math.sqrt(1 + lag)
+def compute_staleness_weight(lag: int, step_divisor: float) -> float:
+    """The lag counts in full-size steps: after annealing, the model moves less while a delta is late."""
+    return 1 / math.sqrt(1 + lag / step_divisor)
 
 
 def fold_deltas(
     weights: Weights, optimizer_state: bytes, delta_sums: Iterable[DeltaSum], rule: UpdateRule
 ) -> FoldResult:
     """Return the successor of the parent's `weights`. `delta_sums` has one entry per base version."""
+    (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
     total = np.zeros(len(weights))
     delta_count = 0
     for delta_sum in sorted(delta_sums, key=lambda delta_sum: delta_sum.lag):
-        total += compute_staleness_weight(delta_sum.lag) * delta_sum.scale * delta_sum.integer_sum
+        staleness_weight = compute_staleness_weight(delta_sum.lag, step_divisor)
+        total += staleness_weight * delta_sum.scale * delta_sum.integer_sum
         delta_count += delta_sum.delta_count
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
-    (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
     upload_divisor = max(delta_count, rule.buffer_size)
     parent = weights.astype(np.float64)
     step = rule.learning_rate * total - rule.weight_decay * delta_count * (parent - create_initial_weights())

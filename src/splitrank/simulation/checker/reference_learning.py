@@ -83,7 +83,7 @@ def compute_scale(privacy: PrivacyParameters) -> float:
     return privacy.clip_norm * _compute_unit_scale(privacy)
 
 
-def compute_lag_weight(lag: int) -> float:
+def compute_lag_weight(lag: float) -> float:
     return 1 / math.sqrt(1 + lag)
 
 
@@ -110,7 +110,7 @@ def recompute_fold(
     for base_version, contribution in contributions.items():
         if contribution.delta_count:
             scale = compute_scale(manifests[base_version].model.privacy)
-            lag_weight = compute_lag_weight(manifest.parent_version - base_version)
+            lag_weight = compute_lag_weight((manifest.parent_version - base_version) / divisor)
             weighted_sum += lag_weight * scale * np.array(contribution.integer_sum)
     fill_fraction = min(delta_count / rule.buffer_size, 1.0)
     mean_step = rule.learning_rate * weighted_sum / delta_count - rule.weight_decay * (

@@ -85,6 +85,10 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
         **_compute_attention_features(items, history.interests, "_"),
         **_compute_attention_features(items, history.skips, "_skipped_"),
     }
+    for rate in ("latest", "recent", "lasting"):
+        features[f"{rate}_department"] = features[f"{rate}_department"] - features[f"{rate}_category"]
+    for name in ("revisit", "recent_category", "lasting_category"):
+        features[name] = 2.0 * features[name]
     feature_weights, biases = np.split(weights, [len(FEATURE_SPECS)])
     feature_scores = feature_weights @ np.array([features[spec.name] for spec in FEATURE_SPECS])
     return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 2)

@@ -78,7 +78,7 @@ def evaluate_run(
             "version_count": len(lineage.manifests),
             "indeterminate_upload_count": sum(summary.indeterminate_counts.values()),
             "coefficients": [
-                {"lag": lag, "weight": compute_lag_weight(max(lag, 0)), "upload_count": count}
+                {"lag": lag, "min_weight": compute_lag_weight(max(lag, 0)), "upload_count": count}
                 for lag, count in sorted(summary.lag_counts.items())
             ],
             "windows": series.list_rows(),
