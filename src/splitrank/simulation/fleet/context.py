@@ -23,6 +23,7 @@ from splitrank.simulation.sampling import create_random
 from splitrank.simulation.shop.shoppers import PreferenceModel, Profile
 
 _RECENT_SAMPLE_COUNT = 32
+_MIN_COPIED_CACHE_AGE_SECONDS = 120.0
 
 
 class PartContext:
@@ -55,6 +56,7 @@ class PartContext:
         self.acknowledged = asyncio.Event()
         self.tasks: set[asyncio.Task[Any]] = set()
         self._version_waiters: list[tuple[float, Callable[[], None]]] = []
+        self._next_offer_time = 0.0
         self._token_keys = load_token_keys(plan.token_keys_path)
         self._loop = asyncio.get_running_loop()
 
@@ -88,6 +90,13 @@ class PartContext:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         return task
+
+    def offer_cache(self, cache: Cache) -> None:
+        """Keep a sample of `cache` for new devices, once it is as old as an earlier session's would be."""
+        now, age_seconds = time.time(), _MIN_COPIED_CACHE_AGE_SECONDS / self.time_scale
+        if now >= self._next_offer_time:
+            self._next_offer_time = now + age_seconds / _RECENT_SAMPLE_COUNT
+            self._loop.call_later(age_seconds, self.recent_caches.append, cache)
 
     def call_at_version(self, version: int, action: Callable[[], None]) -> None:
         """Run `action` soon after a device of this part installs `version`, or in the drain."""

@@ -274,7 +274,7 @@ class Installation:
         if session.scroller is not None:
             session.scroller.count_new_items(cache)
         if self.pair_member is None:
-            context.recent_caches.append(cache)
+            context.offer_cache(cache)
         if self.on_next_slate is not None:
             action, self.on_next_slate = self.on_next_slate, None
             action()
