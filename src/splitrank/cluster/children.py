@@ -8,6 +8,9 @@ from enum import StrEnum
 from pathlib import Path
 from typing import IO
 
+from splitrank.config.node import NodeConfig
+from splitrank.protocol.digests import compute_digest
+
 SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 
@@ -21,6 +24,15 @@ class Role(StrEnum):
 def get_pinning_prefix(cores: Sequence[int]) -> list[str]:
     """Return the command prefix that confines a process to `cores`; none if `cores` is empty."""
     return ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+
+
+def get_metrics_directory(config: NodeConfig) -> Path:
+    """Return the directory of the files that the node's processes map to share their metrics.
+
+    It is in memory, because a write to a mapped file on a full disk kills the writer with SIGBUS.
+    """
+    parent = Path("/dev/shm") if sys.platform == "linux" else config.data_directory
+    return parent / f"splitrank-metrics-{compute_digest(bytes(config.data_directory)).hex()}"
 
 
 async def start_child(

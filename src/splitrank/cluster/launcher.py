@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import socket
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -11,7 +12,7 @@ from typing import Any, Self
 
 import psutil
 
-from splitrank.cluster.children import Role, get_pinning_prefix, start_child
+from splitrank.cluster.children import Role, get_metrics_directory, get_pinning_prefix, start_child
 from splitrank.cluster.deployment import (
     CONFIG_FILE_NAME,
     create_node_configs,
@@ -84,6 +85,7 @@ class LocalNode:
                 while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
                     await asyncio.sleep(_POLL_INTERVAL_SECONDS / 10)
         self.process = None
+        shutil.rmtree(get_metrics_directory(self.config), ignore_errors=True)
 
     async def stop(self) -> None:
         """Stop gracefully, also if paused."""

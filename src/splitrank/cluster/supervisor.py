@@ -9,7 +9,7 @@ from pathlib import Path
 
 from prometheus_client.multiprocess import mark_process_dead
 
-from splitrank.cluster.children import Role, start_child
+from splitrank.cluster.children import Role, get_metrics_directory, start_child
 from splitrank.cluster.prerequisites import check_prerequisites
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
@@ -44,13 +44,16 @@ async def _supervise_child(role: Role, config_path: Path, metrics_directory: Pat
 
 
 async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
-    metrics_directory = config.data_directory / "metrics"
-    shutil.rmtree(metrics_directory, ignore_errors=True)
-    metrics_directory.mkdir()
     worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
-    async with asyncio.TaskGroup() as group:
-        for role in [Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
-            group.create_task(_supervise_child(role, config_path, metrics_directory))
+    metrics_directory = get_metrics_directory(config)
+    shutil.rmtree(metrics_directory, ignore_errors=True)
+    metrics_directory.mkdir(mode=0o700)
+    try:
+        async with asyncio.TaskGroup() as group:
+            for role in [Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
+                group.create_task(_supervise_child(role, config_path, metrics_directory))
+    finally:
+        shutil.rmtree(metrics_directory, ignore_errors=True)
 
 
 async def run_node(config: NodeConfig, config_path: Path) -> None:
