@@ -110,6 +110,35 @@ async def test_hostile_run_is_safe_and_reports_the_failed_bound_and_the_skipped_
     assert lifts[str(events[5]["version"])] < 0.8 < lifts[str(events[10]["version"])]
 
 
+async def test_single_node_keeps_its_uploads_and_releases_through_a_power_loss(tmp_path):
+    events = """
+    [behaviour]
+    session_median_sim_s = 25
+    [[timeline]]
+    at_s = 1
+    kind = "power_loss"
+    duration_s = 1
+    period_s = 5
+    [[timeline]]
+    at_s = 1.5
+    kind = "release_compatible"
+    [[timeline]]
+    at_s = 2
+    kind = "machine_loss"
+    [pass]
+    max_unresolved_upload_count = 0
+    """
+    workload_path, report_path = write_workload(tmp_path, SMALL_RUN + events), tmp_path / "report.json"
+    status, output = await run_simulate(workload_path, "--report", report_path, "--processes", 1)
+    assert status == 0, output
+    report = json.loads(report_path.read_text())
+    reasons = report["not_exercised_reasons"]
+    assert reasons["timeline[2].machine_loss"] == "the cluster has one node"
+    assert "timeline[0].power_loss.period_s" in reasons and report["details"]["events"][1]["version"] > 1
+    if "timeline[0].power_loss" in reasons:
+        pytest.skip(reasons["timeline[0].power_loss"])
+
+
 async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path):
     text = (
         SMALL_RUN

@@ -1,7 +1,7 @@
 """The workload file of `splitrank simulate`. docs/workloads.md describes every knob."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -58,6 +58,16 @@ Target = Literal[
     "coldest",
 ]
 Trigger = Literal["after_ack", "during_publication", "after_publication", "between_model_and_slate"]
+
+_BURST_KINDS = {"session_burst", "upload_burst"}
+_ITEM_KINDS = {"item_insertion", "item_removal"}
+_NON_RELEASE_KINDS = {*get_args(DeviceEventKind), *get_args(ServerFaultKind), *_ITEM_KINDS}
+_KINDS_BY_FIELD = {
+    "duration_s": _NON_RELEASE_KINDS - {"preference_drift", "consent_withdrawal"},
+    "fraction": _NON_RELEASE_KINDS - _BURST_KINDS,
+    "factor": {*_BURST_KINDS, "disk_slow", "server_clock_step"},
+    "period_s": {"flapping"},
+}
 
 METRIC_NAMES = (
     "safety_violation_count",
@@ -228,6 +238,14 @@ class TimelineEvent(Section, frozen=True):
             raise ValueError(f"fraction of {self.kind} must be in [0, 1], got {self.fraction}")
         if (self.factor or 0) < 0 and self.kind != "server_clock_step":
             raise ValueError(f"factor of {self.kind} must not be negative, got {self.factor}")
+
+    def list_unused_fields(self) -> list[str]:
+        """Return the given fields that have no meaning for `kind`."""
+        return [
+            name
+            for name, kinds in _KINDS_BY_FIELD.items()
+            if getattr(self, name) is not None and self.kind not in kinds
+        ]
 
     def get_fraction(self) -> float:
         if self.fraction is not None:

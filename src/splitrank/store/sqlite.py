@@ -1,9 +1,11 @@
 """The store of a single node: one SQLite file, shared by the node's processes."""
 
 import asyncio
+import contextlib
 import fcntl
 import functools
 import sqlite3
+import threading
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -70,9 +72,16 @@ class _ConnectionThread:
         await asyncio.wrap_future(self._executor.submit(self._close_in_thread))
         self._executor.shutdown()
 
+    async def close_until(self, resumption: threading.Event) -> None:
+        """Close the connection. Later queries wait for `resumption`, and then open another."""
+        closing = self._executor.submit(self._close_in_thread)
+        self._executor.submit(resumption.wait)
+        await asyncio.wrap_future(closing)
+
     def _close_in_thread(self) -> None:
         if self._connection is not None:
             self._connection.close()
+            self._connection = None
 
 
 def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
@@ -157,6 +166,16 @@ class SqliteStore(Store):
         await self._writer.run_query(
             lambda connection: connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
         )
+
+    @contextlib.asynccontextmanager
+    async def release_files(self) -> AsyncIterator[None]:
+        """Hold no file open, so that the file system can be unmounted. Queries wait until the exit."""
+        resumption = threading.Event()
+        try:
+            await asyncio.gather(self._reader.close_until(resumption), self._writer.close_until(resumption))
+            yield
+        finally:
+            resumption.set()
 
     async def close(self) -> None:
         await self._reader.close()

@@ -223,6 +223,8 @@ class Installation:
     def begin_drain(self) -> None:
         self.set_offline(_TUNNEL, False)
         self.end_session(is_cut_short=True)
+        if self.app is not None:
+            self.app.client.notify_online()  # A backoff could outlast the drain.
         self.send_queued_uploads()
 
     def shut_down(self) -> None:

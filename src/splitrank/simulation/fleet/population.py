@@ -126,11 +126,12 @@ class Population:
 
     def _start_pair_session(self, pair_index: int) -> None:
         context, end_time = self._context, time.time() + self._draw_duration()
+        public_key, link_seed = self.first_pair_index + 2 * pair_index, context.rng.getrandbits(64)
         for member in context.rng.sample((2 * pair_index, 2 * pair_index + 1), 2):
-            public_key = self.first_pair_index + 2 * pair_index
-            self._start_session(
-                self._get_installation(self.first_pair_index + member, public_key, member), end_time
-            )
+            installation = self._get_installation(self.first_pair_index + member, public_key, member)
+            # One extra hedge shifts a member's draws, after which the pair's networks would differ for good.
+            installation.link.rng.seed(link_seed)
+            self._start_session(installation, end_time)
         context.usage_counts["privacy_pair_count"] += 1
         next_time = end_time + max(_PAIR_GAP_SECONDS / context.time_scale, 1.0)
         if next_time < context.settings.end_time:

@@ -51,7 +51,8 @@ class Scroller:
             for _ in range(3)
         )
         tile_rate = draw_log_normal(self._rng, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
-        if (installation.pair_member or 0) % 2:
+        self._is_accelerated = (installation.pair_member or 0) % 2 == 1
+        if self._is_accelerated:  # Faster than the workload's shoppers, so it gives no tile samples.
             tile_rate *= _PAIR_SPEED_FACTOR
         self._step_seconds = VIEWPORT_TILE_COUNT / tile_rate / context.time_scale
         self._age_bound_seconds = context.workload.bounds.get(
@@ -94,7 +95,7 @@ class Scroller:
         context, app, statistics = self._context, self._app, self._context.statistics
         next_time = intended_time + self._step_seconds
         self._timer = context.call_at(next_time, self._show_viewport, next_time)
-        is_measured = context.is_measured(intended_time)
+        is_measured = context.is_measured(intended_time) and not self._is_accelerated
         previous_ranking, previous_visible = app.last_ranking, self._visible
         # CPU time, because a phone does not share its core with the servers and a thousand other devices.
         start_counter = time.thread_time()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import tempfile
 import time
@@ -15,6 +16,7 @@ import psutil
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.operator import ProgressCallback
+from splitrank.errors import SplitRankError
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.harness import phases
@@ -22,7 +24,7 @@ from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.report import Report, apply_bounds, build_report
 from splitrank.simulation.harness.resources import assign_cores, choose_process_count, measure_servers
 from splitrank.simulation.harness.timeline import Timeline
-from splitrank.simulation.harness.workers import Worker, open_task_group
+from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_group
 from splitrank.simulation.server_faults.injector import ServerFaults
 from splitrank.simulation.workload import MisbehaviourKnobs, Workload, WorkloadError
 
@@ -71,6 +73,16 @@ class LocalSimulation:
                 report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
                 await asyncio.sleep(0.25)
 
+    async def _publish_final_version(self) -> float:
+        """Return infinity if the store stays down. The report then shows the uploads as unresolved."""
+        try:
+            return await self.operations.call(Operations.publish)
+        except WorkerError:
+            raise
+        except SplitRankError as error:
+            self.limitations["run.drain_s"] = f"the last publication failed: {error}"
+            return math.inf
+
     async def run(self, report_progress: ProgressCallback) -> Report:
         """Run the workload once. The report's bounds are not yet applied."""
         plan, workload, parts = self.plan, self.plan.workload, self.parts
@@ -87,7 +99,7 @@ class LocalSimulation:
             await asyncio.wait(traffic)
             progress.cancel()
         report_progress("Checking the history", 0.0)
-        final_version = await self.operations.call(Operations.publish)
+        final_version = await self._publish_final_version()
         await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
         manifests = await phases.fetch_lineage(plan)
         report_progress("Evaluating the models", 0.0)
@@ -113,6 +125,16 @@ def _create_server_settings(workload: Workload, *, is_pooled: bool, is_pinned: b
         },
         "aggregation": {} if interval is None else intervals,
     }
+
+
+@contextlib.asynccontextmanager
+async def _release_store_files(operations: Worker[Operations]) -> AsyncIterator[None]:
+    await operations.call(Operations.release_store_files)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(WorkerError):  # An interrupted run stops the worker before the repair.
+            await operations.call(Operations.reopen_store_files)
 
 
 @contextlib.asynccontextmanager
@@ -163,8 +185,16 @@ async def open_simulation(
                     plan, shop_items=options.shop_items, holdout_session_count=holdout_session_count
                 )
                 operations = await stack.enter_async_context(
-                    Worker(cores.server_cores, Operations.create, config, workload)
+                    Worker(
+                        cores.server_cores,
+                        Operations.create,
+                        config,
+                        workload,
+                        directory / "operator",
+                        command_prefix=faults.get_store_command_prefix(),
+                    )
                 )
+                faults.release_store_files = functools.partial(_release_store_files, operations)
                 parts = await stack.enter_async_context(
                     phases.open_parts(plan, range(process_count), cores.simulator_cores)
                 )

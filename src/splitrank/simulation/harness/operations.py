@@ -1,8 +1,10 @@
 """The operator's part in a run. Its worker is on the servers' cores, so batch jobs count as server work."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Self, TypeVar
 
 import numpy as np
@@ -18,6 +20,7 @@ from splitrank.simulation.fleet.plan import create_catalog
 from splitrank.simulation.sampling import create_generator
 from splitrank.simulation.workload import Target, Workload
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import open_stores
 
 ResultT = TypeVar("ResultT")
@@ -43,10 +46,22 @@ class Operations:
         self._change_lock = asyncio.Lock()
         self._version_before_defect = 0
         self._version_before_reencoding = 0
+        self._released_stores: list[contextlib.AsyncExitStack] = []
 
     @classmethod
-    async def create(cls, config: NodeConfig, workload: Workload) -> Self:
-        return cls(Operator(config, await open_stores(config)), workload)
+    async def create(cls, config: NodeConfig, workload: Workload, data_directory: Path | None = None) -> Self:
+        """`data_directory` replaces the node's for the operator's cached files, but not for the store."""
+        operator_config = replace(config, data_directory=data_directory or config.data_directory)
+        return cls(Operator(operator_config, await open_stores(config)), workload)
+
+    async def release_store_files(self) -> None:
+        """Let an embedded store's disk be unmounted. Operations wait for `reopen_store_files`."""
+        self._released_stores.append(stack := contextlib.AsyncExitStack())
+        if isinstance(store := self._operator.stores.control, SqliteStore):
+            await stack.enter_async_context(store.release_files())
+
+    async def reopen_store_files(self) -> None:
+        await self._released_stores.pop(0).aclose()
 
     async def _retry(self, action: Callable[[], Awaitable[ResultT]]) -> ResultT:
         """Repeat `action` while the store is unavailable, as an operator would."""

@@ -78,6 +78,9 @@ def _list_unused(workload: Workload, usage_counts: Counter[str], log: TimelineLo
         reasons["cluster"] = "the table applies only with --cluster"
     for record in log.events:
         name, event = f"timeline[{record.index}].{record.kind}", workload.timeline[record.index]
+        reasons |= {
+            f"{name}.{field}": "this kind has no such parameter" for field in event.list_unused_fields()
+        }
         if record.error:
             reasons[name] = record.error
         elif event.trigger == "between_model_and_slate":

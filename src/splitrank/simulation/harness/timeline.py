@@ -165,6 +165,8 @@ class Timeline:
         await asyncio.gather(*(part.call(FleetPart.run_event, record.index) for part in self._parts))
 
     async def _apply_fault(self, faults: ServerFaults, event: TimelineEvent, record: EventRecord) -> None:
+        if event.kind == "machine_loss" and len(faults.machines) == 1:
+            raise SplitRankError("the cluster has one node")  # No server would be left to check.
         await faults.inject(event)
 
     async def _apply_as_operator(

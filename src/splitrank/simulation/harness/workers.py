@@ -56,9 +56,13 @@ class Worker(Generic[TargetT]):
     """A context manager. The process exits when its parent does, and ignores the terminal's Ctrl-C."""
 
     def __init__(
-        self, cores: Sequence[int], create_target: Callable[..., Awaitable[TargetT]], *arguments: object
+        self,
+        cores: Sequence[int],
+        create_target: Callable[..., Awaitable[TargetT]],
+        *arguments: object,
+        command_prefix: Sequence[str] = (),
     ) -> None:
-        self._cores = cores
+        self._command_prefix = (*command_prefix, *get_pinning_prefix(cores))
         self._creation = (create_target, arguments)
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._call_numbers = itertools.count()
@@ -67,7 +71,7 @@ class Worker(Generic[TargetT]):
         parent_socket, child_socket = socket.socketpair()
         with child_socket:
             self.process = await asyncio.create_subprocess_exec(
-                *get_pinning_prefix(self._cores),
+                *self._command_prefix,
                 *(sys.executable, "-P", "-m", __name__),
                 stdin=child_socket.fileno(),
                 env={**os.environ, **SINGLE_THREADED_NUMPY},

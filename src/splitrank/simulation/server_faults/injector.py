@@ -5,7 +5,7 @@ import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, get_args
@@ -62,6 +62,10 @@ class ServerFaults:
     ) -> None:
         self.records: list[FaultRecord] = []
         self.machines: list[Machine] = []
+        # Entered for a power loss, which unmounts the disk: another process may have the store open.
+        self.release_store_files: Callable[[], contextlib.AbstractAsyncContextManager[None]] = (
+            contextlib.nullcontext
+        )
         self._directory, self._node_count, self._kinds = directory, node_count, set(kinds)
         self._settings, self._cores = dict(settings or {}), cores
         self._rng = random.Random(seed)
@@ -120,19 +124,25 @@ class ServerFaults:
         except FaultNotExercisedError as error:
             self._obstacles |= dict.fromkeys(_DISK_KINDS, str(error))
 
-    def _select_machines(self, target: str) -> list[Machine]:
+    def get_store_command_prefix(self) -> Sequence[str]:
+        """Return the prefix of a command that opens the store. A single node's is a file on its own disk."""
+        disks = self.machines[0].disks
+        return disks.namespace.command_prefix if disks and self._node_count == 1 else ()
+
+    def _select_machines(self, target: str, fraction: float | None) -> list[Machine]:
         """Every node receives uploads, aggregates and can publish, so those targets are random too."""
         machines = [machine for machine in self.machines if not machine.is_lost]
         if not machines:
             raise FaultNotExercisedError("every machine is lost")
         if target == "all":
             return machines
-        machines = [machine for machine in machines if not machine.fault_count] or machines
         if target == "busiest":
-            return [max(machines, key=_measure_cpu_seconds)]
-        # Random without replacement, so that successive faults strike each machine in turn.
-        counts = Counter(name for record in self.records for name in record.node_names)
-        return [min(machines, key=lambda machine: (counts[machine.node.config.name], self._rng.random()))]
+            machines.sort(key=_measure_cpu_seconds, reverse=True)
+        else:  # Random without replacement, so that successive faults strike each machine in turn.
+            counts = Counter(name for record in self.records for name in record.node_names)
+            machines.sort(key=lambda machine: (counts[machine.node.config.name], self._rng.random()))
+        machines.sort(key=lambda machine: machine.fault_count > 0)
+        return machines[: max(round((fraction or 0) * len(machines)), 1)]
 
     async def inject(self, event: TimelineEvent) -> None:
         """Apply `event` now, and return once it is repaired. Without `duration_s`, it lasts until the drain.
@@ -172,7 +182,7 @@ class ServerFaults:
                     await asyncio.sleep(0.2)
 
     async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
-        machines = self._select_machines(event.target)
+        machines = self._select_machines(event.target, event.fraction)
         record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
         self.records.append(record)
 
@@ -212,6 +222,7 @@ class ServerFaults:
                 case "process_pause":
                     await stack.enter_async_context(machine.keep_paused())
                 case "power_loss":
+                    await stack.enter_async_context(self.release_store_files())
                     await stack.enter_async_context(
                         machine.keep_stopped(is_silent=True, drop_unsynchronized=True)
                     )
