@@ -74,6 +74,7 @@ class ServerFaults:
         self._is_draining = asyncio.Event()
         self._fault_tasks: set[asyncio.Task[object]] = set()
         self._disk_loss_lock = asyncio.Lock()
+        self._rebuilding_machines: list[Machine] = []
         self._stack = contextlib.AsyncExitStack()
 
     async def __aenter__(self) -> Self:
@@ -173,13 +174,12 @@ class ServerFaults:
     async def _run_disk_loss(self, event: TimelineEvent) -> None:
         """Lose one disk at a time: the promises assume that each is rebuilt before the next is lost."""
         async with self._disk_loss_lock:
-            if self._is_draining.is_set():
-                raise FaultNotExercisedError("an earlier lost disk was not rebuilt before the drain")
-            for machine in await self._run_fault(event):
-                while not (
-                    machine.is_lost or self._is_draining.is_set() or await is_node_voting(machine.node.config)
-                ):
+            for machine in self._rebuilding_machines:
+                while not (machine.is_lost or await is_node_voting(machine.node.config)):
+                    if self._is_draining.is_set():
+                        raise FaultNotExercisedError("an earlier lost disk was not rebuilt before the drain")
                     await asyncio.sleep(0.2)
+            self._rebuilding_machines = await self._run_fault(event)
 
     async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
         machines = self._select_machines(event.target, event.fraction)
