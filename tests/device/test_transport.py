@@ -237,6 +237,15 @@ async def test_lost_request_is_repeated_although_the_other_gateways_are_silent(
     assert response.gateway == server.address
 
 
+async def test_first_slate_does_not_wait_for_the_slow_hedge(start_server):
+    *silent_servers, healthy = [await start_server() for _ in range(3)]
+    for server in silent_servers:
+        server.is_answering.clear()
+    transport = Transport(config=TransportConfig(timeout_seconds=60, slow_hedge_seconds=120))
+    addresses = [server.address for server in (*silent_servers, healthy)]
+    assert (await transport.send(create_request(*addresses, is_first_slate=True))).gateway == healthy.address
+
+
 async def test_hedging_stops_when_every_gateway_is_slow(start_server):
     servers = [await start_server(), await start_server()]
     for server in servers:

@@ -10,13 +10,14 @@ import time
 import psutil
 import pytest
 
+from splitrank.cluster.operator import open_operator
 from splitrank.simulation.server_faults.injector import (
     SERVER_FAULT_KINDS,
     FaultNotExercisedError,
     ServerFaults,
 )
 from splitrank.simulation.workload import TimelineEvent
-from splitrank.store.status import fetch_member_statuses
+from splitrank.store.status import fetch_member_statuses, is_node_voting
 from tests.support.waiting import wait_until
 
 # Exits with 0 once a datagram has arrived, and with 1 after a timeout.
@@ -150,3 +151,22 @@ async def test_overlapping_faults_end_only_with_the_last(tmp_path):
         assert not machine.node.is_running
         assert not [path for path in machine.node.config.data_directory.rglob("*") if path.is_file()]
         assert [record.end_time is None for record in faults.records] == [False, False, True]
+
+
+async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(tmp_path):
+    settings = {"store": {"absent_member_timeout_seconds": 3600}}
+    async with ServerFaults(tmp_path, node_count=3, kinds={"process_kill"}, settings=settings) as faults:
+        async with open_operator(faults.cluster.config) as operator:
+            await operator.set_controls(is_training_enabled=False)
+        for machine in faults.machines:
+            while not await is_node_voting(machine.node.config):
+                await asyncio.sleep(0.2)
+        await faults.inject(TimelineEvent(0, "machine_loss"))
+        await faults.recover_waiting_store()
+        await faults.inject(TimelineEvent(0, "process_kill", duration_s=0, fraction=1))
+        assert [len(record.node_names) for record in faults.records] == [1, 2]
+
+        await faults.recover_waiting_store()
+        assert faults.records[-1].kind == "store_override"
+        async with open_operator(faults.cluster.config) as operator:
+            assert not (await operator.set_controls()).is_training_enabled

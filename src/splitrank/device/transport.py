@@ -35,6 +35,7 @@ class TransportConfig:
     hedge_margin_seconds: float = 0.04  # How much later than the round trip a step may complete.
     acknowledgment_seconds: float = 1.0  # How much longer an upload may take, for batching and replication.
     slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
+    first_slate_hedge_seconds: float = 0.4  # The same, for a device with an empty feed.
 
 
 class _Stage(IntEnum):
@@ -220,7 +221,10 @@ class _Race:
             self.is_hedged |= not is_connecting
             self._start_attempt()
         else:
-            self._timer = self._loop.call_later(self._transport.config.slow_hedge_seconds, self._hedge_slowly)
+            config = self._transport.config
+            is_urgent = self._request.is_first_slate and not self._request.is_after_backoff
+            delay_seconds = config.first_slate_hedge_seconds if is_urgent else config.slow_hedge_seconds
+            self._timer = self._loop.call_later(delay_seconds, self._hedge_slowly)
 
     def _hedge_slowly(self) -> None:
         """At the limit of open attempts, a silent connect gives way; a sent request may yet be answered."""

@@ -16,7 +16,6 @@ import psutil
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.operator import ProgressCallback
-from splitrank.errors import SplitRankError
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.harness import phases
@@ -73,16 +72,6 @@ class LocalSimulation:
                 report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
                 await asyncio.sleep(0.25)
 
-    async def _publish_final_version(self) -> float:
-        """Return infinity if the store stays down. The report then shows the uploads as unresolved."""
-        try:
-            return await self.operations.call(Operations.publish)
-        except WorkerError:
-            raise
-        except SplitRankError as error:
-            self.limitations["run.drain_s"] = f"the last publication failed: {error}"
-            return math.inf
-
     async def run(self, report_progress: ProgressCallback) -> Report:
         """Run the workload once. The report's bounds are not yet applied."""
         plan, workload, parts = self.plan, self.plan.workload, self.parts
@@ -99,7 +88,7 @@ class LocalSimulation:
             await asyncio.wait(traffic)
             progress.cancel()
         report_progress("Checking the history", 0.0)
-        final_version = await self._publish_final_version()
+        final_version = await self.operations.call(Operations.publish)
         await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
         manifests = await phases.fetch_lineage(plan)
         report_progress("Evaluating the models", 0.0)

@@ -25,6 +25,7 @@ from splitrank.simulation.workload import Workload
 # Simulator CPU seconds for each operation, and the load at which a process still keeps its schedule.
 _SYNC_COST = 0.001
 _SESSION_COST = 0.005
+_RECONNECTION_COST = 0.002
 _VIEWPORT_COST = 0.002
 _TARGET_LOAD = 0.4
 _MAX_CONNECTIONS_PER_PROCESS = 12_000
@@ -64,7 +65,10 @@ def choose_process_count(workload: Workload, core_count: int) -> int:
     population, run = workload.population, workload.run
     mean_session_seconds = compute_mean_session_seconds(workload)
     arrival_factor = scrolling_factor = 1.0
+    simultaneous_fraction = 0.0  # Of the devices, which reconnect or upload within about a second.
     for event in workload.timeline:
+        if event.kind in ("offline", "flapping", "session_end") and event.target != "late_cohort":
+            simultaneous_fraction = max(simultaneous_fraction, event.get_fraction())
         if event.kind in ("session_burst", "upload_burst"):
             arrival_factor = max(arrival_factor, event.get_factor())
         if event.kind == "session_burst":
@@ -81,6 +85,7 @@ def choose_process_count(workload: Workload, core_count: int) -> int:
     load = (
         _SYNC_COST * (scrolling_count / compute_sync_interval(workload) + flood_rate)
         + _SESSION_COST * compute_arrival_rate(workload) * arrival_factor
+        + _RECONNECTION_COST * scrolling_count * simultaneous_fraction
         + _VIEWPORT_COST * (full_count + 2 * population.privacy_pair_count) * viewport_rate
     )
     process_count = min(math.ceil(load / _TARGET_LOAD), core_count)

@@ -19,7 +19,8 @@ from splitrank.simulation.server_faults.machine import Machine
 from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError, Namespace
 from splitrank.simulation.server_faults.network import PrivateNetwork
 from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
-from splitrank.store.status import is_node_voting
+from splitrank.store.decision_table import OVERRIDE_COMMAND
+from splitrank.store.status import fetch_member_statuses, is_node_voting, override_waiting_members
 
 __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
 
@@ -166,6 +167,27 @@ class ServerFaults:
         if self._fault_tasks:
             await asyncio.wait(self._fault_tasks)
         self._is_draining.clear()
+
+    async def recover_waiting_store(self) -> None:
+        """Run the operator's override if the store waits for a lost machine. Call it after `repair_all`.
+
+        That takes a second fault soon after the loss. The checker still detects any write that it loses.
+        """
+        names = [machine.node.config.name for machine in self.machines if not machine.is_lost]
+        if not 0 < len(names) < len(self.machines):
+            return
+        config, deadline = self.cluster.config, time.monotonic() + _REJOIN_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            statuses = [each for each in await fetch_member_statuses(config) if each.node_name in names]
+            if any(status.state == "leader" for status in statuses):
+                return
+            is_waiting = any(OVERRIDE_COMMAND in status.state for status in statuses)
+            if is_waiting and all(status.state != "unreachable" for status in statuses):
+                self.records.append(record := FaultRecord("store_override", names, time.time()))
+                await override_waiting_members(config, _REJOIN_TIMEOUT_SECONDS)
+                record.end_time = time.time()
+                return
+            await asyncio.sleep(0.5)
 
     async def _sleep_until_repair(self, duration_seconds: float | None) -> None:
         with contextlib.suppress(TimeoutError):
