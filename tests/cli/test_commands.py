@@ -6,6 +6,7 @@ import socket
 import stat
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import psutil
@@ -15,6 +16,7 @@ import typer.main
 from splitrank.cli.main import app
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.config.node import load_node_config
+from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.protocol.token_format import parse_token
 
 EXECUTABLE = Path(sys.executable).with_name("splitrank")
@@ -98,6 +100,30 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
         assert status["catalog"]["item_count"] == 49
         assert status["controls"] == {"is_training_enabled": False, "is_reranking_enabled": True}
     assert_one_line_error(run_command(tmp_path, "up", "--nodes", 3), "--directory")
+
+
+def test_catalog_update_removes_excluded_products(tmp_path, base_port):
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 6)):
+        for rows in (
+            "sku-0,0,yes\nsku-1,5,no\nnever-listed,0,yes\nsku-2,5,yes\nnew,5,yes\n",
+            "sku-3,0,yes\n",  # No available product.
+        ):
+            (tmp_path / "changes.csv").write_text("item_id,stock,published\n" + rows)
+            run_command(tmp_path, "catalog", "update", "changes.csv", check=True)
+        token = run_command(tmp_path, "token", "phone").stdout.strip()
+
+        def list_served_item_ids():
+            device = Device(gateways=[f"http://127.0.0.1:{base_port}"], token=token, storage=MemoryStorage())
+            with BackgroundRunner(device):
+                device.start_session()
+                assert device.wait_for_slate(timeout_seconds=60)
+                return {tile.item_id for tile in device.get_next_tiles(100)}
+
+        expected_item_ids = {"sku-2", "sku-4", "sku-5", "new"}
+        deadline = time.monotonic() + 60
+        while (item_ids := list_served_item_ids()) != expected_item_ids and time.monotonic() < deadline:
+            time.sleep(0.5)
+        assert item_ids == expected_item_ids
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])

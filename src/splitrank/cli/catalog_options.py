@@ -18,7 +18,9 @@ DecimalSeparatorOption = Annotated[
     str | None,
     typer.Option("--decimal-separator", help="Of the catalog's prices: '.' or ','.  [default: recognized]"),
 ]
-EncodingOption = Annotated[str, typer.Option("--encoding", help="Text encoding, such as cp1252 or utf-16.")]
+EncodingOption = Annotated[
+    str, typer.Option("--encoding", help="Text encoding, such as cp1252 or shift_jis.")
+]
 
 
 def parse_columns(option: str, assignments: list[str] | None) -> dict[str, str]:

@@ -49,7 +49,19 @@ def test_product_named_total_is_kept(read_text):
 def test_gzip_and_a_named_encoding(read_text):
     assert read_text(gzip.compress(PLAIN.encode()), "catalog.csv.gz").items == PLAIN_ITEMS
     assert read_text(PLAIN.encode("cp1252"), encoding="cp1252").items == PLAIN_ITEMS
-    assert read_text(PLAIN.encode("utf-16"), encoding="utf-16").items == PLAIN_ITEMS
+    assert read_text(PLAIN.encode("utf-16")).items == PLAIN_ITEMS
+
+
+def test_equal_duplicate_rows_are_one_item(read_text):
+    assert read_text("item_id,price\na,1\nb,2\na,1\n").items == [
+        CatalogItem("a", price="1"),
+        CatalogItem("b", price="2"),
+    ]
+
+
+def test_subcategory_extends_the_category(read_text):
+    catalog = read_text("id,Category,Sub-Category\na,Furniture,Chairs\nb,Furniture,\nc,,Lamps\n")
+    assert [item.category for item in catalog.items] == ["Furniture > Chairs", "Furniture", "Lamps"]
 
 
 def test_optional_columns(read_text):

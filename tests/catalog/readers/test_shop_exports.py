@@ -188,3 +188,32 @@ def test_check_command_reports_counts_and_a_sample_and_writes_nothing(tmp_path, 
     assert [(item["item_id"], item["price"]) for item in report["sample"]] == [("ä1", "1299")]
     assert "[bold]Tee" in CliRunner().invoke(app, [*arguments, "--encoding", "cp1252"]).stdout
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "ID,Typ,Artikelnummer,Name,Veröffentlicht,Sichtbarkeit im Katalog,Vorrätig?,Regulärer Preis,"
+        "Kategorien,Übergeordnetes Produkt",
+        "ID,Type,UGS,Nom,Publié,Visibilité dans le catalogue,En stock ?,Tarif régulier,Catégories,Parent",
+        "ID,Tipo,SKU,Nombre,Publicado,Visibilidad en el catálogo,¿En inventario?,Precio normal,Categorías,"
+        "Superior",
+    ],
+    ids=["german", "french", "spanish"],
+)
+def test_woocommerce_with_a_translated_header(read_text, header):
+    rows = [
+        "1,variable,coat,Coat,1,visible,1,,Coats,",
+        '2,variation,,Coat - S,1,visible,1,"12,50",,coat',
+        "3,simple,,Draft,-1,visible,1,3,,",
+        "4,simple,,Hidden,1,hidden,1,3,,",
+        "5,simple,,Sold out,1,visible,0,3,,",
+    ]
+    catalog = read_text("\n".join([header, *rows]))
+    assert catalog.items == [CatalogItem("1", "Coat", "Coats", price="12.50")]
+    assert catalog.exclusions == {"3": "unpublished", "4": "hidden", "5": "out_of_stock"}
+
+
+def test_atom_publication_date_is_not_the_published_flag(read_text):
+    feed = '<feed xmlns="http://www.w3.org/2005/Atom"><entry><id>a</id><published>2026-01-02T03:04:05Z</published>'
+    assert read_text(feed + "</entry></feed>").items == [CatalogItem("a")]

@@ -1,5 +1,6 @@
 """Delimited text files as spreadsheets and shop systems save them. Used for catalogs and event logs."""
 
+import codecs
 import csv
 import gzip
 import io
@@ -101,6 +102,8 @@ def open_table(
     """
     csv.field_size_limit(MAX_LINE_CHARACTERS)
     with open_bytes(path) as file:
+        if file.peek(2).startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            encoding = "utf-16"  # Excel's "Unicode Text".
         try:
             text_file = io.TextIOWrapper(file, encoding=encoding, newline="")
         except LookupError as error:
@@ -110,7 +113,7 @@ def open_table(
         except UnicodeError as error:
             raise TableError(
                 f"the file is not {encoding.removesuffix('-sig')} text; save it as UTF-8,"
-                " or name its encoding with --encoding (such as cp1252 or utf-16)"
+                " or name its encoding with --encoding (such as cp1252 or shift_jis)"
             ) from error
 
 

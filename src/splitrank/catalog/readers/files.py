@@ -32,8 +32,8 @@ _SIGNATURES = {
         },
     ],
     CatalogFormat.WOOCOMMERCE: [
-        {"type"},
-        {"regularprice", "visibilityincatalog", "visibilityincatalogue", "isfeatured"},
+        {"type", *map(normalize_name, woocommerce.COLUMN_NAMES["type"])},
+        {"regularprice", "isfeatured", *map(normalize_name, woocommerce.COLUMN_NAMES["visibility"])},
     ],
     CatalogFormat.MERCHANT_TSV: [
         {"id", "gid"},

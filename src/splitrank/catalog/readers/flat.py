@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
-from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.validation import clean_text
@@ -21,27 +21,29 @@ from splitrank.catalog.readers.values import (
 COLUMN_NAMES: ColumnNames = {
     "item_id": ("id", "g:id", "product_id", "product_code", "item_code", "item_number", "item_no",
                 "article_id", "article_number", "article_no", "stock_code", "sku", "product_sku", "handle",
-                "asin", "artikelnummer"),
+                "asin", "artikelnummer", "artikel_nr"),
     "variant_id": ("sku", "variant_sku"),  # Tells apart the rows of one item_id.
     "item_group_id": ("g:item_group_id", "parent_id", "parent_sku"),
     "title": ("g:title", "name", "product_name", "product_title", "item_name", "item_title", "product",
               "produktname", "artikelname", "bezeichnung"),
     "category": ("category_path", "product_category", "category_name", "categories", "product_type",
-                 "g:product_type", "department", "kategorie"),
+                 "g:product_type", "department", "main_category", "kategorie", "warengruppe"),
+    "subcategory": (),
     "google_product_category": ("g:google_product_category",),
     "brand": ("g:brand", "brand_name", "vendor", "manufacturer", "maker", "marke", "hersteller"),
     "price": ("g:price", "unit_price", "regular_price", "retail_price", "selling_price", "list_price",
-              "product_price", "price_usd", "price_eur", "price_gbp", "preis"),
+              "product_price", "price_usd", "price_eur", "price_gbp", "preis", "preis_eur"),
     "sale_price": ("g:sale_price", "special_price"),
     "sale_price_effective_date": ("g:sale_price_effective_date",),
-    "image": ("image_link", "g:image_link", "image_url", "image_src", "picture", "photo", "thumbnail"),
+    "image": ("image_link", "g:image_link", "image_url", "image_src", "base_image", "picture", "photo",
+              "thumbnail"),
     "sales_rank": ("rank", "best_seller_rank", "popularity_rank"),
     "vector": ("embedding",),
     "regions": (),
-    "published": ("active", "is_active", "enabled", "status"),
+    "published": ("is_published", "active", "is_active", "enabled", "status"),
     "visible": ("is_visible",),
-    "availability": ("g:availability", "in_stock", "stock_status", "available", "stock", "stock_quantity",
-                     "inventory", "inventory_quantity"),
+    "availability": ("g:availability", "in_stock", "is_in_stock", "stock_status", "available", "is_available",
+                     "stock", "stock_quantity", "inventory", "inventory_quantity"),
 }
 # fmt: on
 
@@ -52,8 +54,8 @@ def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
 
 def _convert_row(line_number: int, row: Row) -> tuple[Listing]:
     (
-        item_id, variant_id, group_id, title, category, taxonomy_category, brand, price, sale_price,
-        sale_dates, image, sales_rank, vector, regions, published, visible, availability,
+        item_id, variant_id, group_id, title, category, subcategory, taxonomy_category, brand, price,
+        sale_price, sale_dates, image, sales_rank, vector, regions, published, visible, availability,
     ) = row  # fmt: skip
     item_id = parse_item_id(item_id)
     if sale_price:
@@ -69,7 +71,7 @@ def _convert_row(line_number: int, row: Row) -> tuple[Listing]:
     item = CatalogItem(
         (group_id and _parse_group_id(group_id)) or item_id,
         clean_text("title", title),
-        choose_category(category, taxonomy_category),
+        choose_category(category + CATEGORY_SEPARATOR + subcategory, taxonomy_category),
         _clean_brand(brand),
         price,
         image and clean_text("image", image),

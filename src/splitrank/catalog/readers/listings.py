@@ -25,7 +25,7 @@ class Listing(msgspec.Struct, gc=False):
     item: CatalogItem
     is_variant: bool = True  # False for a row with product attributes only: a parent or an extra image.
     exclusion: Exclusion | None = None  # Excludes this variant or, if `is_variant` is false, the product.
-    row_id: str = ""  # If not empty, no other row of the product may have it.
+    row_id: str = ""  # If not empty, rows of the product that have it must be equal.
 
 
 def fold_listings(
@@ -67,17 +67,17 @@ def fold_listings(
     return items, exclusions
 
 
-def _check_distinct_rows(group: list[Listing]) -> None:
+def _check_duplicate_rows(group: list[Listing]) -> None:
     first_listings: dict[str, Listing] = {}
     for listing in group:
         first = first_listings.setdefault(listing.row_id, listing)
-        if listing.row_id and first is not listing:
-            cause = f"item_id {listing.row_id!r} is already on line {first.line_number}"
+        if listing.row_id and (first.item, first.exclusion) != (listing.item, listing.exclusion):
+            cause = f"item_id {listing.row_id!r} is already on line {first.line_number}, with other values"
             raise CatalogError(f"line {listing.line_number}: {cause}")
 
 
 def _fold_group(group: list[Listing], prices: dict[str, str]) -> CatalogItem | Exclusion:
-    _check_distinct_rows(group)
+    _check_duplicate_rows(group)
     parents = [listing for listing in group if not listing.is_variant]
     variants = [listing for listing in group if listing.is_variant]
     available_variants = [listing for listing in variants if listing.exclusion is None]

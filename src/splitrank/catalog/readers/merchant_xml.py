@@ -18,7 +18,8 @@ _FIELDS = {field: field for field in COLUMN_NAMES} | {
     "product_type": "category",
     "image_link": "image",
 }
-del _FIELDS["category"], _FIELDS["image"]  # The RSS and Atom elements of these names mean something else.
+# The RSS and Atom elements of these names mean something else.
+del _FIELDS["category"], _FIELDS["image"], _FIELDS["published"]
 
 
 class _FeedParser:

@@ -14,23 +14,29 @@ from splitrank.catalog.readers.values import choose_category, choose_price, pars
 
 _ATTRIBUTE_COUNT = 8  # A brand is looked for among this many product attributes.
 
+# WooCommerce translates the header but not the values. English, German, French and Spanish:
+# fmt: off
 COLUMN_NAMES: ColumnNames = {
     "item_id": ("ID",),
-    "sku": (),
-    "type": (),
-    "parent": (),
-    "title": ("Name",),
-    "category": ("Categories",),
-    "brand": ("Brands",),
-    "image": ("Images",),
-    "price": ("Regular price",),
-    "sale_price": (),
-    "sale_start": ("Date sale price starts",),
-    "sale_end": ("Date sale price ends",),
-    "published": (),
-    "visibility": ("Visibility in catalog", "Visibility in catalogue"),
-    "availability": ("In stock?",),
+    "sku": ("Artikelnummer", "UGS"),
+    "type": ("Typ", "Tipo"),
+    "parent": ("Übergeordnetes Produkt", "Superior"),
+    "title": ("Name", "Nom", "Nombre"),
+    "category": ("Categories", "Kategorien", "Catégories", "Categorías"),
+    "brand": ("Brands", "Marken", "Marques", "Marcas"),
+    "image": ("Images", "Bilder", "Imágenes"),
+    "price": ("Regular price", "Regulärer Preis", "Tarif régulier", "Precio normal"),
+    "sale_price": ("Angebotspreis", "Tarif promo", "Precio rebajado"),
+    "sale_start": ("Date sale price starts", "Datum, an dem Angebotspreis beginnt", "Date de début de promo",
+                   "Día en que empieza el precio rebajado"),
+    "sale_end": ("Date sale price ends", "Datum, an dem Angebotspreis endet", "Date de fin de promo",
+                 "Día en que termina el precio rebajado"),
+    "published": ("Veröffentlicht", "Publié", "Publicado"),
+    "visibility": ("Visibility in catalog", "Visibility in catalogue", "Sichtbarkeit im Katalog",
+                   "Visibilité dans le catalogue", "Visibilidad en el catálogo"),
+    "availability": ("In stock?", "Vorrätig?", "En stock ?", "¿En inventario?", "¿Existencias?"),
 } | {f"attribute_{n}_{part}": () for n in range(1, _ATTRIBUTE_COUNT + 1) for part in ("name", "values")}
+# fmt: on
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")

@@ -45,7 +45,7 @@ def _parse_date(text: str, timestamp_format: str | None, is_day_first: bool) -> 
     if timestamp_format:
         return datetime.strptime(text, timestamp_format)
     try:
-        return datetime.fromisoformat(text)
+        return datetime.fromisoformat(text.removesuffix(" UTC"))  # As BigQuery exports it.
     except ValueError:
         has_day_and_month = bool(_DAY_AND_MONTH.match(text))
         if "E+" in text or not (has_day_and_month or _YEAR.search(text)):
