@@ -1,0 +1,47 @@
+# Trying workloads that the simulator had not seen
+
+## The problem
+
+The shipped workloads were written together with the simulator, so they share its blind spots. Fourteen more were written from the
+workload format alone: an evening peak on poor networks, a subway, a release surge with a lost machine, a crash storm, catalog churn,
+bad clients, late deltas, 1M items, one, two and five machines, 1 to 5,000 categories, and time scales from 1 to 300. None found a safety
+violation. Unless stated, each figure is one run on a shared 32-core host with a load average of 35 to 55, so latencies are upper bounds.
+
+## Defects
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Slate and acknowledgment p99 of 10 s or infinite after a lost machine, with 2% loss | A request had three attempts in all. A connect that was cancelled at once and a connect to the dead machine used up two, so one lost packet meant the 10 s timeout. A retry after backoff was never hedged | The limit is three *open* attempts, and a silent connect gives way |
+| Set-up hung on one machine with any disk fault | The node's SQLite file was on a private mount, and the operator wrote to the directory beneath it | The operator shares the mount, and closes its files for a power loss |
+| No report after a second fault within 20 s of a lost machine | The store waits for an operator, by design | The harness runs the documented override in the drain, and records it |
+| `upload_included_fraction` 0.70 to 0.84 | Every session trained and uploaded in the first 3 s of the drain, which saturated the simulator | Sessions that the drain cuts short do not train: 0.998 to 1 |
+| `feed_lift` 0.98 after the hottest items were removed | The popularity baseline went on showing them | It shows listed items only |
+| `empty_feed_fraction` 0.23 on a small catalog | A returning device started with one slate instead of a pool, and the privacy pairs' accelerated members gave tile samples | A whole pool: 0.12. Those members are now left out as well |
+| `rerank_p99_ms` 13 to 26 at a slow-device factor of 8 | Wall time multiplied the host's preemptions by 8 | Thread CPU time: about 11 |
+| `fraction` on a server fault, `period_s` on a kill | Accepted and ignored | The first selects machines; the second is listed as not exercised |
+
+Two guesses were wrong. A longer drain was built for the fourth row, and dropped: the burst itself was the artifact. Going on to the
+report without a last publication did not fix the third, because gateways serve no latest manifest while the store is down.
+
+## The event path
+
+With a thousand devices in a process, every re-rank runs on cold caches, and takes twice the time of a hot loop. The profile is flat, at
+about 150 numpy calls. Four were avoidable: a masked `any`, boolean indexes on a nested record type, unpacking nibbles by arithmetic, and
+recomputing the skip attention. With 8 MB overwritten between events, three alternating runs gave a median of 0.61 to 0.71 ms before and
+0.54 to 0.57 ms after, and a p99 of 1.38 to 1.40 ms and 1.05 to 1.18 ms. The four were not measured separately.
+
+## What is not a defect
+
+- `reaction_fraction` was 0.81 in `bad-clients.toml`, and 0.98 without its defective release, whose negated weights react backward.
+- `first_slate_p99_ms` is about 2 s there, because more than 1% of requests meet two injected faults. The wait before a first slate's third
+  attempt is now 0.4 s instead of 1.5 s.
+
+## Limits that remain
+
+- **Fast scrollers exhaust the pool.** The supply is 5 tiles a second, and refreshing on exhaustion would disclose scroll speed. At a median
+  of 3 tiles a second and a sigma of 0.7, with a fifth of the catalog removed, 14% of tiles were empty (before the whole-pool change).
+- **Network delay is wall time.** At a time scale of 300, a handshake lasts longer than a sync interval, and only 36% of tiles were valid.
+- **Categories.** `intent_coverage` was 0.72 to 0.82 with 400 categories, and 0.26 with 2,000 and fast scrollers.
+- **A feature space for 1M items** took 38 s to build on the servers' cores, and raised resident memory by half. Adoption counts from
+  the publication, so a run must be that much longer.
+- **A shed upload waits 10 to 15 s**, so a 3 s overload gave an acknowledgment p99 of 16 s.
