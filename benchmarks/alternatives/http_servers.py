@@ -10,6 +10,7 @@ import socket
 import statistics
 import tempfile
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
@@ -60,12 +61,14 @@ def configure_nginx_proxy(directory: Path, files: SecretFiles, port: int, backen
     )
 
 
-def measure_idle_kib(url: str, servers: list[psutil.Process], body: bytes, files: SecretFiles) -> float:
+def measure_idle_kib(
+    url: str, servers: list[psutil.Process], bodies: Sequence[bytes], files: SecretFiles
+) -> float:
     """Return the growth of resident memory for each connection that has fetched one slate."""
     endpoint, context = parse_endpoint(url), create_tls_context(files.ca_certificate)
     resident_bytes = sum(server.memory_info().rss for server in servers)
     with contextlib.ExitStack() as stack:
-        for _ in range(_IDLE_CONNECTION_COUNT):
+        for body in bodies[:_IDLE_CONNECTION_COUNT]:
             plain_socket = socket.create_connection((endpoint.host, endpoint.port))
             plain_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             client = stack.enter_context(context.wrap_socket(plain_socket, server_hostname=endpoint.host))
@@ -109,7 +112,7 @@ async def main() -> None:
             for (name, scheme), (port, servers) in targets.items():
                 url = f"{scheme}://127.0.0.1:{port}"
                 if scheme == "https" and not round_index:
-                    idle_kib = measure_idle_kib(url, servers, load.sample_bodies[0], files)
+                    idle_kib = measure_idle_kib(url, servers, load.bodies, files)
                     measurements[name, "KiB for an idle TLS connection"].append(idle_kib)
                 for is_persistent in (True, False) if scheme == "https" else (True,):
                     result = await load.measure(url, servers, arguments.seconds, is_persistent=is_persistent)

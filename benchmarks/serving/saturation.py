@@ -71,6 +71,7 @@ async def fetch_responses(url: str, bodies: Sequence[bytes], duration_seconds: f
 
 class SaturationLoad:
     def __init__(self, directory: Path, bodies: Sequence[bytes], client_cores: Sequence[int]) -> None:
+        self.bodies = bodies
         self.sample_bodies = bodies[:: len(bodies) // _SAMPLE_COUNT]
         self.sample_responses: list[bytes] = []  # Fetched during the last measurement.
         self._client_cores = client_cores

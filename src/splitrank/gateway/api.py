@@ -28,7 +28,7 @@ from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
 _MAX_PENDING_MODEL_READS = 32
-_SHED_UPLOAD_RETRY_MS = 10_000
+_UPLOAD_RETRY_MS_PER_SHED_LEVEL = 3000
 
 _FRAME_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}")
 _MANIFEST_HEAD = format_head(
@@ -107,8 +107,9 @@ class DeviceApi:
         return Response(_FRAME_HEAD, frame)
 
     def _handle_upload(self, body: bytes) -> asyncio.Future[Response]:
-        if self._load_monitor.shed_level >= ShedLevel.UPLOADS:
-            raise RefusalError(RefusalCode.OVERLOADED, "uploads are being shed", _SHED_UPLOAD_RETRY_MS)
+        if (shed_level := self._load_monitor.shed_level) >= ShedLevel.UPLOADS:
+            retry_after_ms = shed_level * _UPLOAD_RETRY_MS_PER_SHED_LEVEL
+            raise RefusalError(RefusalCode.OVERLOADED, "uploads are being shed", retry_after_ms)
         try:
             request = decode_frame(body, UploadRequest)
         except ProtocolError as error:

@@ -62,6 +62,7 @@ class PooledConnection(HarnessConnection):
         self.is_open = True
 
     async def exchange(self, request: bytes) -> HttpResponse:
+        self.has_response_started = False
         idle_backends = self._idle_backends[self.endpoint]
         while idle_backends and not idle_backends[-1].is_open:
             idle_backends.pop()
