@@ -1,0 +1,58 @@
+# Devices per core
+
+## Roofline
+
+47,000 devices with 250 s sessions ask one core for 880 syncs, 188 handshakes and 188 uploads a second.
+
+| Resource | Demand of one core's devices | Share of the limit |
+|---|---|--:|
+| CPU, at the cost of a saturated loop (85 µs a sync with TLS, 350 a handshake, 135 an upload) | 0.17 s a second | 17% |
+| Network, 18 KB a slate | 127 Mbit/s | 8 cores fill 1 Gbit/s |
+| Memory traffic, about five copies of a slate | 80 MB/s | under 1% |
+| System calls: 3 a sync, about 12 a connection | 5,500 a second | under 1% |
+| Memory, 14 KiB a connection | 660 MiB | |
+| Descriptors | 47,000 | 2.5 processes of 20,000 |
+
+On paper a core serves over 200,000. **That was wrong by a factor of almost four**: 36,000 devices a core
+measured 50% busy.
+
+## Where the rest goes
+
+A profile at 30,000 devices a core showed 1,100 context switches for 1,200 events a second. Each event wakes a
+process whose caches are cold: a handshake took 620 µs instead of 264, and the interpreter (39%) outweighed
+cryptography (23%) and the kernel (18%), with no function standing out. The descriptor limit makes it worse. A
+worker holds at most 18,500 devices, so it never sees more than about 500 events a second. The same code with
+pooled connections and one worker a core serves 125,000 devices at the same utilization.
+
+| Attempt | Gain by itself | Kept |
+|---|---|---|
+| X25519 instead of the system's P-384 | 11x on a handshake | yes |
+| Keeping connections between syncs | 79% fewer handshakes | yes |
+| Three workers a core under a low descriptor limit | no handshakes for devices past the first 18,500 | yes |
+| Holding small upload batches for 0.6 s ([upload-batching.md](upload-batching.md)) | aggregator and etcd together near 10% of a 1-core node | yes |
+| Sleeping so that reads coalesce, 5 ms and 15 ms | gateway CPU 34% to 29% and 26% of a core, on three different machines, one run | no |
+| `SCHED_BATCH` for workers | 49-60% to 42-48%, alternating 5 s windows on an overloaded host | no |
+| Both, at 47,000 a core on a quiet host | the generator lagged by 30 s; no result | |
+
+Coalescing saves CPU at moderate load, where CPU is not the limit. Near saturation a queue forms by itself, so I
+do not expect it to raise capacity, and it adds latency to every request. Neither gain was established well enough
+to ship. The untried lever is an open-file limit that allows one worker a core; it was fixed at 20,000 on every
+machine available.
+
+## Virtual machines
+
+On three 2-core cloud machines whose traffic passes through a user-space tunnel, 12,000 devices a core were 70%
+busy with a p99 of 53 ms. The tunnel took about 40% of the busy time, and a refused connection cost nearly as much
+as a served one. That measures the network as much as SplitRank, so the per-core figure comes from one host.
+
+## Runs on a quiet 32-core host
+
+Four nodes of two cores, with a feature space change and one node paused for good, which is a quarter of the cluster.
+
+| Devices a core | Busy before, after the loss | Slate p99 | Verdict |
+|--:|---|--:|---|
+| 36,000, TLS | 50%, 70% | 51 ms | well served |
+| 47,000, TLS, 200,000 items, reached in 107 s | saturated by the ramp, 93% | 10 s | failed |
+| 125,000, pooled | 47%, 61% | 4-65 ms by window, then 10 s after the loss | generator fault ([overload.md](overload.md)) |
+
+A 107 s ramp opens connections 3.3 times as fast as the steady state, so it is a harder test than the one intended.
