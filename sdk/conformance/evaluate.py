@@ -7,9 +7,10 @@ import numpy as np
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import build_candidate_list
 from splitrank.device.pool import decode_sync_response
+from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.ranking import score_candidates, select_tiles
-from splitrank.model.training import Session, compare_models, train_session
+from splitrank.model.training import compare_models, train_session
 from splitrank.model.weights import decode_weights
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyBudget
 from splitrank.privacy.codebook import compute_codeword_count, sum_codewords

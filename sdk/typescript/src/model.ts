@@ -15,6 +15,7 @@ const MAX_INTEREST_COUNT = 48;
 const MAX_SKIP_COUNT = 32;
 const MIN_DWELL_MS = 500;
 const HALF_STRENGTH_DWELL_MS = 4000;
+const POPULARITY_UNIT = 48;
 const SERVER_SCORE_UNIT = 128;
 const PRICE_RADIUS = 8;
 const INTEREST_RATES = [0.875, 0.25, 0.0625];
@@ -119,8 +120,8 @@ export class Candidates {
       const item = this.items[index];
       const premium = computePricePremium(item);
       scores[index] =
-        (weights[0] * item.popularity + weights[1] * (item.serverScore - item.popularity)) /
-          SERVER_SCORE_UNIT +
+        (weights[0] * item.popularity) / POPULARITY_UNIT +
+        (weights[1] * (item.serverScore - item.popularity)) / SERVER_SCORE_UNIT +
         (interestNumbers.has(item.itemNumber) ? weights[3] : 0) +
         weights[9] * premium +
         weights[10] * Math.abs(premium) +

@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import build_candidate_list
 from splitrank.device.observer import Observer, Ranking
+from splitrank.model.examples import MAX_SESSION_EVENT_COUNT, Session
 from splitrank.model.features import Candidates
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
 from splitrank.model.ranking import DIVERSITY_WINDOW, score_candidates, select_tiles
-from splitrank.model.training import MAX_SESSION_EVENT_COUNT, Session, compare_models, train_session
+from splitrank.model.training import compare_models, train_session
 from splitrank.model.weights import WEIGHT_COUNT, Weights
 
 MAX_DISPLAYED_COUNT = 20_000  # A longer session may repeat its oldest tiles.

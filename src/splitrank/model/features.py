@@ -19,6 +19,7 @@ POSITION_FEATURE_INDEX = 2  # Zero when ranking; training sets it to absorb posi
 DIRECT_FEATURE_COUNT = 11
 SKIP_FEATURE_COUNT = 8
 # The scales give the features similar curvature, so that one step size and one noise level suit them all.
+POPULARITY_UNIT = 48
 SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
@@ -122,7 +123,7 @@ def compute_direct_features(candidates: Candidates, interests: EventArray) -> Fl
     """Return the first DIRECT_FEATURE_COUNT features, which need no attention."""
     shape = (*interests.shape[:-1], DIRECT_FEATURE_COUNT, candidates.items.shape[-1])
     features = np.zeros(shape, np.float32)
-    features[..., 0, :] = candidates.popularities / SERVER_SCORE_UNIT
+    features[..., 0, :] = candidates.popularities / POPULARITY_UNIT
     features[..., 1, :] = (candidates.server_scores - candidates.popularities) / SERVER_SCORE_UNIT
     features[..., 9, :] = candidates.price_premiums
     features[..., 10, :] = np.abs(candidates.price_premiums)

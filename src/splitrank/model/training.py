@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.examples import MAX_SESSION_EVENT_COUNT, Examples, Session, build_examples
+from splitrank.model.examples import Examples, Session, build_examples
 from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
     POSITION_FEATURE_INDEX,
@@ -13,8 +13,6 @@ from splitrank.model.features import (
     compute_scores,
 )
 from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
-
-__all__ = ["MAX_SESSION_EVENT_COUNT", "Session", "compare_models", "train_session"]
 
 DAMPING = 4.0
 

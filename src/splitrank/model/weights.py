@@ -24,7 +24,7 @@ class WeightSpec(NamedTuple):
 # In the order of `compute_features`. The bounds keep every learned version reacting in the right direction,
 # and keep the server score in the ranking: it has exploration value that a session's labels cannot show.
 FEATURE_SPECS = (
-    WeightSpec("popularity", 0.5, 0.25),
+    WeightSpec("popularity", 0.1875, 0.09375),
     WeightSpec("group_score", 0.5, 0.5),
     WeightSpec("position"),
     WeightSpec("revisit", -0.5),

@@ -77,7 +77,7 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     features = {
         "price_premium": premiums,
         "price_deviation": np.abs(premiums),
-        "popularity": popularity / 128,
+        "popularity": popularity / 48,
         "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 128,
         "position": np.zeros(len(items)),
         "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
