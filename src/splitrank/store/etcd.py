@@ -199,7 +199,8 @@ class EtcdStore(Store):
                 await self._client.call_any_member(lambda member: member.lease.LeaseRevoke(revocation))
 
     async def get_usage_fraction(self) -> float:
-        member, _, _ = await self._read_entries([])  # A status alone would also come from an isolated member.
+        # A status alone would also come from an isolated member, and a transaction fails at the quota.
+        member, _, _ = await self._read_range(rpc.RangeRequest(key=_KEY_PREFIX))
         try:
             status = await member.get_status()
         except RpcError as error:

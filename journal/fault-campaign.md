@@ -1,0 +1,57 @@
+# The fault campaign
+
+## The problem
+
+The promises have to hold under every server fault, with evidence from what clients saw. Separate machines give
+real faults but are scarce, and CI has none, so most faults had to run on one host without becoming fake.
+
+## Making faults real on one host
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| Partition, silent loss | `SIGSTOP`, where the kernel still accepts connections; blackhole routes and outbound firewall rules, which give the sender an error | A network namespace for each node, and static neighbour entries pointed at an unused address: silent, one-way if needed |
+| Power loss | `SIGKILL`, which keeps the page cache | ext4 on a loop device, stopped by the shutdown ioctl without a journal flush |
+| Slow disk | `LD_PRELOAD`, which Go ignores; I/O cgroups, which differ between hosts | Freezing the store's file system in short cycles |
+| Wrong clock | Time namespaces, which do not cover the wall clock | An offset in the Python processes. Only the runs on separate machines moved etcd's clock |
+
+`tests/simulation/test_server_faults.py` checks each effect from inside the machine: a datagram that vanishes in one
+direction, an unsynchronized file that is gone, `ENOSPC`.
+
+## What the campaign found
+
+| Symptom | Root cause | Fix |
+|---|---|---|
+| `EPERM` from the shutdown ioctl | **The harness aimed a fault at the host's own file system.** Erasing a disk removed its mount point from another mount namespace, which unmounts it, so the path then resolved to the host. The kernel refused; another might not have | Erasing keeps the mount points, and every disk fault checks that it is on its own image |
+| A simulator crashed | The device runner's `close()` re-entered itself with two requests in flight | Fixed in the SDK |
+| 2 uploads in a version that no record explained | My first guess was a double count. But the versions were the run's last two, and the simulator lagged by 52 s: an upload burst was still sending while the history was closed. With no fault at all and an overloaded simulator, 2 of 3 runs showed it | The burst stops at the drain: 0 of 3 |
+| The store down for 100 s with two intact voters | A learner never times out, so it reported a leader that had stepped down, and a restarted voter kept waiting for that leader's commit | The [independent check](independent-check.md) had just found and fixed the same |
+| 5 s added to some restarts | The probe ran to its timeout after the others had lost their leader | It ends when no report names a leader |
+| Processes killed by `SIGBUS` on a full disk | Metrics in sparse, memory-mapped files | The files are kept in memory |
+| 3 of 20 runs never finished | See below | In the harness |
+| 9 ms of simulator CPU for each upload, and a third of the offered load | 90% of it was in `connect()`, searching one source address's ports, all in `TIME_WAIT` | 126 source addresses: about 12% |
+
+### The three unfinished runs
+
+In each, the store waited for the override and said why. I had spaced disk losses four faults apart, but an event
+waits for its trigger, and after an outage the waiting events fire together. In two runs, moreover, etcd refused a
+restored old disk with "wal: slice bounds out of range". I suspected etcd. The likely cause was my `cp`, which left
+the copy unsynchronized, so that a power loss took its snapshot files. Another node's disk was emptied within
+seconds of that. In the third run the logs fit two machine losses at once. I infer all this from logs and timing;
+the disks were not kept.
+
+Two bad disks of three is outside the promises, and waiting is the specified behaviour. So the harness now
+synchronizes the copy, and holds a disk loss until the previous victim votes again. The author of the independent
+check reviewed that change, and the three seeds were run again.
+
+### What it did not find
+
+Random faults lost nothing, but the independent check, reasoning from the code, constructed two sequences with
+one old disk that did lose acknowledged writes. Each needs three or four steps in a narrow order. Hundreds of random faults
+are weak evidence about such sequences; they now have tests of their own.
+
+## Recovery after a silent loss
+
+On separate machines, uploads met their target at once, but slate p99 stayed at 90 to 220 ms, against 22 to 30 ms
+before, for 70 s in all three runs. Nothing on the server was slow: a third of the devices held a connection to
+the dead machine, each found out at its own next sync, and each then paid for a hedge and a handshake. The fix
+belongs to the device; see [hedging.md](hedging.md).
