@@ -82,8 +82,10 @@ class SaturationLoad:
         self, url: str, servers: Sequence[psutil.Process], seconds: int, *, is_persistent: bool = True
     ) -> SaturationResult:
         """Count the user and system time of `servers` and their descendants. Any error fails the run."""
+        # More concurrent handshakes would queue long enough for admission control to reset some.
+        connection_count = _CONNECTION_COUNT if is_persistent else _CONNECTION_COUNT // 4
         command = [
-            *("wrk", "--threads", len(self._client_cores), "--connections", _CONNECTION_COUNT),
+            *("wrk", "--threads", len(self._client_cores), "--connections", connection_count),
             *("--duration", seconds, "--script", _SCRIPT, url + SYNC_PATH, "--", self._bodies_path),
             *([] if is_persistent else ["close"]),
         ]
