@@ -34,13 +34,30 @@ from splitrank.simulation.sampling import derive_uniform
 DRAIN_STOP_FRACTION = 0.3  # Sessions end, and withheld uploads leave, over this share of the drain.
 DRAIN_TRAFFIC_FRACTION = 0.7  # Devices then have until this point to finish their uploads.
 _INITIAL_CACHE_COUNT = 4
-_MIN_COLLECTED_GROWTH_BYTES = 500 << 20
+_COLLECTION_INTERVAL_SECONDS = 0.05
+_MIN_COLLECTED_GROWTH_BYTES = 2 << 30
 
 
 class PartResult(msgspec.Struct):
     summary: bytes  # The checker's encoded summary.
     statistics: FleetStatistics
     usage_counts: dict[str, int]
+
+
+async def _collect_garbage() -> None:
+    """Collect the young generations often, and everything only when memory has doubled.
+
+    The automatic trigger counts allocations minus deallocations. In a steady state it fires rarely, on a young
+    generation that by then holds most live objects, and the pause would count as server latency.
+    """
+    process = psutil.Process()
+    collected_bytes = 0
+    while True:
+        await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+        gc.collect(1)
+        if process.memory_info().rss > collected_bytes + max(collected_bytes, _MIN_COLLECTED_GROWTH_BYTES):
+            gc.collect()
+            collected_bytes = process.memory_info().rss
 
 
 class FleetPart:
@@ -73,7 +90,8 @@ class FleetPart:
         )
         context.settings, context.checker = settings, PartChecker(settings, history_path)
         gc.freeze()
-        gc.set_threshold(5000, 5, 1 << 30)  # Only `_monitor_load` starts a full collection.
+        gc.disable()
+        collector = asyncio.create_task(_collect_garbage())
         population.start_sessions(settings.start_time - plan.lead_seconds)
         await asyncio.sleep(settings.start_time - plan.lead_seconds - time.time())
         misbehaviour = plan.workload.misbehaviour
@@ -82,20 +100,17 @@ class FleetPart:
                 context.start_task(run_flood(context, population.first_flood_index + number))
         await self._monitor_load()
         await self._drain()
+        collector.cancel()
+        gc.enable()
         await replay_indeterminate_uploads(context.checker, self._gateway_urls, context.tls_context)
 
     async def _monitor_load(self) -> None:
         context, process = self._context, psutil.Process()
         settings, statistics = context.settings, context.statistics
         await asyncio.sleep(settings.start_time - time.time())
-        start_cpu_seconds, collected_bytes = time.process_time(), process.memory_info().rss
+        start_cpu_seconds = time.process_time()
         for second in range(math.ceil(settings.end_time - settings.start_time - 1e-3)):
             statistics.scrolling_counts[second] = len(self._population.scrolling)
-            if process.memory_info().rss > collected_bytes + max(
-                collected_bytes, _MIN_COLLECTED_GROWTH_BYTES
-            ):
-                gc.collect()
-                collected_bytes = process.memory_info().rss
             await asyncio.sleep(min(settings.start_time + second + 1, settings.end_time) - time.time())
         cpu_seconds = time.process_time() - start_cpu_seconds
         statistics.add_total("simulator_cpu_seconds", cpu_seconds)
