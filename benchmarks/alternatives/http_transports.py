@@ -106,8 +106,8 @@ async def serve_uvicorn(worker: GatewayWorker, port: int, files: SecretFiles | N
 
 async def serve_granian(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     async def serve_request(scope: Any, protocol: Any) -> None:
-        response = answer_request(worker.api.handle_request, scope.method, scope.path, await protocol())
-        protocol.response_bytes(int(response.head[9:12]), [("content-type", CONTENT_TYPE)], response.body)
+        response = answer_request(worker.api.handle_request, scope.method, scope.path, await protocol.read())
+        protocol.write_bytes(int(response.head[9:12]), [("content-type", CONTENT_TYPE)], response.body)
 
     certificate = {"ssl_cert": files.gateway_certificate, "ssl_key": files.gateway_key} if files else {}
     await GranianServer(
