@@ -35,14 +35,14 @@ from splitrank.model.quality_signal import (
     assess_quality,
     select_reference_version,
 )
-from splitrank.model.training import compute_dcg
+from splitrank.model.training import compute_log_likelihood
 from splitrank.model.weights import WEIGHT_COUNT, WEIGHT_SPECS, Weights, create_initial_weights
 from splitrank.privacy.randomizer import randomize_comparison
 from splitrank.protocol.versions import BaseTally, VersionKind
 
 REPORTS_PER_VERSION = round(BUFFER_SIZE * COMPARISON_FRACTION)
 MAX_DEFECTIVE_VERSION_COUNT = 50
-DEFECT_USER_COUNT = 250
+DEFECT_USER_COUNT = 200
 _FIRST_DEFECT_USER = 1_000_000
 
 
@@ -68,7 +68,9 @@ class Monitor:
             )
             win_count = sum(
                 randomize_comparison(
-                    compute_dcg(current, each) - compute_dcg(reference, each), parent.privacy, random
+                    compute_log_likelihood(current, each) - compute_log_likelihood(reference, each),
+                    parent.privacy,
+                    random,
                 )[0]
                 for each in random.choices(examples, k=REPORTS_PER_VERSION)
             )
@@ -92,9 +94,9 @@ def create_defects(weights: Weights, seed: int) -> dict[str, Weights]:
     )
     is_skip = np.array(["skipped" in spec.name for spec in WEIGHT_SPECS])
     return {
-        "noise 0.15": weights + 0.15 * noise,
-        "noise 0.3": weights + 0.3 * noise,
-        "interest weights x 0.3": np.where(is_interest, 0.3 * weights, weights),
+        "noise 0.1": weights + 0.1 * noise,
+        "noise 0.2": weights + 0.2 * noise,
+        "interest weights x 0.5": np.where(is_interest, 0.5 * weights, weights),
         "skip weights 0": np.where(is_skip, 0, weights),
         "all weights x 0.3": 0.3 * weights,
     }
@@ -117,7 +119,7 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
 
     index = shop.open_index(create_initial_weights())
     users = range(_FIRST_DEFECT_USER, _FIRST_DEFECT_USER + DEFECT_USER_COUNT)
-    server_order_weights = np.float32(64 * (np.arange(WEIGHT_COUNT) < 2))
+    server_order_weights = 100 * create_initial_weights() * (np.arange(WEIGHT_COUNT) < 2)
     server_rate, healthy_rate = (
         np.mean(record_users(shop, index, weights, users).tap_probabilities)
         for weights in (server_order_weights, federation.weights)
@@ -125,7 +127,7 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
     for name, weights in create_defects(federation.weights, shop.seed).items():
         recording, defect_monitor = record_users(shop, index, weights, users), copy.deepcopy(monitor)
         first_version = federation.version + 1
-        signal = first_signal = defect_monitor.publish_weights(weights, cohort.examples)
+        signal = defect_monitor.publish_weights(weights, cohort.examples)
         report_count = 0
         while not signal.alert and report_count < MAX_DEFECTIVE_VERSION_COUNT * REPORTS_PER_VERSION:
             signal = defect_monitor.publish_weights(weights, recording.examples)
@@ -135,7 +137,6 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
             defect=name,
             lost_lift_fraction=(healthy_rate - np.mean(recording.tap_probabilities))
             / (healthy_rate - server_rate),
-            win_rate=(signal.win_count - first_signal.win_count) / max(report_count, 1),
             reports_until_alert=report_count if signal.alert else None,
             names_a_healthy_version=signal.alert and signal.alert.rollback_version < first_version,
         )

@@ -38,7 +38,7 @@ def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it()
         lineage.publish(win_rate=0.62)
     lineage.publish(VersionKind.OVERRIDE, report_count=0)
     defective_version = lineage.manifests[-1].model.version
-    alert = [lineage.publish(win_rate=0.3) for _ in range(10)][-1].alert
+    alert = [lineage.publish(win_rate=0.2) for _ in range(10)][-1].alert
     assert 10 < alert.rollback_version < alert.first_degraded_version == defective_version
     assert lineage.publish(VersionKind.ROLLBACK).alert is None
     assert lineage.publish().reference_version == lineage.manifests[-2].model.version
@@ -46,7 +46,7 @@ def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it()
 
 def test_a_slow_decline_accumulates_against_one_reference():
     lineage = Lineage()
-    signals = [lineage.publish(win_rate=0.5 - 0.003 * index) for index in range(80)]
+    signals = [lineage.publish(win_rate=0.5 - 0.004 * index) for index in range(80)]
     assert signals[-1].alert.rollback_version == 1
 
 

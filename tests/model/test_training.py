@@ -108,7 +108,7 @@ def test_later_taps_outside_the_slate_are_not_negatives():
     assert examples.is_present[:, 3:].all()
 
 
-def test_comparison_prefers_the_model_that_ranks_tapped_items_first():
+def test_comparison_prefers_the_model_that_predicts_the_taps():
     session = create_impression_session(np.random.default_rng(4), lambda item, _: item["popularity"] > 200)
     weights = np.float32(np.arange(WEIGHT_COUNT) == FEATURE_INDEXES["popularity"])
     assert compare_models(weights, -weights, session) == -compare_models(-weights, weights, session) > 0

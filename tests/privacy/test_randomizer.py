@@ -95,9 +95,13 @@ def test_gaussian_sigma_is_below_the_classical_bound_and_near_it():
     assert 0.75 * classical_sigma < compute_sigma(0.5) < classical_sigma
 
 
-def test_a_tie_is_reported_as_a_fair_bit():
+@pytest.mark.parametrize(
+    ("difference", "expected_rate"), [(0, 0.5), (-0.01, 0.48), (0.125, 0.74), (-3, 0.02)]
+)
+def test_win_rate_follows_the_size_of_the_difference(difference, expected_rate):
     random = Random(0)
-    assert 900 < sum(randomize_comparison(0, DEFAULT_PRIVACY, random)[0] for _ in range(2000)) < 1100
+    payloads = [randomize_comparison(difference, DEFAULT_PRIVACY, random)[0] for _ in range(4000)]
+    assert np.mean(payloads) == pytest.approx(expected_rate, abs=0.025)
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ import {
 
 const MIN_EPSILON = 0.1;
 const MAX_EPSILON = 16;
+const COMPARISON_MARGIN = 0.25;
 const DAY_SECONDS = 86400;
 const GAUSSIAN_DELTA = 1e-8;
 const SIGMA_RESOLUTION = 1024;
@@ -140,6 +141,6 @@ export function randomizeDelta(
   return randomizeResponse(unitNorm > 0 ? bestIndex : drawUint32() % codewordCount, codewordCount, epsilon);
 }
 
-/** Return 1 for a win, 0 for a loss and either for a tie, through randomized response. */
+/** Return 1 for a win and 0 for a loss, through randomized response. A small difference is nearly a fair bit. */
 export const randomizeComparison = (difference: number, epsilon: number) =>
-  randomizeResponse(difference === 0 ? drawUint32() % 2 : Number(difference > 0), 2, epsilon);
+  randomizeResponse(Number(difference > COMPARISON_MARGIN * (2 * drawUniform() - 1)), 2, epsilon);

@@ -128,16 +128,17 @@ export function trainSession(weights: number[], session: Session): number[] {
   return gradient.map((value, index) => featureDelta[index] ?? value / biasCurvature[index]);
 }
 
-/** Return the discounted cumulative gain of `weights` on `session` minus that of `referenceWeights`. */
-export function compareModels(weights: number[], referenceWeights: number[], session: Session): number {
-  const lists = buildLists(session);
-  for (const { features } of lists.flat()) features[POSITION_FEATURE_INDEX] = 0;
-  const computeGain = (rankingWeights: number[], list: Example[]) =>
-    computeSum(
-      list
-        .map((example) => ({ label: example.label, score: scoreExample(rankingWeights, example) }))
-        .sort((first, second) => second.score - first.score)
-        .map(({ label }, index) => label / Math.log2(2 + index)),
-    );
-  return computeSum(lists.map((list) => computeGain(weights, list) - computeGain(referenceWeights, list)));
+function computeLogLikelihood(weights: number[], list: Example[]): number {
+  const scores = list.map((example) => scoreExample(weights, example));
+  const maxScore = Math.max(...scores);
+  const logOddsSum = maxScore + Math.log(computeSum(scores.map((score) => Math.exp(score - maxScore))));
+  return computeSum(list.map(({ label }, index) => label * (scores[index] - logOddsSum)));
 }
+
+/** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
+export const compareModels = (weights: number[], referenceWeights: number[], session: Session) =>
+  computeSum(
+    buildLists(session).map(
+      (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
+    ),
+  );

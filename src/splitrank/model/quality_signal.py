@@ -15,8 +15,8 @@ QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions 
 COMPARISON_FRACTION = 0.1  # For a version that has a reference; otherwise 0.
 
 # Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
-_HEALTHY_WIN_RATE = 0.46
-_DEGRADED_WIN_RATE = 0.38
+_HEALTHY_WIN_RATE = 0.42
+_DEGRADED_WIN_RATE = 0.32
 _ALERT_THRESHOLD = 12.0
 _WIN_EVIDENCE = math.log(_DEGRADED_WIN_RATE / _HEALTHY_WIN_RATE)
 _LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))

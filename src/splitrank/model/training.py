@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from splitrank.model.examples import Examples, Session, build_examples
 from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
-    POSITION_FEATURE_INDEX,
     FloatArray,
     compute_scores,
 )
@@ -25,15 +24,16 @@ class Derivatives(NamedTuple):
     bias_curvature: NDArray[np.floating]  # The diagonal of that of the category biases.
 
 
-def _score_examples(weights: Weights, examples: Examples) -> FloatArray:
-    scores = compute_scores(weights, examples.features, examples.bias_indexes)
-    return np.where(examples.is_present, scores, -np.inf)
+def _compute_log_probabilities(weights: Weights, examples: Examples) -> FloatArray:
+    scores = np.where(
+        examples.is_present, compute_scores(weights, examples.features, examples.bias_indexes), -np.inf
+    )
+    scores -= scores.max(axis=-1, keepdims=True, initial=-np.inf)
+    return np.asarray(scores - np.log(np.exp(scores).sum(axis=-1, keepdims=True)))
 
 
 def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
-    scores = _score_examples(weights, examples)
-    probabilities = np.exp(scores - scores.max(axis=-1, keepdims=True, initial=-np.inf))
-    probabilities /= probabilities.sum(axis=-1, keepdims=True)
+    probabilities = np.exp(_compute_log_probabilities(weights, examples))
     expected_labels = probabilities * examples.labels.sum(axis=-1, keepdims=True)
     residuals = examples.labels - expected_labels
     centred = examples.features - examples.features @ probabilities[..., None]
@@ -58,15 +58,15 @@ def train_session(weights: Weights, session: Session) -> NDArray[np.float64]:
     return train_examples(weights, build_examples(session))
 
 
-def compute_dcg(weights: Weights, examples: Examples) -> float:
-    ranking_weights = weights.copy()
-    ranking_weights[POSITION_FEATURE_INDEX] = 0
-    order = np.argsort(-_score_examples(ranking_weights, examples), axis=-1, kind="stable")
-    discounts = 1 / np.log2(2 + np.arange(order.shape[-1]))
-    return float((np.take_along_axis(examples.labels, order, axis=-1) @ discounts).sum())
+def compute_log_likelihood(weights: Weights, examples: Examples) -> float:
+    log_probabilities = _compute_log_probabilities(weights, examples)
+    return float(examples.labels[examples.is_present] @ log_probabilities[examples.is_present])
 
 
 def compare_models(weights: Weights, reference_weights: Weights, session: Session) -> float:
-    """Return the discounted cumulative gain of `weights` on `session` minus that of `reference_weights`."""
+    """Return the log likelihood of `session` under `weights` minus that under `reference_weights`.
+
+    A rank metric would favour the version that chose the tiles, whose first tile gets the most attention.
+    """
     examples = build_examples(session)
-    return compute_dcg(weights, examples) - compute_dcg(reference_weights, examples)
+    return compute_log_likelihood(weights, examples) - compute_log_likelihood(reference_weights, examples)

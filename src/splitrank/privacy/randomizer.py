@@ -16,6 +16,7 @@ from splitrank.protocol.versions import Mechanism, PrivacyParameters
 DEFAULT_PRIVACY = PrivacyParameters(mechanism=Mechanism.CODEBOOK, epsilon=4.0, clip_norm=0.25)
 MIN_EPSILON = 0.1
 MAX_EPSILON = 16.0
+COMPARISON_MARGIN = 0.25
 
 
 def validate_privacy(privacy: PrivacyParameters) -> None:
@@ -49,9 +50,12 @@ def randomize_delta(
 
 
 def randomize_comparison(difference: float, privacy: PrivacyParameters, random: Random = OS_RANDOM) -> bytes:
-    """Return the payload for a `compare_models` result: 1 for a win, 0 for a loss, either for a tie."""
+    """Return the payload for a `compare_models` result: 1 for a win, 0 for a loss.
+
+    A small difference is nearly a fair bit, so that a consistent but negligible one raises no alert.
+    """
     validate_privacy(privacy)
-    is_win = random.getrandbits(1) if difference == 0 else int(difference > 0)
+    is_win = int(difference > random.uniform(-COMPARISON_MARGIN, COMPARISON_MARGIN))
     return bytes([randomize_response(is_win, 2, privacy.epsilon, random)])
 
 
