@@ -47,6 +47,15 @@ amount that makes the phases uniform.
 - Latency counts from when a request was due, so simulator lag is charged to the server, never hidden.
 - A full garbage collection over 10,000 live clients would stall a process for longer than the latency bound. Stopped
   clients have their reference cycles broken, and a full collection runs only when memory has doubled.
+- Turning off full collections was not enough. CPython starts a young collection when allocations exceed
+  deallocations by a threshold, which in a steady state takes seconds, so the "young" generation held most live
+  objects. A callback showed pauses of 156 and 198 ms. Collecting the young generations every 50 ms instead cost no
+  measurable CPU or memory, and took slate p99.9 from 144 ms to 20 ms (5,000 devices, one run each, side by side).
+- Sessions that the drain cuts short do not train. At first they did, and 45,000 uploads in 18 s on a shared host
+  left 39% of the run's uploads undelivered: a burst that the workload had not asked for.
+- A new device starts from a copy of another's cache. Copies that were seconds old put new sessions ahead of
+  gateways still loading a release, the likely cause of a p99 of 2.2 s for two seconds. Copies are now at least two
+  minutes old, as an earlier session's would be, and that peak did not return.
 - A hedged request waits one round trip on the first connection before it opens the second. That wait is injected
   delay, and is subtracted; the hedge margin and the server's time are not.
 - One source address has about 28,000 ports, so loopback connections spread over 127.1/16.

@@ -47,8 +47,8 @@ class PartResult(msgspec.Struct):
 async def _collect_garbage() -> None:
     """Collect the young generations often, and everything only when memory has doubled.
 
-    The automatic trigger counts allocations minus deallocations. In a steady state it fires rarely, on a young
-    generation that by then holds most live objects, and the pause would count as server latency.
+    The automatic trigger counts allocations minus deallocations. In a steady state it fires rarely, on a
+    young generation that by then holds most live objects, and the pause would count as server latency.
     """
     process = psutil.Process()
     collected_bytes = 0
