@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -187,3 +188,32 @@ def test_cluster_init_writes_private_files_once(tmp_path):
     assert "splitrank node /etc/splitrank/node.toml" in (node_directory / "splitrank.service").read_text()
     assert {stat.S_IMODE(path.stat().st_mode) for path in config.secrets_directory.iterdir()} == {0o600}
     assert_one_line_error(run_command(tmp_path, *arguments), "already holds")
+
+
+def test_catalog_check_refuses_an_item_that_import_would_refuse(tmp_path):
+    row = f"long,{'靴' * 400},https://cdn.test/{'a' * 1900}"
+    (tmp_path / "long.csv").write_bytes(f"item_id,title,image\n{row}\n".encode())
+    assert_one_line_error(run_command(tmp_path, "catalog", "check", "long.csv"), "'long'", "3000 bytes")
+
+
+def test_demo_reranks_a_small_catalog_and_cleans_up_after_sigterm(tmp_path):
+    temporary_directory = tmp_path / "tmp"
+    temporary_directory.mkdir()
+    command = [EXECUTABLE, "demo", "--catalog", write_catalog(tmp_path / "small.csv", 3)]
+    environment = os.environ | {"TMPDIR": str(temporary_directory)}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            output = "".join(itertools.takewhile(lambda line: not line.startswith("3. "), process.stdout))
+        finally:
+            process.terminate()
+            process.communicate()
+    assert output.count("ok    re-ranked the 3 remaining items") == 2
+    assert not any(temporary_directory.iterdir())
+
+
+def test_import_advises_reencoding_when_most_items_are_new(tmp_path, base_port):
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "a.csv", 3)):
+        for item_count, is_advised in ((4, False), (40, True)):
+            path = write_catalog(tmp_path / "a.csv", item_count)
+            result = run_command(tmp_path, "catalog", "import", path, check=True)
+            assert ("catalog reencode" in result.stdout) == is_advised

@@ -71,12 +71,15 @@ def check_catalog(
 
     Example: splitrank catalog check products.csv --json
     """
+    from splitrank.catalog.grouping import check_items
+
     with show_progress() as report_progress:
         catalog = _read_file(
             path,
             create_catalog_options(catalog_format, columns, decimal_separator, encoding),
             report_progress,
         )
+        check_items(catalog.items)
     exclusion_counts = Counter(map(str, catalog.exclusions.values()))
     missing_counts = +Counter(
         {name: sum(not getattr(item, name) for item in catalog.items) for name in (*_SAMPLE_COLUMNS, "image")}
@@ -131,20 +134,25 @@ def import_catalog(
             report_progress,
         )
 
-        async def import_items(operator: "Operator") -> "CatalogSummary":
+        async def import_items(operator: "Operator") -> "tuple[CatalogSummary | None, CatalogSummary]":
             current = await operator.catalog.get_summary()
             if current is not None and 2 * len(catalog.items) < current.item_count and not allow_shrink:
                 raise CatalogError(
                     f"{path} has {len(catalog.items)} items and would replace {current.item_count}; use "
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
-            return await operator.import_catalog(catalog.items, report_progress)
+            return current, await operator.import_catalog(catalog.items, report_progress)
 
-        summary = run_operator(config, import_items)
+        previous, summary = run_operator(config, import_items)
     console.print(
         f"Imported {summary.item_count} items (revision {summary.revision});"
         f" left out {catalog.excluded_count}"
     )
+    if previous is not None and summary.item_count > 2 * previous.item_count:
+        console.print(
+            f"The catalog grew from {previous.item_count} items, and its feature space predates the new ones:"
+            " run `splitrank catalog reencode`."
+        )
 
 
 @app.command("update")

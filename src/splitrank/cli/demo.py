@@ -20,8 +20,8 @@ from splitrank.errors import SplitRankError
 app = typer.Typer()
 
 
-@app.command()
-def demo(
+@app.command("demo")
+def start_demo(
     node_count: Annotated[int, typer.Option("--nodes", min=1, help="1 uses SQLite; 3 or more use etcd.")] = 1,
     catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
     catalog_format: FormatOption = None,
@@ -36,6 +36,7 @@ def demo(
     Example: splitrank demo --nodes 3 --catalog products_export.csv
     """
     from splitrank.catalog.readers.files import read_catalog
+    from splitrank.runtime.signals import run_until_terminated
     from splitrank.simulation.demo.tour import run_demo
 
     if node_count == 2:
@@ -43,10 +44,9 @@ def demo(
     options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
     shop_items = None if catalog_path is None else read_catalog(catalog_path, options).items
     if is_web:
-        from splitrank.runtime.signals import run_until_terminated
         from splitrank.simulation.demo.web import run_web_demo
 
         asyncio.run(run_until_terminated(run_web_demo(console, show_progress, node_count, shop_items, port)))
         return
-    has_passed = asyncio.run(run_demo(console, show_progress, node_count, shop_items))
+    has_passed = asyncio.run(run_until_terminated(run_demo(console, show_progress, node_count, shop_items)))
     raise typer.Exit(0 if has_passed else 1)

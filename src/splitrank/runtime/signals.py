@@ -5,12 +5,17 @@ import contextlib
 import signal
 import sys
 from collections.abc import Coroutine
-from typing import Any
+from typing import Any, TypeVar
+
+ResultT = TypeVar("ResultT")
 
 
-async def run_until_terminated(service: Coroutine[Any, Any, None], *, watch_parent: bool = False) -> None:
+async def run_until_terminated(
+    service: Coroutine[Any, Any, ResultT], *, watch_parent: bool = False
+) -> ResultT | None:
     """Run `service`, and cancel it once on SIGINT, SIGTERM or SIGHUP; later signals let it clean up.
 
+    Return the result of `service`, or None if it was cancelled.
     With `watch_parent`, the end of standard input, a pipe that only the parent holds, counts as a signal.
     """
     loop = asyncio.get_running_loop()
@@ -27,4 +32,5 @@ async def run_until_terminated(service: Coroutine[Any, Any, None], *, watch_pare
     if watch_parent:
         loop.add_reader(sys.stdin.fileno(), cancel_service)
     with contextlib.suppress(asyncio.CancelledError):
-        await task
+        return await task
+    return None

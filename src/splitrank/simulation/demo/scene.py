@@ -28,6 +28,7 @@ SHOWN_TILE_COUNT = 8
 _SKIP_KEYWORDS = ("sneaker", "trainer", "shoe", "footwear", "boot")
 _DWELL_KEYWORDS = ("rain jacket", "raincoat", "jacket", "coat", "outerwear", "hoodie")
 _SYNC_TIMEOUT_SECONDS = 60.0
+_MIN_ITEM_COUNT = 2  # One to skip and one to dwell on.
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,7 +39,10 @@ class ProductGroup:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Scene:
-    """`before` and `after` are the rest of the pool, in display order, without and with the events."""
+    """`before` and `after` are the rest of the pool, in display order, without and with the events.
+
+    If the rest would be under SHOWN_TILE_COUNT tiles, they are the whole pool in the next session.
+    """
 
     skipped: list[Tile]
     dwelled: Tile
@@ -48,7 +52,7 @@ class Scene:
 
     def compute_mean_positions(self, group: ProductGroup) -> tuple[float, float] | None:
         """Return the mean position of the group's remaining tiles before and after; None if there is none."""
-        item_ids = set(group.item_ids)
+        item_ids = set(group.item_ids) - {tile.item_id for tile in (*self.skipped, self.dwelled)}
         before, after = (
             [position for position, tile in enumerate(tiles, 1) if tile.item_id in item_ids]
             for tiles in (self.before, self.after)
@@ -79,8 +83,8 @@ def _find_group(items: Sequence[CatalogItem], keywords: Sequence[str], min_count
 
 def choose_groups(items: Sequence[CatalogItem]) -> tuple[ProductGroup, ProductGroup]:
     """Return the catalog's closest products to sneakers and to rain jackets."""
-    if len(items) < SKIP_COUNT + 3:
-        raise SplitRankError(f"the demo needs at least {SKIP_COUNT + 3} products, got {len(items)}")
+    if len(items) < _MIN_ITEM_COUNT:
+        raise SplitRankError(f"the demo needs at least {_MIN_ITEM_COUNT} products, got {len(items)}")
     items = sorted(items, key=lambda item: item.sales_rank or len(items))
     dwelled = _find_group(items, _DWELL_KEYWORDS, 2)
     if len(items) - len(dwelled.item_ids) < SKIP_COUNT:
@@ -127,23 +131,36 @@ class DemoPhone:
             return self._play_scene(device)
 
     def _scroll_to_groups(self, device: Device) -> tuple[list[Tile], Tile]:
+        """Return the tiles to skip and to dwell on. Other tiles replace a group that the pool lacks."""
         skipped: list[Tile] = []
         dwelled: list[Tile] = []
+        others: list[Tile] = []
         while len(skipped) < SKIP_COUNT or not dwelled:
             tiles = device.get_next_tiles(1)
             if not tiles:
                 break
-            skipped += (tile for tile in tiles if tile.item_id in self._skipped_ids)
-            dwelled += (tile for tile in tiles if tile.item_id in self._dwelled_ids)
-        if not (skipped and dwelled):
-            raise SplitRankError("the slate holds nothing related to the shopper's orders")
-        return skipped[:SKIP_COUNT], dwelled[0]
+            if tiles[0].item_id in self._skipped_ids:
+                skipped += tiles
+            elif tiles[0].item_id in self._dwelled_ids:
+                dwelled += tiles
+            else:
+                others += tiles
+        if not (dwelled or others or skipped):
+            raise SplitRankError("the slate is empty; the demo needs products without a `regions` value")
+        dwelled_tile = (dwelled or others or skipped).pop(0)
+        return (skipped or others)[:SKIP_COUNT], dwelled_tile
 
     def _play_scene(self, device: Device) -> Scene:
         """A second device with the same storage scrolls as far without reacting; it gives `before`."""
         passive_device = self._launch_app(MemoryStorage(self._records))
         self._scroll_to_groups(passive_device)
         skipped, dwelled = self._scroll_to_groups(device)
+        before = passive_device.get_next_tiles(sys.maxsize)
+        if len(before) < SHOWN_TILE_COUNT:
+            for each_device in (passive_device, device):
+                each_device.end_session()
+                each_device.start_session()
+            before = passive_device.get_next_tiles(sys.maxsize)
         for tile in skipped:
             device.record_skip(tile)
         start_time = time.perf_counter()
@@ -153,7 +170,7 @@ class DemoPhone:
         return Scene(
             skipped=skipped,
             dwelled=dwelled,
-            before=passive_device.get_next_tiles(sys.maxsize),
+            before=before,
             after=next_tiles + device.get_next_tiles(sys.maxsize),
             rerank_seconds=rerank_seconds,
         )

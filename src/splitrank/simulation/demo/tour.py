@@ -55,8 +55,11 @@ def _describe_tile(tile: Tile) -> str:
 
 
 class _Narrator:
-    def __init__(self, console: Console, skipped: ProductGroup, dwelled: ProductGroup) -> None:
+    def __init__(
+        self, console: Console, skipped: ProductGroup, dwelled: ProductGroup, *, is_shop_catalog: bool
+    ) -> None:
         self.failures: list[str] = []
+        self._is_shop_catalog = is_shop_catalog
         self._console = console
         self._skipped, self._dwelled = skipped, dwelled
 
@@ -70,6 +73,13 @@ class _Narrator:
         if not is_true:
             self.failures.append(description)
 
+    def _check_quality(self, description: str, is_true: bool) -> None:
+        """A shop's catalog may have too few products or attributes for a gain, which is not a failure."""
+        if self._is_shop_catalog and not is_true:
+            self._console.print(Text.assemble(("  note  ", "yellow"), description))
+        else:
+            self._check(description, is_true)
+
     def _format_tile(self, tile: Tile) -> Text:
         if tile.item_id in self._dwelled.item_ids:
             return Text(f"+ {_describe_tile(tile)}", "green")
@@ -81,6 +91,8 @@ class _Narrator:
         for tile in scene.skipped:
             self._console.print(f"  skip       {_describe_tile(tile)}")
         self._console.print(f"  dwell {DWELL_SECONDS} s  {_describe_tile(scene.dwelled)}\n")
+        if any(tile.item_id == scene.dwelled.item_id for tile in scene.after):
+            self._console.print("  The pool is exhausted, so these are the tiles of the next session.\n")
         table = Table(box=None, padding=(0, 0, 0, 2))
         for header in ("Next tiles, before", "Next tiles, after"):
             table.add_column(header, no_wrap=True, max_width=48)
@@ -97,7 +109,7 @@ class _Narrator:
             if positions := scene.compute_mean_positions(group):
                 before, after = positions
                 movement = f"moved from position {before:.0f} to {after:.0f} on average"
-                self._check(f"{group.name} ({mark}) {movement}", sign * (after - before) >= 0)
+                self._check_quality(f"{group.name} ({mark}) {movement}", sign * (after - before) >= 0)
 
     def print_learning(self, report: Report) -> None:
         lifts, upload_counts = report.details["session_lifts"], report.details["upload_counts"]
@@ -114,8 +126,9 @@ class _Narrator:
         self._console.print(table, soft_wrap=False)
         self._console.print()
         metrics = report.metrics
-        self._check(
-            f"the shared model improved by {metrics['model_lift'] - 1:.1%}", metrics["model_lift"] > 1
+        gain = metrics["model_lift"] - 1
+        self._check_quality(
+            f"the shared model {'improved' if gain > 0 else 'changed'} by {gain:.1%}", gain > 0
         )
         self._console.print(
             f"        at epsilon {metrics.get('upload_epsilon', 0):.1f} per upload, the default budget"
@@ -148,7 +161,7 @@ async def run_demo(
     workload = create_demo_workload(node_count)
     items = create_demo_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
-    narrator = _Narrator(console, *groups)
+    narrator = _Narrator(console, *groups, is_shop_catalog=shop_items is not None)
     store = "1 node on SQLite" if node_count == 1 else f"{node_count} nodes on etcd"
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")
     options = LocalOptions(
