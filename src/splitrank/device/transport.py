@@ -13,6 +13,7 @@ from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
+from splitrank.protocol.tls import restrict_key_exchange
 
 _MAX_ATTEMPT_COUNT = 3
 _ROUND_TRIP_FACTOR = 1.2
@@ -62,7 +63,7 @@ class _Attempt:
 def create_tls_context(ca_certificate: Path | str | None = None) -> ssl.SSLContext:
     """Return the shared context that trusts the file `ca_certificate`, or by default the system's roots."""
     context = ssl.create_default_context(cafile=ca_certificate)
-    context.set_ecdh_curve("X25519")  # The gateways' only group; another key share costs a round trip.
+    restrict_key_exchange(context)  # The gateways' only group; another key share costs a round trip.
     return context
 
 

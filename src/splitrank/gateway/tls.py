@@ -3,6 +3,7 @@
 import ssl
 
 from splitrank.errors import SplitRankError
+from splitrank.protocol.tls import restrict_key_exchange
 from splitrank.runtime.secrets import SecretFiles
 
 _MAX_RECORD_BYTES = 1 << 14
@@ -12,8 +13,7 @@ def create_gateway_tls_context(secret_files: SecretFiles) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     context.set_ciphers("ECDHE+AESGCM:ECDHE+CHACHA20")
-    # A handshake costs ten times as much with P-384, which a client could otherwise select.
-    context.set_ecdh_curve("X25519")
+    restrict_key_exchange(context)
     # A resumed TLS 1.3 handshake repeats the key exchange, and costs as much as a full one without tickets.
     context.num_tickets = 0
     context.options |= ssl.OP_NO_TICKET | ssl.OP_NO_RENEGOTIATION
