@@ -18,6 +18,7 @@ violation. Unless stated, each figure is one run on a shared 32-core host with a
 | `feed_lift` 0.98 after the hottest items were removed | The popularity baseline went on showing them | It shows listed items only |
 | `empty_feed_fraction` 0.23 on a small catalog | A returning device started with one slate instead of a pool, and the privacy pairs' accelerated members gave tile samples | A whole pool: 0.12. Those members are now left out as well |
 | `rerank_p99_ms` 13 to 26 at a slow-device factor of 8 | Wall time multiplied the host's preemptions by 8 | Thread CPU time: about 11 |
+| `upload_ack_p99_s` 16 after an overload of 3 s | Every shed upload was told to wait 10 s | The gateway asks for a shorter wait; not measured again here |
 | `fraction` on a server fault, `period_s` on a kill | Accepted and ignored | The first selects machines; the second is listed as not exercised |
 
 Two guesses were wrong. A longer drain was built for the fourth row, and dropped: the burst itself was the artifact. Going on to the
@@ -30,10 +31,29 @@ about 150 numpy calls. Four were avoidable: a masked `any`, boolean indexes on a
 recomputing the skip attention. With 8 MB overwritten between events, three alternating runs gave a median of 0.61 to 0.71 ms before and
 0.54 to 0.57 ms after, and a p99 of 1.38 to 1.40 ms and 1.05 to 1.18 ms. The four were not measured separately.
 
+## Before and after, on a quiet host
+
+Three alternating runs of `subway.toml` and `bad-clients.toml` (55 and 52 s), each on 16 cores of an idle AMD EPYC machine. The later
+commit also holds the catalog and gateway changes of the same period.
+
+| Workload | Metric | Before (962a56a) | After (22db211) |
+|---|---|--:|--:|
+| Subway | `rerank_p99_ms`, factor 8; wall time before, CPU time after | 10.3 to 10.8 | 8.6 to 9.9 |
+| Subway | `slate_p99_ms` | 60 to 93 | 18 to 23 |
+| Subway | `upload_ack_p99_s` | 2.6 to 3.2 | 1.9 to 2.0 |
+| Subway | `first_slate_p99_ms`, which has few samples | 583 to 726 | 795 to 1,840 |
+| Subway | `valid_tile_fraction` | 0.978 to 0.980 | 0.947 to 0.956 |
+| Bad clients | `rerank_p99_ms`, factor 4 | 5.7 to 6.5 | 4.1 to 4.7 |
+| Bad clients | `first_slate_p99_ms` | 1,209 to 2,138 | 1,041 to 1,259 |
+
+The later commit gives the subway more simulator processes, for the devices that reconnect together. That probably explains its slate
+p99, and it draws other shoppers. The earlier commit with five processes also gave 0.951 valid tiles: among 100 full clients, a few fast
+scrollers decide that metric. So the workload's bound is 0.93, and the product's target of 0.97 is missed there for some samples.
+
 ## What is not a defect
 
 - `reaction_fraction` was 0.81 in `bad-clients.toml`, and 0.98 without its defective release, whose negated weights react backward.
-- `first_slate_p99_ms` is about 2 s there, because more than 1% of requests meet two injected faults. The wait before a first slate's third
+- `first_slate_p99_ms` was up to 2.1 s there, where about 1% of requests meet two injected faults. The wait before a first slate's third
   attempt is now 0.4 s instead of 1.5 s.
 
 ## Limits that remain
@@ -41,7 +61,7 @@ recomputing the skip attention. With 8 MB overwritten between events, three alte
 - **Fast scrollers exhaust the pool.** The supply is 5 tiles a second, and refreshing on exhaustion would disclose scroll speed. At a median
   of 3 tiles a second and a sigma of 0.7, with a fifth of the catalog removed, 14% of tiles were empty (before the whole-pool change).
 - **Network delay is wall time.** At a time scale of 300, a handshake lasts longer than a sync interval, and only 36% of tiles were valid.
+- **A slow-device factor of 10** would put `rerank_p99_ms` at about 11.
 - **Categories.** `intent_coverage` was 0.72 to 0.82 with 400 categories, and 0.26 with 2,000 and fast scrollers.
 - **A feature space for 1M items** took 38 s to build on the servers' cores, and raised resident memory by half. Adoption counts from
   the publication, so a run must be that much longer.
-- **A shed upload waits 10 to 15 s**, so a 3 s overload gave an acknowledgment p99 of 16 s.
