@@ -8,7 +8,7 @@ import pytest
 import splitrank
 
 SOURCE_DIRECTORY = Path(splitrank.__file__).parent
-PURE = {"errors", "protocol", "model", "privacy"}
+PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}
 SERVER = SERVER_BASE | {"catalog", "aggregation", "gateway", "cluster"}
 ALLOWED_IMPORTS = {

@@ -12,8 +12,8 @@ from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
+from splitrank.key_exchange import restrict_key_exchange
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
-from splitrank.protocol.tls import restrict_key_exchange
 
 _MAX_ATTEMPT_COUNT = 3
 _ROUND_TRIP_FACTOR = 1.2

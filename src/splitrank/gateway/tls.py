@@ -3,7 +3,7 @@
 import ssl
 
 from splitrank.errors import SplitRankError
-from splitrank.protocol.tls import restrict_key_exchange
+from splitrank.key_exchange import restrict_key_exchange
 from splitrank.runtime.secrets import SecretFiles
 
 _MAX_RECORD_BYTES = 1 << 14

@@ -2,7 +2,7 @@
 
 import ssl
 
-from splitrank.protocol.tls import restrict_key_exchange
+from splitrank.key_exchange import restrict_key_exchange
 from splitrank.runtime.secrets import SecretFiles
 
 
