@@ -37,7 +37,7 @@ def start_demo(
     """
     from splitrank.catalog.readers.files import read_catalog
     from splitrank.runtime.signals import run_until_terminated
-    from splitrank.simulation.demo.tour import run_demo
+    from splitrank.simulation.demo.narration import run_demo
 
     if node_count == 2:
         raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")

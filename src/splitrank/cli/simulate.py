@@ -79,8 +79,8 @@ def _run_role(
     return distributed.encode_fragment(asyncio.run(run))
 
 
-@app.command()
-def simulate(
+@app.command("simulate")
+def simulate_workload(
     workload_path: Annotated[
         Path, typer.Argument(metavar="WORKLOAD", help="A TOML file; see docs/workloads.md.")
     ],

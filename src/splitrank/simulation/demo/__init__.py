@@ -1,1 +1,1 @@
-"""The guided tour behind `splitrank demo`."""
+"""The implementation of `splitrank demo`."""

@@ -12,8 +12,8 @@ from rich.console import Console
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import open_operator
+from splitrank.simulation.demo.narration import ShowProgress, create_demo_items
 from splitrank.simulation.demo.scene import choose_groups
-from splitrank.simulation.demo.tour import ShowProgress, create_demo_items
 from splitrank.simulation.storefront.server import serve_storefront
 
 # One visitor cannot fill a buffer, so a version follows within seconds of any upload, with a small step.

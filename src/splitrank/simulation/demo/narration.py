@@ -157,7 +157,7 @@ class _Narrator:
 async def run_demo(
     console: Console, show_progress: ShowProgress, node_count: int, shop_items: Sequence[CatalogItem] | None
 ) -> bool:
-    """Print the tour, and return whether all of its checks passed."""
+    """Run and print the demo, and return whether all of its checks passed."""
     workload = create_demo_workload(node_count)
     items = create_demo_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
