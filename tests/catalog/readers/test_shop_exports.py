@@ -214,6 +214,12 @@ def test_woocommerce_with_a_translated_header(read_text, header):
     assert catalog.exclusions == {"3": "unpublished", "4": "hidden", "5": "out_of_stock"}
 
 
+def test_woocommerce_in_an_unknown_language_is_refused(read_text):
+    header = "ID,Type,SKU,Naam,Gepubliceerd,Uitgelicht?,Op voorraad?,Nabestellingen toestaan?,Los verkocht?"
+    with pytest.raises(CatalogError, match="--format woocommerce"):
+        read_text(header + "\n2,variation,,Jas - S,1,0,1,0,0")
+
+
 def test_atom_publication_date_is_not_the_published_flag(read_text):
     feed = '<feed xmlns="http://www.w3.org/2005/Atom"><entry><id>a</id><published>2026-01-02T03:04:05Z</published>'
     assert read_text(feed + "</entry></feed>").items == [CatalogItem("a")]

@@ -1,13 +1,12 @@
 """Reading a catalog file of any supported format."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers import flat, merchant_xml, shopify, woocommerce
 from splitrank.catalog.readers.columns import find_columns, select_columns
-from splitrank.catalog.readers.delimited import TableError, normalize_name, open_table
+from splitrank.catalog.readers.delimited import Table, TableError, normalize_name, open_table
 from splitrank.catalog.readers.listings import Exclusion, fold_listings
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 
@@ -85,10 +84,16 @@ def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
     )
 
 
-def _detect_format(names: Sequence[str]) -> CatalogFormat:
+def _detect_format(table: Table) -> CatalogFormat:
     for catalog_format, signature in _SIGNATURES.items():
-        if all(not alternatives.isdisjoint(names) for alternatives in signature):
+        if all(not alternatives.isdisjoint(table.normalized_header) for alternatives in signature):
             return catalog_format
+    # In every language, a WooCommerce header starts with "ID" and names its five flags with questions.
+    if table.normalized_header[0] == "id" and sum(name.strip().endswith("?") for name in table.header) >= 4:
+        raise CatalogError(
+            "this looks like a WooCommerce export in an unknown language; export it in English, pass "
+            "--format woocommerce with a --column for each field, or pass --format csv if it is not one"
+        )
     return CatalogFormat.CSV
 
 
@@ -103,7 +108,7 @@ def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
         else "an item_id column (name it with --column item_id=NAME)",
         encoding=options.encoding,
     ) as table:
-        catalog_format = options.format or _detect_format(table.normalized_header)
+        catalog_format = options.format or _detect_format(table)
         column_names, read_listings, defaults = _TABLE_READERS[catalog_format]
         indexes = find_columns(table, column_names, options.columns)
         if "item_id" not in indexes and "sku" not in indexes:

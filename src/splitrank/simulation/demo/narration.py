@@ -8,6 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.device.feed import Tile
 from splitrank.simulation import workload as knobs
 from splitrank.simulation.checker.verdict import CheckStatus
@@ -56,10 +57,10 @@ def _describe_tile(tile: Tile) -> str:
 
 class _Narrator:
     def __init__(
-        self, console: Console, skipped: ProductGroup, dwelled: ProductGroup, *, is_shop_catalog: bool
+        self, console: Console, skipped: ProductGroup, dwelled: ProductGroup, *, expects_gain: bool
     ) -> None:
         self.failures: list[str] = []
-        self._is_shop_catalog = is_shop_catalog
+        self._expects_gain = expects_gain
         self._console = console
         self._skipped, self._dwelled = skipped, dwelled
 
@@ -74,8 +75,8 @@ class _Narrator:
             self.failures.append(description)
 
     def _check_quality(self, description: str, is_true: bool) -> None:
-        """A shop's catalog may have too few products or attributes for a gain, which is not a failure."""
-        if self._is_shop_catalog and not is_true:
+        """A catalog without categories, or smaller than one slate, may leave nothing to gain."""
+        if not (self._expects_gain or is_true):
             self._console.print(Text.assemble(("  note  ", "yellow"), description))
         else:
             self._check(description, is_true)
@@ -161,7 +162,8 @@ async def run_demo(
     workload = create_demo_workload(node_count)
     items = create_demo_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
-    narrator = _Narrator(console, *groups, is_shop_catalog=shop_items is not None)
+    expects_gain = len(items) >= SLATE_SIZE and len({item.category for item in items}) > 1
+    narrator = _Narrator(console, *groups, expects_gain=expects_gain)
     store = "1 node on SQLite" if node_count == 1 else f"{node_count} nodes on etcd"
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")
     options = LocalOptions(
