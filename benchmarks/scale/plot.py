@@ -21,8 +21,8 @@ def main(report_path: str, image_path: str) -> None:
     for name in ("p99", "p50"):
         latency.plot(times, [window[f"slate_{name}_ms"] for window in windows], label=name, linewidth=1)
     latency.axhline(100, color="grey", linewidth=0.8, label="bound on the run's p99")
-    latency.set(yscale="log", ylabel="Slate latency in each second (ms)")
-    latency.legend(loc="upper right", frameon=False)
+    latency.set(ylabel="Slate latency (ms)", ylim=(0, None))
+    latency.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, frameon=False)
     rate.plot(times, [window["slate_count"] for window in windows], linewidth=1)
     rate.set(xlabel="Seconds", ylabel="Slates per second", ylim=(0, None))
     marks = [(event["start_s"], LABELS.get(event["kind"], event["kind"])) for event in details["events"]]
