@@ -1,11 +1,13 @@
 import asyncio
 import contextlib
 import itertools
+import shutil
 import signal
 
 import pytest
 
 from splitrank.cluster import key_rotation
+from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.supervisor import run_node
 from splitrank.device import Device, DeviceOptions, MemoryStorage, Observer
 from splitrank.device.clock import Clock
@@ -114,3 +116,13 @@ async def test_supervisor_restarts_killed_processes_and_locks_its_directory(tmp_
             await wait_for_new_acknowledgments(observer)
             traffic.cancel()
         assert node.log_path.read_text().count("exited with code -9") == 3
+
+
+async def test_processes_restart_after_the_metrics_directory_is_deleted(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, _):
+        node = cluster.nodes[0]
+        shutil.rmtree(get_metrics_directory(node.config))
+        for process in node.list_processes()[1:]:
+            process.send_signal(signal.SIGKILL)
+        await wait_until(lambda: node.log_path.read_text().count("exited with code -9") == 3)
+        await cluster.wait_until_ready(30)

@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+import os
 import shutil
 import time
 from pathlib import Path
@@ -25,10 +26,18 @@ _MAX_RESTART_DELAY_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
+def _create_metrics_directory(metrics_directory: Path) -> None:
+    """Every user can write to its parent, and systemd-logind deletes a user's entries there at logout."""
+    metrics_directory.mkdir(mode=0o700, exist_ok=True)
+    if metrics_directory.lstat().st_uid != os.geteuid():
+        raise SplitRankError(f"{metrics_directory} belongs to another user; delete it")
+
+
 async def _supervise_child(role: Role, config_path: Path, metrics_directory: Path) -> None:
     restart_delay = _MIN_RESTART_DELAY_SECONDS
     while True:
         started_at = time.monotonic()
+        _create_metrics_directory(metrics_directory)
         environment = {"PROMETHEUS_MULTIPROC_DIR": str(metrics_directory)}
         process = await start_child(role, config_path, environment=environment)
         try:
@@ -47,7 +56,7 @@ async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
     worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
     metrics_directory = get_metrics_directory(config)
     shutil.rmtree(metrics_directory, ignore_errors=True)
-    metrics_directory.mkdir(mode=0o700)
+    _create_metrics_directory(metrics_directory)
     try:
         async with asyncio.TaskGroup() as group:
             for role in [Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
