@@ -28,8 +28,11 @@ def _read_feature_table():
     for first, last, values, limits in re.findall(row_pattern, _MODEL_PAGE.read_text(), re.MULTILINE):
         start, end = int(first), int(last or first) + 1
         prior[start:end] = [float(value) for value in values.split(",")]
-        for offset, (relation, value) in enumerate(re.findall(r"([<>]=) ([-\d.]+)", limits)):
-            bounds[relation][start + offset : start + 2 if "first two" in limits else end] = float(value)
+        entries = limits.split(",")
+        for offset, entry in enumerate(entries):
+            if match := re.search(r"([<>]=) ([-\d.]+)", entry):
+                count = 1 if len(entries) > 1 else 2 if "first two" in entry else end - start
+                bounds[match[1]][start + offset : start + offset + count] = float(match[2])
     return prior, bounds[">="], bounds["<="]
 
 
@@ -64,12 +67,12 @@ def compute_weights(manifest, manifests, deltas):
     if not deltas:
         return parent.model.weights, parent.optimizer_state
     learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule
+    (divisor,) = struct.unpack("<d", parent.optimizer_state) if parent.optimizer_state else (1.0,)
     total = np.zeros(WEIGHT_COUNT)
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         integer_sum = sum(_compute_codeword(delta) for delta in deltas if delta.base_version == base)
-        discount = 1 / math.sqrt(1 + manifest.parent_version - base)
+        discount = 1 / math.sqrt(1 + (manifest.parent_version - base) / divisor)
         total += (discount * _compute_scale(manifests[base].model.privacy)) * integer_sum
-    (divisor,) = struct.unpack("<d", parent.optimizer_state) if parent.optimizer_state else (1.0,)
     count = max(len(deltas), buffer_size)
     step = learning_rate * total - (weight_decay * len(deltas)) * (weights - _PRIOR)
     weights = np.clip(weights + step / (count * divisor), _LOWER_BOUNDS, _UPPER_BOUNDS)

@@ -1,6 +1,7 @@
-"""SDK devices that are killed at commits, taken offline, restored from backups and given wrong clocks."""
+"""SDK devices with kills at commits, offline periods, restores, wrong clocks and consent withdrawals."""
 
 import asyncio
+import contextlib
 import time
 
 from benchmarks.independent_check import wire
@@ -43,17 +44,20 @@ class Phone:
         self._history, self._random = recorder.history, recorder.random
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
         self._backup, self._lineage, self._offline_until = None, 0, 0.0
-        self._upload_ids = set()
+        self._upload_ids, self._has_consent = set(), True
         self._start_app()
 
     def _start_app(self):
-        self._device = Device(
-            gateways=self._recorder.urls,
-            token=self._token,
-            storage=self._storage,
-            has_consent=True,
-            options=DeviceOptions(clock=self._clock),
-        )
+        self._device = None
+        while self._device is None:
+            with contextlib.suppress(KillError):  # A start without consent commits an empty queue.
+                self._device = Device(
+                    gateways=self._recorder.urls,
+                    token=self._token,
+                    storage=self._storage,
+                    has_consent=self._has_consent,
+                    options=DeviceOptions(clock=self._clock),
+                )
         self._record_queue()
 
     def _record_queue(self):
@@ -68,6 +72,8 @@ class Phone:
         client = self._device.client
         while request := client.poll_request():
             self._history.device_requests.append((self._name, request.path, request.body))
+            if not self._has_consent:
+                self._history.requests_without_consent.append((self._name, request.path))
             if time.time() < self._offline_until:
                 client.handle_failure(request)
                 return
@@ -110,6 +116,10 @@ class Phone:
         device.end_session()
         self._record_queue()
 
+    def _record_discarded_uploads(self):
+        queued = self._device.client.uploader.queue.queued
+        self._history.discarded_upload_ids.update(upload.upload_id for upload in queued)
+
     def _inject_fault(self):
         draw = self._random.random()
         if draw < 0.04:
@@ -119,10 +129,13 @@ class Phone:
         elif draw < 0.2:
             self._backup = self._storage.create_backup()
         elif draw < 0.23 and self._backup:
-            queued = self._device.client.uploader.queue.queued
-            self._history.discarded_upload_ids.update(upload.upload_id for upload in queued)
+            self._record_discarded_uploads()
             self._storage.records, self._lineage = dict(self._backup), self._lineage + 1
             self._start_app()
+        elif draw > (0.96 if self._has_consent else 0.7):
+            self._has_consent = not self._has_consent
+            self._record_discarded_uploads()
+            self._device.set_consent(self._has_consent)
 
     async def run(self, is_stopping):
         while not is_stopping.is_set():

@@ -22,9 +22,10 @@ class History:
     uploads: list = field(default_factory=list)
     manifest_reads: list = field(default_factory=list)
     device_requests: list = field(default_factory=list)  # (client, path, body) from real devices.
+    requests_without_consent: list = field(default_factory=list)  # (client, path)
     displays: list = field(default_factory=list)
     trainings: list = field(default_factory=list)
-    discarded_upload_ids: set = field(default_factory=set)  # Unsent when a device was restored.
+    discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     removals: list = field(default_factory=list)  # (revision, item_id) as confirmed to the operator.
     faults: list = field(default_factory=list)

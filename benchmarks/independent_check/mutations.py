@@ -169,6 +169,11 @@ def _list_mutations(history):
     )
     yield serving_checks.check_budget, "third upload", add_records("trainings", training, training)
     yield (
+        serving_checks.check_consent,
+        "upload without consent",
+        _change_records(history, "requests_without_consent", "", lambda old: (old[0], wire.UPLOADS_PATH)),
+    )
+    yield (
         serving_checks.check_recovery,
         "lagging gateway",
         _change_records(history, "final_syncs", "response.message.version", lambda _: 1),

@@ -169,6 +169,13 @@ def check_budget(evidence):
             yield f"{client} exceeded its daily budget"
 
 
+def check_consent(evidence):
+    """A device without consent sends no upload, whatever it had queued, also after a kill or a restore."""
+    for client, path in evidence.history.requests_without_consent:
+        if path != wire.SYNC_PATH:
+            yield f"{client} sent a request to {path} without consent"
+
+
 def check_recovery(evidence):
     """The cluster recovers from each fault unaided, and finally every gateway serves the latest release."""
     history = evidence.history
