@@ -28,7 +28,7 @@ direction, an unsynchronized file that is gone, `ENOSPC`.
 | 5 s added to some restarts | The probe ran to its timeout after the others had lost their leader | It ends when no report names a leader |
 | Processes killed by `SIGBUS` on a full disk | Metrics in sparse, memory-mapped files | The files are kept in memory |
 | 3 of 20 runs never finished | See below | In the harness |
-| 9 ms of simulator CPU for each upload, and a third of the offered load | 90% of it was in `connect()`, searching one source address's ports, all in `TIME_WAIT` | 126 source addresses: about 12% |
+| 9 ms of simulator CPU for each upload, and half of the offered load | 90% of it was in `connect()`, searching one source address's ports, all in `TIME_WAIT` | 126 source addresses: about 12% |
 
 ### The three unfinished runs
 
@@ -41,7 +41,7 @@ the disks were not kept.
 
 Two bad disks of three is outside the promises, and waiting is the specified behaviour. So the harness now
 synchronizes the copy, and holds a disk loss until the previous victim votes again. The author of the independent
-check reviewed that change, and the three seeds were run again.
+check reviewed that change, and the three seeds then passed.
 
 ### What it did not find
 
