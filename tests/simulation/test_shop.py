@@ -117,8 +117,8 @@ def test_catalog_with_only_identifiers_can_be_shopped():
     assert all(0 < reaction.tap_probability < 1 for reaction in reactions)
     skipped, dwelled = choose_groups(items)
     assert len(skipped.item_ids) == 3 and set(skipped.item_ids).isdisjoint(dwelled.item_ids)
-    with pytest.raises(SplitRankError, match="at least 6 products"):
-        choose_groups(items[:5])
+    with pytest.raises(SplitRankError, match="at least 2 products"):
+        choose_groups(items[:1])
 
 
 def test_demo_picks_sneakers_and_rain_jackets():
