@@ -81,3 +81,16 @@ Ranking 900 items against 80 events took 540 µs with a match matrix per kernel.
 900 x 24 multiplications and five lookups, about 10 µs. Applying the weights to the events first, and summing them into
 tables, took 178 µs; what is left is numpy's cost per call. The one kernel that is not linear in the events
 (similarity^4) now uses only the newest. Training keeps the matrix form, and a property test holds the two equal.
+
+## Popularity's scale, again
+
+A 236-item log with steep popularity showed the cost of the slow popularity weight: federated fell below version 1.
+
+| Popularity divided by | That log (version 1: 0.283, centralized: 0.323) | `uci_clothing`, 8,000 uploads |
+|--:|--:|--:|
+| 128 | 0.265 | 0.302 |
+| 64 | 0.280 | 0.304 |
+| 32 | 0.300 | 0.288 |
+
+The default is 48: 0.295 on that log, and 0.301 instead of 0.305 on all of `uci_clothing`. The first guess, a stronger
+revisit prior, changed nothing.

@@ -16,7 +16,7 @@ from splitrank.simulation.replay.event_log import EventLogError
 from splitrank.simulation.replay.federation import Federation
 from splitrank.simulation.replay.scoring import BASELINE_NAMES, evaluate_rankers, list_targets
 
-MAX_UPLOAD_COUNT = 50_000  # From the latest training sessions. The learning curve is flat well before it.
+MAX_UPLOAD_COUNT = 50_000  # From the latest training sessions. The learning curve is nearly flat by then.
 MAX_TARGET_COUNT = 60_000  # A uniform sample of this size has a standard error below 0.002.
 _MAX_CURVE_POINT_COUNT = 20
 

@@ -1,0 +1,36 @@
+# The update rule: step size, late deltas and poisoning
+
+Current figures are in `docs/evaluation.md`. Lifts here are one-step lifts on recorded states of simulated shoppers.
+
+## Step size
+
+A shop's first 20 versions need a large step, and its next thousands a small one. A constant step of 1 (clip norm 1) left
+the lift at 1.11 after 5 versions, where a step of 2, annealed, had 1.13; both ended at 1.22. The rule divides the step by a
+number that grows with the folded volume, to at most 5, so that the model can still follow a change of preferences.
+Annealing by upload count was rejected: at millions of uploads per version it would reach the floor after one step.
+
+| First step (clip norm 0.25) | Lift after 1 and 5 versions | Worst loss between versions |
+|--:|--:|--:|
+| 5 | 1.075, 1.102 | 0.9% |
+| 3 | 1.064, 1.095 | 0.6% |
+
+The default is 3. Losses of 2 to 5% in an early run were partly noise of the measure, which had 1,700 states; with 10,900 the
+same rule showed 0.8%. Averaging published weights was not built: devices train on what is published, so it adds a delay to the loop.
+
+## Late deltas
+
+With the weight 1 / sqrt(1 + lag), 30% at N-3 kept 0.92, 0.95 and 0.96 of the gain, and blind averaging 0.99 to 1.02. The
+discount halves the late cohort's say for ever, although an annealed model barely moves in three versions. Dividing the lag
+by the step divisor gave 0.99, 0.98 and 0.94 (together with the smaller step; not measured alone).
+
+Blind averaging of deltas was expected to diverge and did not: clipping bounds each step. It oscillates instead, and
+loses up to 4.7% from one version to the next with 90% at N-3, against 0.8%. That is the reason to keep the discount. Its price is
+a miss: with 90% late, about 90% of the gain after 60 versions, not 95%. The other rules are in `benchmarks/alternatives/staleness_rules.py`.
+
+## Poisoning: a miss
+
+The goal was at most 10% of the gain lost to 5% of devices. Inverted deltas cost 4% on average, but attackers who agree on one
+direction cost 15%, and 33% if they know the most harmful one. An attacker's codeword has 1.3 times the signal of an honest one,
+always in the same direction, while honest deltas restore a rarely used weight very weakly. The bounds keep the model above
+version 1. Not tried: stronger decay on the category biases, which would limit the displacement and also what they can learn.
+A dense Gaussian payload may have 55 times the clip norm, and 5% of those destroy the model.
