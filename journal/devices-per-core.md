@@ -47,12 +47,14 @@ as a served one. That measures the network as much as SplitRank, so the per-core
 
 ## Runs on a quiet 32-core host
 
-Four nodes of two cores, with a feature space change and one node paused for good, which is a quarter of the cluster.
+Each has a feature space change and one node paused for good. Four nodes of two cores, unless stated.
 
 | Devices a core | Busy before, after the loss | Slate p99 | Verdict |
 |--:|---|--:|---|
 | 36,000, TLS | 50%, 70% | 51 ms | well served |
 | 47,000, TLS, 200,000 items, reached in 107 s | saturated by the ramp, 93% | 10 s | failed |
 | 125,000, pooled | 47%, 61% | 4-65 ms by window, then 10 s after the loss | generator fault ([overload.md](overload.md)) |
+| 150,000, pooled, reached in 42 s | 57%, 84% | none | failed: generator lag of 10 s, then a reconnection storm |
+| **47,000, TLS, eight nodes of one core, reached in 212 s** | 60%, 75% | 50 ms | well served |
 
 A 107 s ramp opens connections 3.3 times as fast as the steady state, so it is a harder test than the one intended.
