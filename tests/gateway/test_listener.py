@@ -59,3 +59,29 @@ def test_late_connections_are_served_when_no_newer_one_waits(queue_connections):
     listener, _ = queue_connections(is_first_slate=True)
     time.sleep(1.1)
     assert accept_indexes(listener) == list(range(CONNECTION_COUNT - 64, CONNECTION_COUNT))
+
+
+def count_queued_connections(listener):
+    """Start CONNECTION_COUNT connections at once, and return how many the kernel completes without a retry."""
+    with contextlib.ExitStack() as stack:
+        completed_count = 0
+        for _ in range(CONNECTION_COUNT):
+            client = stack.enter_context(socket.socket())
+            client.setblocking(False)
+            client.connect_ex(listener.socket.getsockname())
+            if select.select([], [client], [], 0.005)[1]:
+                client.sendall(b"\0")
+                completed_count += 1
+    return completed_count
+
+
+def test_kernel_drops_a_flood_until_it_has_ended(queue_connections):
+    listener, _ = queue_connections(is_first_slate=False)
+    time.sleep(1.1)
+    accept_indexes(listener)
+    assert count_queued_connections(listener) < CONNECTION_COUNT / 2
+    while accept_indexes(listener):
+        pass
+    time.sleep(1.1)
+    accept_indexes(listener)
+    assert count_queued_connections(listener) > CONNECTION_COUNT / 2

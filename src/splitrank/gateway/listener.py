@@ -17,6 +17,7 @@ _MAX_QUEUE_DELAY_SECONDS = 1.0
 _OVERLOAD_QUEUE_DELAY_SECONDS = 0.024  # A device hedges after 40 ms.
 _MAX_BACKLOG_SECONDS = 0.25
 _MAX_SHED_BATCH = 512
+_SHORT_BACKLOG_SECONDS = 1.0
 
 
 def shed_connection(client_socket: socket.socket) -> None:
@@ -46,6 +47,7 @@ class Listener:
         # Under overload, the two ports share the capacity for handshakes in this ratio.
         self._batch_size = 64 if is_first_slate else 8
         self._backlog_start_time: float | None = None
+        self._last_flood_time: float | None = None
 
     def accept_sockets(self) -> deque[socket.socket]:
         """Return the next batch of connections, after resetting those that have waited too long.
@@ -71,4 +73,23 @@ class Listener:
                 shed_connection(batch.popleft())
                 shed_count += 1
         self._backlog_start_time = backlog_start_time if len(batch) == self._batch_size else None
+        self._adjust_backlog(
+            now, is_flooded=shed_count > self._batch_size, is_full=len(batch) == self._batch_size
+        )
         return batch
+
+    def _adjust_backlog(self, now: float, *, is_flooded: bool, is_full: bool) -> None:
+        """While resets outnumber handshakes, shorten the kernel's queue, so that it drops the excess SYNs.
+
+        A reset costs a tenth of a handshake, and a device that ignores backoff returns at once. A dropped SYN
+        costs this process nothing, and the device's TCP waits a second before it retries.
+        """
+        if self._last_flood_time is None:
+            if is_flooded:
+                self._last_flood_time = now
+                self.socket.listen(3 * self._batch_size)
+        elif is_full:
+            self._last_flood_time = now
+        elif now - self._last_flood_time > _SHORT_BACKLOG_SECONDS:
+            self._last_flood_time = None
+            self.socket.listen(_BACKLOG)
