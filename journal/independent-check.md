@@ -28,6 +28,7 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 | A device's versions increase across kills; it re-ranks only compatible inputs, offline too | README 2, 3, 4 | `ranking` |
 | A request holds only earlier responses' fields or a queued upload's single byte; a queued upload is never dropped | README 5 | `device_requests` |
 | At most two uploads a day, across kills, restores and wrong clocks | protocol.md | `budget` |
+| No upload without consent, across kills and restores | privacy.md | `consent` |
 | Within the stated assumptions, the cluster recovers without the operator | guarantees.md | `recovery` |
 
 ## Method
@@ -35,8 +36,9 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 160 protocol clients upload without pause, each request to a random gateway. They add concurrent duplicates,
 conflicting payloads, invalid payloads and retries of uploads of any age. Most acknowledged uploads are never sent
 again, so a retry cannot conceal a loss. Twelve real devices are killed immediately before or after commits, lose
-responses, go offline, are restored from backups and have their clocks moved. Two operators roll back, re-encode,
-publish and change the catalog throughout. A day lasts 12 s, so retention and the privacy budget cycle many times.
+responses, go offline, are restored from backups, withdraw consent and have their clocks moved. Two operators roll
+back, re-encode, publish and change the catalog throughout. A day lasts 12 s, so retention and the privacy budget
+cycle many times.
 
 Each fault begins right after an acknowledgment or the first sight of a version:
 
@@ -46,7 +48,7 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - **Overlapping faults**: for 30 s every node fails repeatedly and independently, without waiting for recovery.
 - Backup, loss of every disk, and restore.
 
-Sensitivity is tested twice. Every passing run plants 27 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 28 violations in its own history, one at a time, and the named
 check must fail. And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
@@ -104,3 +106,37 @@ acknowledged after the start of the restored backup.
 
 Six more runs of `--nodes 3 --faults overlapping`, with seeds 4 to 9, had no violation either. Seed 4 had failed
 twice before: those are findings 3 and 5.
+
+## Repeat on the final code
+
+The check was repeated with new seeds after the last changes to the model, the store and the transport. Two things
+changed in the harness. `arithmetic.py` follows the manual's new lag weight and bounds, and still compares bit for
+bit. And the list of promises lacked consent, so the last row has a twelfth check and a 28th planted violation.
+
+| Commit | Seed | Nodes | Faults | Acknowledged | Counted | Stale | Lost | Versions recomputed | Slowest recovery | Violations | Planted and detected |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 89362f3 | 31 | 1 | 12 | 5,259 | 4,390 | 120 | 749 | 65 | 2.8 s | 0 | 27 of 27 |
+| 89362f3 | 31 | 3 | 22 | 20,917 | 19,261 | 819 | 837 | 275 | 20.4 s | 0 | 27 of 27 |
+| 89362f3 | 31 | 5 | 22 | 32,062 | 30,660 | 694 | 708 | 361 | 23.9 s | 0 | 27 of 27 |
+| 925f702 | 39 | 3 | 22 | 23,128 | 21,074 | 763 | 1,291 | 281 | 21.4 s | 0 | 28 of 28 |
+
+As before, `lost` uploads are those of the deliberate restore. One more single-node run (seed 32) and six of
+`--nodes 3 --faults overlapping` (seeds 33 to 38, 21,930 acknowledged uploads) passed too. No run failed or was repeated.
+
+Reading the changes to the product since the first check found no way to lose data, count twice, give a wrong
+answer or leak behaviour. It found one loss of availability, now fixed with a regression test. The metric files had
+moved to `/dev/shm`, where systemd-logind deletes an ordinary user's files at logout. Without their directory,
+every restarted process failed at import until the node was restarted. The supervisor now recreates it.
+
+Changes to the simulator's faults, checks and metrics were compared with what they replaced:
+
+| Change | As strict? |
+|---|---|
+| A disk loss waits until the previous one is rebuilt, and an old disk's copy is synchronized (d498c67, 6c58ec2) | Yes, within assumption 2 of guarantees.md. But a rebuild that never ends only marks later disk losses as not exercised; `recovery` here fails on it |
+| Assumption 2 counts absent and rebuilding members (6c58ec2) | It narrows the promise, to what the store does |
+| The drain runs `store recover --accept-data-loss` if the store waits for a permanently lost machine (3cd2544) | For safety, yes. **For availability, no**: a run that needs the operator can now pass, and shows it only as a `store_override` in `details.server_faults`. The fault campaign replaces each lost machine, so it never takes this path |
+| `rerank_p99_ms` is thread CPU time (a922eb2) | **No**: it omits waits for a core, a lock or a disk. `benchmarks/device.py` measures wall time |
+| The faster member of a privacy pair gives no tile samples | Slightly less: it scrolls faster than the workload specifies |
+| New devices copy a whole pool, and one that is minutes old (a922eb2, 95afc32) | Easier on the pool, and fewer devices are ahead of their gateway. The checks are unchanged |
+| The popularity baseline omits removed items; a pair shares its network draws; server faults honour `fraction`; disk faults run on one node | Yes, or stricter |
+| The reference fold and ranking follow the new model | Yes, with the same tolerances |
