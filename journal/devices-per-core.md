@@ -54,6 +54,7 @@ Each has a feature space change and one node paused for good. Four nodes of two 
 | 36,000, TLS | 50%, 70% | 51 ms | well served |
 | 47,000, TLS, 200,000 items, reached in 107 s | saturated by the ramp, 93% | 10 s | failed |
 | 125,000, pooled | 47%, 61% | 4-65 ms by window, then 10 s after the loss | generator fault ([overload.md](overload.md)) |
+| 125,000, pooled, generator fixed | 47%, 62% | 43 ms | within the bounds, but 8 s too short to pass |
 | 150,000, pooled, reached in 42 s | 57%, 84% | none | failed: generator lag of 10 s, then a reconnection storm |
 | **47,000, TLS, eight nodes of one core, reached in 212 s** | 60%, 75% | 50 ms | well served |
 

@@ -40,6 +40,16 @@ reads that return bytes count as samples.
    long. **Now a connection is reset only if it is late (24 ms) and a newer one replaces it.** A plain short
    timeout was rejected: with several workers on a core, scheduling alone exceeds it, and goodput would be zero.
 
+4. On a quiet host, 3x capacity with 10% of devices retrying every 100 ms gave a goodput of only **42% and 47%** in
+   two runs. The estimate above had missed that such devices accumulate: 6,000 to 15,000 resets a second, at about
+   a tenth of a handshake each. **Shortening the kernel's queue during a flood** makes it drop SYNs instead, and the
+   device's TCP then waits a second. By itself, in one run: goodput **73%**, first-slate p99 from 252 to 148 ms. On
+   loopback the client's core pays for a dropped SYN, which flatters it slightly.
+
+The targets of 90% and of recovery within 20 s are still missed. Goodput falls further once devices time out after
+10 s, so handshakes for connections that are about to be abandoned are the next suspect. Recovery cannot take 20 s
+under this workload, whose refused sessions never leave: they amount to more than 40 s of capacity.
+
 First-slate priority had the opposite fault at first. Polling that port after every 16 reads gave it 64 handshakes
 for each 16 syncs, and established devices waited seconds. It is now polled out of order once in 20 ms.
 
