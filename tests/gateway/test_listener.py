@@ -62,7 +62,7 @@ def test_late_connections_are_served_when_no_newer_one_waits(queue_connections):
 
 
 def count_queued_connections(listener):
-    """Start CONNECTION_COUNT connections at once, and return how many the kernel completes without a retry."""
+    """Start CONNECTION_COUNT connections, and return how many the kernel completes without a retry."""
     with contextlib.ExitStack() as stack:
         completed_count = 0
         for _ in range(CONNECTION_COUNT):
