@@ -77,3 +77,17 @@ The cause is not established. Two suspects, neither tested:
 
 At 20,000 a machine, slates per busy core were 458 and 451. That compares cost, not capacity: the busiest of the 16 machines used
 1.5 cores against a mean of 0.8. Next steps: cap the generator's pool, spread the shards, and give store members fewer devices.
+
+## The baseline
+
+The commit in `benchmarks/BASELINE` serves **at least 24,000 devices a core**. Its source ran under the current
+`python -m benchmarks.devices_per_core --cores-per-node 1`, with TLS, 1,000,000 items, a feature space change and a node loss:
+
+| Nodes | Devices a core | Host | Busy before, after the loss | Slate p99 | Verdict |
+|--:|--:|---|---|--:|---|
+| 4 | 36,000 | shared with test runs | 77%, 85% | 204 ms | failed |
+| 8 | 36,000 | shared with test runs | 70%, 87% | 154 ms | failed |
+| 8 | 24,000 | shared at first, then idle | 48%, 55% | 48 ms | well served; adoption p99 71 s |
+
+That is a lower bound, from one run. The 47,000 of the later code is from an idle host, and the two commits serve slates at the
+same cost, so the difference is not evidence of a gain.
