@@ -10,6 +10,7 @@ from typing import Any
 import psutil
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.children import get_pinning_prefix
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.operator import open_operator
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -32,7 +33,7 @@ def describe_machine() -> str:
 
 
 def pin_command(command: Iterable[object], cores: Sequence[int]) -> list[str]:
-    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)]
+    return [*get_pinning_prefix(cores), *map(str, command)]
 
 
 def list_process_trees(roots: Iterable[psutil.Process]) -> list[psutil.Process]:
