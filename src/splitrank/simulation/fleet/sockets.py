@@ -3,13 +3,14 @@
 import asyncio
 import itertools
 import sys
-from collections import defaultdict
 from typing import ClassVar
 
 from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.gateways import Endpoint
 from splitrank.simulation.server_faults.network import DEVICE_OCTETS, PRIVATE_PREFIXES
 
+MAX_BACKEND_CONNECTION_COUNT = 128  # For each process, gateway port and path.
+_BACKEND_TIMEOUT_SECONDS = 10.0
 _SOURCE_ADDRESS_COUNT = 250 * 250
 _source_numbers = itertools.count()
 
@@ -53,27 +54,62 @@ class HarnessConnection(Connection):
             self._transport.resume_reading()
 
 
-class PooledConnection(HarnessConnection):
-    """Stands for a connection to a load balancer: each request borrows a backend connection."""
+class _BackendPool:
+    """The connections to one gateway port, limited like those of an HAProxy server with `maxconn`."""
 
-    _idle_backends: ClassVar[defaultdict[Endpoint, list[Connection]]] = defaultdict(list)
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._slots = asyncio.Semaphore(MAX_BACKEND_CONNECTION_COUNT)
+        self._idle_backends: list[Connection] = []
+        self._tasks: set[asyncio.Task[HttpResponse | None]] = set()
+
+    async def exchange(self, request: bytes) -> HttpResponse | None:
+        """Wait for a slot in FIFO order. Return None if the backend fails or times out.
+
+        Cancellation removes a queued request. A forwarded request keeps its slot until the response.
+        """
+        await self._slots.acquire()
+        task = asyncio.create_task(self._forward_request(request))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return await asyncio.shield(task)
+
+    async def _forward_request(self, request: bytes) -> HttpResponse | None:
+        while self._idle_backends and not self._idle_backends[-1].is_open:
+            self._idle_backends.pop()
+        backend = self._idle_backends.pop() if self._idle_backends else HarnessConnection(self._endpoint)
+        try:
+            async with asyncio.timeout(_BACKEND_TIMEOUT_SECONDS):
+                if not backend.is_open:
+                    await backend.connect()
+                response = await backend.exchange(request)
+        except OSError:
+            backend.close()
+            return None
+        finally:
+            self._slots.release()
+        self._idle_backends.append(backend)
+        return response
+
+
+class PooledConnection(HarnessConnection):
+    """Stands for a connection to a load balancer: each request borrows a backend connection.
+
+    Each path has its own pool, so that uploads, which wait for replication, do not delay syncs.
+    """
+
+    _pools: ClassVar[dict[tuple[Endpoint, bytes], _BackendPool]] = {}
 
     async def connect(self) -> None:
         self.is_open = True
 
     async def exchange(self, request: bytes) -> HttpResponse:
         self.has_response_started = False
-        idle_backends = self._idle_backends[self.endpoint]
-        while idle_backends and not idle_backends[-1].is_open:
-            idle_backends.pop()
-        backend = idle_backends.pop() if idle_backends else HarnessConnection(self.endpoint)
-        try:
-            if not backend.is_open:
-                await backend.connect()
-            response = await backend.exchange(request)
-        except BaseException:
-            backend.close()
-            raise
-        idle_backends.append(backend)
+        key = self.endpoint, request.partition(b"\r\n")[0]
+        if key not in self._pools:
+            self._pools[key] = _BackendPool(self.endpoint)
+        response = await self._pools[key].exchange(request)
+        if response is None:
+            raise ConnectionError(f"the backend {self.endpoint.authority} did not respond")
         self.has_response_started = True
         return response
