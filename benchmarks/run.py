@@ -22,13 +22,12 @@ import numpy as np
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
 from benchmarks.serving.saturation import get_free_port, run_server
-from benchmarks.slates import create_sync_load, measure_node, parse_arguments
+from benchmarks.slates import WARMUP_SECONDS, create_sync_load, measure_node, parse_arguments
 from benchmarks.uploads import measure_flower_updates, measure_splitrank_uploads
 from splitrank.catalog.encoder import encode_catalog
 from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
-_WARMUP_SECONDS = 3
 _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
@@ -62,8 +61,8 @@ async def measure_slates(directory: Path, arguments: Namespace, measurements: Me
         cluster = await stack.enter_async_context(
             run_cluster(directory / "cluster", [[core]], arguments.items, {})
         )
-        load = await create_sync_load(cluster, directory, arguments)
-        await measure_node(cluster, load, _WARMUP_SECONDS)
+        load = await create_sync_load(cluster, directory, arguments.items, arguments.client_cores)
+        await measure_node(cluster, load, WARMUP_SECONDS)
         slate = sorted(load.sample_responses, key=len)[len(load.sample_responses) // 2]
         faiss_port, nginx_port = get_free_port(), get_free_port()
         faiss_command = [PEER_PYTHON, "-m", "benchmarks.peers.fastapi_faiss", faiss_port, catalog_path]
@@ -80,7 +79,7 @@ async def measure_slates(directory: Path, arguments: Namespace, measurements: Me
                 f"http://127.0.0.1:{port}",
                 [await stack.enter_async_context(run_server(command, port, core))],
             )
-            await load.measure(*peers[name], _WARMUP_SECONDS)
+            await load.measure(*peers[name], WARMUP_SECONDS)
         for _ in range(arguments.rounds):
             for name in ("splitrank_slates", *peers):
                 result = await (

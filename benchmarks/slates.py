@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import statistics
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from random import Random
 
@@ -22,6 +23,7 @@ from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import load_token_keys
 
 DEVICE_COUNT = 200_000
+WARMUP_SECONDS = 3  # Faults in the index.
 
 
 def parse_arguments(description: str | None) -> argparse.Namespace:
@@ -37,17 +39,17 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
 
 
 async def create_sync_load(
-    cluster: LocalCluster, directory: Path, arguments: argparse.Namespace
+    cluster: LocalCluster, directory: Path, item_count: int, client_cores: Sequence[int]
 ) -> SaturationLoad:
     """Return the periodic syncs of DEVICE_COUNT devices that have the current model."""
     rng, token_keys = Random(0), load_token_keys(cluster.secret_files.token_keys)
-    first_request = SyncRequest(draw_token(token_keys, rng, arguments.items), 0, b"", 0, 0, ())
+    first_request = SyncRequest(draw_token(token_keys, rng, item_count), 0, b"", 0, 0, ())
     (first_body,) = await fetch_responses(cluster.gateway_urls[0], [encode_frame(first_request)])
     current = verify_sync_response(first_request, first_body)
     requests = (
         msgspec.structs.replace(
             first_request,
-            token=draw_token(token_keys, rng, arguments.items),
+            token=draw_token(token_keys, rng, item_count),
             model_version=current.model_version,
             feature_space=current.feature_space,
             catalog_revision=current.catalog_revision,
@@ -55,7 +57,7 @@ async def create_sync_load(
         )
         for _ in range(DEVICE_COUNT)
     )
-    return SaturationLoad(directory, list(map(encode_frame, requests)), arguments.client_cores)
+    return SaturationLoad(directory, list(map(encode_frame, requests)), client_cores)
 
 
 async def verify_samples(load: SaturationLoad, url: str) -> None:
@@ -82,8 +84,8 @@ async def main() -> None:
         async with run_cluster(
             directory / "cluster", [[arguments.server_core]], arguments.items, {}
         ) as cluster:
-            load = await create_sync_load(cluster, directory, arguments)
-            await measure_node(cluster, load, 3)  # Faults in the index.
+            load = await create_sync_load(cluster, directory, arguments.items, arguments.client_cores)
+            await measure_node(cluster, load, WARMUP_SECONDS)
             results = [await measure_node(cluster, load, arguments.seconds) for _ in range(arguments.rounds)]
     print(*results, sep="\n")
     print(f"{statistics.median(each.requests_per_cpu_second for each in results)} slates per CPU second")

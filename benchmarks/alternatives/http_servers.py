@@ -87,7 +87,10 @@ async def main() -> None:
         cluster = await stack.enter_async_context(
             run_cluster(directory / "cluster", [[core]], arguments.items, {})
         )
-        load, files = await create_sync_load(cluster, directory, arguments), cluster.secret_files
+        load, files = (
+            await create_sync_load(cluster, directory, arguments.items, arguments.client_cores),
+            cluster.secret_files,
+        )
         targets: dict[tuple[str, str], tuple[int, list[psutil.Process]]] = {}
         for name in ("shipped", "httptools", "uvicorn", "granian"):
             for scheme in ("http", "https"):
