@@ -4,7 +4,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from prometheus_client import Counter
+from prometheus_client import Counter, Gauge
 
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
@@ -18,6 +18,15 @@ _WATCH_TIMEOUT_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5
 
 _FAILURES = Counter("splitrank_catalog_follow_failures", "Failed attempts to read the head or load a space.")
+_REPLICAS = Gauge(
+    "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
+)
+_LOADED_REPLICAS = Gauge(
+    "splitrank_catalog_loaded_replicas",
+    "Gateway workers that have loaded a feature space.",
+    ["feature_space"],
+    multiprocess_mode="livesum",
+)
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +49,7 @@ class CatalogReplica:
         """Each space has its own task, so that loading a new one does not delay changes to the others."""
         followers: dict[bytes, asyncio.Task[None]] = {}
         encoded_head = None
+        _REPLICAS.set(1)
         async with asyncio.TaskGroup() as tasks:
             while True:
                 try:
@@ -78,6 +88,7 @@ class CatalogReplica:
                 continue
             view = await asyncio.to_thread(SpaceView, list(new_segments.values()))
             self._indexes[feature_space] = CandidateIndex(view, head)
+            _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
             del view
             await asyncio.to_thread(segments.clear)  # Unmapping a large file takes milliseconds.
             segments = new_segments
@@ -85,4 +96,5 @@ class CatalogReplica:
                 while self._head is head:
                     await self._head_changed.wait()
         self._indexes.pop(feature_space, None)
+        _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
         await asyncio.to_thread(segments.clear)

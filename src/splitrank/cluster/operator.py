@@ -12,6 +12,7 @@ from splitrank.aggregation.records import read_latest_record, require_manifest
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
+from splitrank.cluster.preloading import wait_for_preloading
 from splitrank.cluster.status import ClusterStatus, StatusReader
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
@@ -23,6 +24,10 @@ from splitrank.store.membership import Controls, update_controls
 from splitrank.store.stores import Stores, open_stores
 
 ProgressCallback = Callable[[str, float], None]
+
+_PRELOAD_TIMEOUT_SECONDS = 10.0
+_PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
+_ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
 
 
 class Operator:
@@ -46,8 +51,14 @@ class Operator:
         return await self.catalog.apply_changes(list(upserts), list(removed_item_ids))
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
-        """Build a new feature space and publish a version in it."""
+        """Build a new feature space and publish a version in it once the nodes have loaded it."""
         feature_space = await self.catalog.reencode(report_progress)
+        summary = await self.catalog.get_summary()
+        assert summary is not None
+        if report_progress:
+            report_progress("Waiting for the nodes to load the feature space", 0.0)
+        timeout_seconds = _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
+        await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
         await self.publish()  # Counts the buffered uploads, which the new space would make stale.
         return await releases.publish_feature_space(self.config, self.stores, feature_space)
 
@@ -73,6 +84,10 @@ class Operator:
             raise SplitRankError(
                 f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "
                 "keeps; choose a version in the current or the previous space from `splitrank versions`"
+            )
+        if feature_space != latest.model.feature_space:
+            await wait_for_preloading(
+                self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
             )
         return await releases.roll_back(self.config, self.stores, version)
 

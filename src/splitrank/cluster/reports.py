@@ -29,6 +29,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     upload_rates: dict[str, float] = {}
     refusal_rates: dict[str, float] = {}
     outcome_counts: dict[str, float] = {}
+    # The tags that every gateway worker has loaded. None from a release that does not report them.
+    loaded_feature_spaces: list[str] | None = None
 
 
 def _compute_p99_ms(bucket_rates: dict[str, float]) -> float | None:
@@ -60,6 +62,11 @@ class ReportBuilder:
             upload_rates=self._compute_rates("uploads_total"),
             refusal_rates=self._compute_rates("refusals_total"),
             outcome_counts=samples["outcomes_total"],
+            loaded_feature_spaces=[
+                tag
+                for tag, count in samples["splitrank_catalog_loaded_replicas"].items()
+                if count >= max(samples["splitrank_catalog_replicas"].get("", 0), 1)
+            ],
         )
 
     def _compute_rates(self, name: str) -> dict[str, float]:

@@ -138,8 +138,7 @@ class DeviceApi:
             if head.path == "/healthz":
                 return _OK
             if head.path == "/readyz":
-                self._sync_service.get_release()
-                return _OK
+                return self._report_readiness()
             if match := _MODEL_PATH_PATTERN.fullmatch(head.path):
                 # Reads need no token and may reach the store, so their number is bounded.
                 if len(self._model_reads) >= _MAX_PENDING_MODEL_READS:
@@ -153,6 +152,14 @@ class DeviceApi:
             f"no endpoint for {head.method} {head.path[:100]!r}; "
             f"use POST {SYNC_PATH}, POST {UPLOADS_PATH} or GET {MODELS_PATH}VERSION",
         )
+
+    def _report_readiness(self) -> Response:
+        """A failed probe is not a refused device, so it is not counted in `metrics.REFUSALS`."""
+        try:
+            self._sync_service.get_release()
+        except RefusalError as error:
+            return format_refusal(error.refusal)
+        return _OK
 
     async def _read_manifest(self, name: str) -> Response:
         try:
