@@ -45,6 +45,8 @@ async def run_part(arguments: argparse.Namespace) -> None:
         end=arguments.ramp_seconds + arguments.seconds,
         device_count=arguments.devices,
         ramp_end=arguments.ramp_seconds,
+        gateway_weights=[node.weight for node in config.nodes],
+        has_ramp_uploads=arguments.ramp_uploads,
         is_pooled=not config.gateway.tls_enabled,
     )
     arguments.output.write_bytes(pickle.dumps(await run_fleet(plan, get_available_cores())))
@@ -69,6 +71,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--start-time", type=float)
     parser.add_argument("--ramp-seconds", type=int, default=90)
+    parser.add_argument(
+        "--ramp-uploads", action="store_true", help="a surge: the initial sessions upload too"
+    )
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--release-time", type=float, default=0, help="seconds after --start-time")
     parser.add_argument("--output", type=Path)

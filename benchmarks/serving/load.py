@@ -60,6 +60,8 @@ class LoadPlan:
     end: float
     device_count: int  # Concurrent sessions, reached at `ramp_end`. An ended session is replaced at once.
     ramp_end: float
+    gateway_weights: list[float] | None = None  # Default: equal.
+    has_ramp_uploads: bool = True  # With them, a ramp of 60 s offers over four times the steady upload rate.
     is_pooled: bool = False  # Share connections between devices, as a load balancer does.
     sync_all_at: float = math.inf  # Every device asks at this moment.
     surge_rate: float = 0.0  # Additional sessions a second, of one sync each, between the next two times.
@@ -120,11 +122,12 @@ class _Fleet:
         self.result.generator_lag.add(max(self.get_time() - due_time, 0))
 
     async def run_sessions(self, due_time: float) -> None:
+        has_upload = self.plan.has_ramp_uploads
         while due_time < self.plan.end:
             session_end = min(due_time + self.rng.expovariate(1 / MEAN_SESSION_SECONDS), self.plan.end)
             await self.sleep_until(due_time)
-            await _Session(self).run(due_time, session_end, has_upload=True)
-            due_time = max(session_end, self.get_time())
+            await _Session(self).run(due_time, session_end, has_upload=has_upload)
+            due_time, has_upload = max(session_end, self.get_time()), True
 
     async def run_surge(self, group: asyncio.TaskGroup) -> None:
         due_time = self.plan.surge_start
@@ -165,6 +168,8 @@ class _Session:
             listed = [each for each in fleet.plan.gateways if each in self._response.gateways]
             if len(listed) == len(self._response.gateways) < 4:  # The list is complete, so it applies to all.
                 self._gateways.set_listed(fleet.rng.sample(listed, len(listed)))
+            elif fleet.plan.gateway_weights:  # A returning device starts at the first gateway that it saved.
+                self._gateways.set_listed(fleet.rng.choices(fleet.plan.gateways, fleet.plan.gateway_weights))
 
     async def run(self, due_time: float, session_end: float, *, has_upload: bool) -> None:
         fleet = self._fleet

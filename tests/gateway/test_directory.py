@@ -1,20 +1,23 @@
 from collections import Counter
 from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
 from splitrank.config.gateway import GatewayConfig
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
-from splitrank.gateway.directory import GatewayDirectory
+from splitrank.gateway.directory import MAX_LISTED_GATEWAYS, GatewayDirectory
 from splitrank.protocol.digests import compute_digest
 
 NODES = tuple(NodeAddress(name=f"server{index}", host=f"host{index}") for index in range(8))
 DEVICE_IDS = [compute_digest(b"%d" % index) for index in range(20_000)]
 
 
-def list_first_choices(live_nodes, gateway_config=GatewayConfig()):  # noqa: B008
+def list_urls(live_nodes, gateway_config=GatewayConfig(), nodes=NODES):  # noqa: B008
     config = NodeConfig(
         name=live_nodes[0].name,
-        nodes=NODES,
+        nodes=nodes,
         data_directory=Path(),
         secrets_directory=Path(),
         store=StoreConfig(backend="etcd"),
@@ -22,7 +25,11 @@ def list_first_choices(live_nodes, gateway_config=GatewayConfig()):  # noqa: B00
     )
     directory = GatewayDirectory(config)
     directory.set_live_nodes(live_nodes)
-    return [directory.list_gateways(device_id)[0].url for device_id in DEVICE_IDS]
+    return [[gateway.url for gateway in directory.list_gateways(device_id)] for device_id in DEVICE_IDS]
+
+
+def list_first_choices(*arguments, **options):
+    return [urls[0] for urls in list_urls(*arguments, **options)]
 
 
 def test_only_the_devices_of_a_lost_node_move_and_they_spread_evenly():
@@ -37,3 +44,26 @@ def test_only_the_devices_of_a_lost_node_move_and_they_spread_evenly():
 def test_load_balancer_replaces_the_nodes():
     gateway_config = GatewayConfig(load_balancer_url="https://feed.example.com")
     assert set(list_first_choices(NODES, gateway_config)) == {"https://feed.example.com"}
+
+
+@pytest.mark.parametrize("lost_count", [0, 3])
+def test_devices_are_divided_by_weight(lost_count):
+    nodes = tuple(replace(node, weight=(0.5, 1.0, 2.0)[index % 3]) for index, node in enumerate(NODES))
+    live_nodes = nodes[lost_count:]
+    device_counts = Counter(list_first_choices(live_nodes, nodes=nodes))
+    devices_per_weight = len(DEVICE_IDS) / sum(node.weight for node in live_nodes)
+    for node in live_nodes:
+        expected_count = devices_per_weight * node.weight
+        assert device_counts[f"https://{node.host}:7400"] == pytest.approx(expected_count, rel=0.1)
+
+
+def test_equal_weights_keep_the_home_nodes_of_earlier_releases():
+    buckets = [int.from_bytes(device_id[4:6], "little") % 4096 for device_id in DEVICE_IDS]
+    expected_urls = [f"https://host{bucket % 7}:7400" for bucket in buckets]
+    assert list_first_choices(NODES[:7], nodes=NODES[:7]) == expected_urls
+
+
+def test_every_gateway_lists_itself_after_the_same_preferred_nodes():
+    for first_urls, last_urls in zip(list_urls(NODES), list_urls(NODES[::-1]), strict=True):
+        assert first_urls[:MAX_LISTED_GATEWAYS] == last_urls[:MAX_LISTED_GATEWAYS]
+        assert first_urls.count("https://host0:7400") == last_urls.count("https://host7:7400") == 1

@@ -32,6 +32,7 @@ class NodeAddress(Section, frozen=True):
     public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = (
         ""  # How devices reach it, if not by `host`.
     )
+    weight: Annotated[float, msgspec.Meta(ge=0.001, le=1000)] = 1.0  # Its relative share of the devices.
 
     @property
     def gateway_port(self) -> int:

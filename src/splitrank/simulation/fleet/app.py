@@ -110,6 +110,9 @@ class App(DeviceRecorder):
             self.client = ProtocolClient(
                 gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
             )
+        if self.client.cache.model_version and not self.client.gateways.listed:
+            # `set_cache` omits the saved list of gateways, whose first entry follows the nodes' weights.
+            self.client.gateways.set_listed(link.rng.choices(gateways, context.plan.gateway_weights))
         self.record_queue(self.client.uploader.queue)
         self.transport = _CountingTransport(link)
         self.transport.storage = storage

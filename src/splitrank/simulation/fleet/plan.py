@@ -22,6 +22,7 @@ class FleetPlan:
 
     workload: Workload
     gateways: tuple[GatewayAddress, ...]
+    gateway_weights: tuple[float, ...]
     token_keys_path: Path
     ca_certificate_path: Path
     part_count: int

@@ -59,6 +59,7 @@ def create_plan(
             )
             for node in config.nodes
         ),
+        gateway_weights=tuple(node.weight for node in config.nodes),
         token_keys_path=secret_files.token_keys,
         ca_certificate_path=secret_files.ca_certificate,
         part_count=part_count,
