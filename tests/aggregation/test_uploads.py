@@ -1,6 +1,7 @@
 """Verdicts, through the client, mutual TLS, the aggregator and the store."""
 
 import asyncio
+import contextlib
 import os
 import ssl
 
@@ -194,3 +195,20 @@ async def test_listener_requires_a_node_certificate_and_survives_bad_messages(st
             await exchange(node_context, garbage)
     assert "shard_count is 4" in (await exchange(node_context, replace(request, shard_count=8))).error
     await harness.assert_counted_once([position, await harness.submit(create_upload())])
+
+
+async def test_handshake_that_ends_after_the_aggregator_has_stopped_logs_no_traceback(start_harness, caplog):
+    harness = await start_harness()
+    await harness.submit(create_upload())
+    address = harness.config.address
+    reader, writer = await asyncio.open_connection(address.host, address.aggregator_port)
+    await harness.submit(create_upload())  # Meanwhile the aggregator accepts the connection.
+    await harness.stop_aggregator()
+    await writer.start_tls(
+        create_mutual_tls_context(SecretFiles(harness.config.secrets_directory), is_server=False),
+        server_hostname=address.host,
+    )
+    with contextlib.suppress(ConnectionResetError):
+        assert await reader.read() == b""
+    writer.close()
+    assert not [record for record in caplog.records if record.exc_info]

@@ -127,6 +127,12 @@ def test_catalog_update_removes_excluded_products(tmp_path, base_port):
         assert item_ids == expected_item_ids
 
 
+def test_interrupt_during_the_imports_prints_no_traceback(tmp_path):
+    (tmp_path / "typer.py").write_text("import signal\nsignal.raise_signal(signal.SIGINT)\n")
+    result = run_command(tmp_path, "--help", env={**os.environ, "PYTHONPATH": str(tmp_path)})
+    assert (result.returncode, result.stderr) == (130, "")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
 def test_no_process_outlives_up(tmp_path, base_port, signal_number):
     with run_up(

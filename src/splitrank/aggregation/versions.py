@@ -12,7 +12,6 @@ from splitrank.aggregation.records import (
     RecordCache,
     VersionRecord,
     read_manifest,
-    read_manifests,
     require_manifest,
 )
 from splitrank.errors import SplitRankError
@@ -99,9 +98,6 @@ class VersionFollower:
         if version == self.latest_version:
             return self.latest
         return await read_manifest(self._store, version)
-
-    async def list_manifests(self, first_version: int = 1, limit: int = 100) -> list[Manifest]:
-        return await read_manifests(self._store, first_version, limit)
 
     def _find_outcome(self, position: LogPosition) -> Outcome | int:
         """Return the outcome, or a version whose page must be loaded first."""
