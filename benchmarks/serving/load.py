@@ -17,6 +17,7 @@ import msgspec
 import uvloop
 
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
+from splitrank.device.client import MAX_BACKGROUND_FAILURE_COUNT
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request
 from splitrank.device.gateways import GatewayList
@@ -160,6 +161,7 @@ class _Session:
         self._transport = Transport(fleet.tls_context, create_connection=connection_type)
         self._gateways = GatewayList(fleet.plan.gateways, fleet.rng)
         self._schedule = Schedule(fleet.clock, fleet.rng)
+        self._upload_schedule = Schedule(fleet.clock, fleet.rng)
         self._ignores_backoff = fleet.rng.random() < fleet.plan.ignore_backoff_fraction
         self._response = None if fleet.rng.random() < EMPTY_CACHE_FRACTION else fleet.cached_response
         self._slate_counter = fleet.rng.randrange(1, 100) if self._response else 0
@@ -187,6 +189,8 @@ class _Session:
                     return
                 await fleet.sleep_until(due_time)
                 await self._sync(due_time, is_session_start=False)
+                if self._upload_schedule.failure_count:
+                    await self._upload()
         except (WrongAnswerError, ProtocolError) as error:
             fleet.result.wrong_answers[str(error)] += 1
         finally:
@@ -228,10 +232,11 @@ class _Session:
         request = UploadRequest(
             self._token, upload_id, self._response.model_version, UploadKind.DELTA, payload
         )
-        schedule = Schedule(fleet.clock, fleet.rng)
+        schedule = self._upload_schedule
         body, _ = await self._send_until_answered("upload", UPLOADS_PATH, request, fleet.get_time(), schedule)
         if not body:
             return
+        schedule.record_success(None)
         response = decode_frame(body, UploadResponse)
         if response.upload_id != upload_id:
             raise WrongAnswerError("the acknowledgment names another upload")
@@ -265,6 +270,7 @@ class _Session:
                     refusal = msgspec.json.decode(body, type=Refusal)
                     fleet.count_event(f"refusal_{refusal.code}")
                     if refusal.code is RefusalCode.STALE:  # The upload crossed a feature space change.
+                        schedule.record_success(None)
                         latency = fleet.get_time() - due_time
                         return b"", gateway
                     if refusal.code in PERMANENT_UPLOAD_REFUSALS:
@@ -276,6 +282,8 @@ class _Session:
                 schedule.record_failure(
                     max_backoff_seconds=_MAX_BACKOFF_SECONDS, retry_after_seconds=retry_after_seconds
                 )
+                if kind == "upload" and schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT:
+                    return b"", request.gateways[0]  # As in the SDK, the next attempt follows the next sync.
                 backoff_seconds = schedule.due_time - fleet.clock.get_monotonic_time()
                 await asyncio.sleep(_IGNORED_BACKOFF_SECONDS if self._ignores_backoff else backoff_seconds)
         finally:
