@@ -86,17 +86,22 @@ async def release_and_lose_node(cluster: LocalCluster, plan: LoadPlan, cores: li
     }
 
 
-def summarize_result(result: LoadResult, start: int, end: int, release_time: float) -> dict[str, object]:
+def summarize_result(
+    result: LoadResult, start: int, end: int, release_time: float | None
+) -> dict[str, object]:
     events = sorted({event for event, _ in result.counts})
-    adoption_p99 = (
-        float(np.quantile(result.adoption_times or [math.inf], 0.99, method="higher")) - release_time
-    )
+    adoption_p99 = 0.0
+    if release_time is not None:
+        adoption_times = result.adoption_times or [math.inf]
+        adoption_p99 = float(np.quantile(adoption_times, 0.99, method="higher")) - release_time
     slate_p99_ms = result.get_latency_ms(SYNC_KINDS, start, end, 0.99)
     is_degraded = result.get_rate("changes_only", start, end) > 0.01 * result.get_rate("slate", start, end)
     return {
         "is_well_served": slate_p99_ms <= MAX_SLATE_P99_MS
         and adoption_p99 <= MAX_ADOPTION_P99_SECONDS
-        and end - release_time >= 80  # Every device has had a sync since the release.
+        and (
+            release_time is None or end - release_time >= 80
+        )  # Every device has had a sync since the release.
         and not (is_degraded or result.wrong_answers),
         "slate_ms": {
             f"p{100 * fraction:g}": result.get_latency_ms(SYNC_KINDS, start, end, fraction)

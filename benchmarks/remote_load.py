@@ -3,7 +3,7 @@
 On each client machine, with the same --start-time and a different --seed:
     python -m benchmarks.remote_load run --config node.toml --devices 50000 --start-time T --output 1.pickle
 Then, on any machine:
-    python -m benchmarks.remote_load report --release-time SECONDS *.pickle
+    python -m benchmarks.remote_load report [--release-time SECONDS] *.pickle
 
 The cluster must hold the synthetic catalog, which `import` loads. Cause releases and faults by hand.
 """
@@ -46,7 +46,7 @@ async def run_part(arguments: argparse.Namespace) -> None:
         device_count=arguments.devices,
         ramp_end=arguments.ramp_seconds,
         gateway_weights=[node.weight for node in config.nodes],
-        has_ramp_uploads=arguments.ramp_uploads,
+        is_ramp_steady=not arguments.surge,
         is_pooled=not config.gateway.tls_enabled,
     )
     arguments.output.write_bytes(pickle.dumps(await run_fleet(plan, get_available_cores())))
@@ -70,12 +70,10 @@ def main() -> None:
     parser.add_argument("--devices", type=int, default=50_000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--start-time", type=float)
-    parser.add_argument("--ramp-seconds", type=int, default=90)
-    parser.add_argument(
-        "--ramp-uploads", action="store_true", help="a surge: the initial sessions upload too"
-    )
-    parser.add_argument("--seconds", type=int, default=120)
-    parser.add_argument("--release-time", type=float, default=0, help="seconds after --start-time")
+    parser.add_argument("--ramp-seconds", type=int, default=75)
+    parser.add_argument("--surge", action="store_true", help="the initial sessions are new, and upload")
+    parser.add_argument("--seconds", type=int, default=45)
+    parser.add_argument("--release-time", type=float, help="seconds after --start-time")
     parser.add_argument("--output", type=Path)
     arguments = parser.parse_intermixed_args()
     asyncio.run(commands[arguments.command](arguments))

@@ -21,7 +21,7 @@ from splitrank.device.client import MAX_BACKGROUND_FAILURE_COUNT
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request
 from splitrank.device.gateways import GatewayList
-from splitrank.device.schedule import Schedule
+from splitrank.device.schedule import SYNC_JITTER_FRACTION, Schedule
 from splitrank.device.transport import Transport, TransportError, create_tls_context
 from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
 from splitrank.protocol.messages import (
@@ -47,6 +47,7 @@ EMPTY_CACHE_FRACTION = 0.1
 _IGNORED_BACKOFF_SECONDS = 0.1
 _MAX_BACKOFF_SECONDS = 16.0
 _COMPLETION_SECONDS = 5.0
+_MIN_INTERVAL_FRACTION = (1 - SYNC_JITTER_FRACTION) / (1 + SYNC_JITTER_FRACTION)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,7 +63,9 @@ class LoadPlan:
     device_count: int  # Concurrent sessions, reached at `ramp_end`. An ended session is replaced at once.
     ramp_end: float
     gateway_weights: list[float] | None = None  # Default: equal.
-    has_ramp_uploads: bool = True  # With them, a ramp of 60 s offers over four times the steady upload rate.
+    # The initial sessions are already in progress: they have uploaded, and with a `ramp_end` of 75 s they
+    # sync at the steady rate from the start. Otherwise a ramp of 60 s offers four times the steady uploads.
+    is_ramp_steady: bool = False
     is_pooled: bool = False  # Share connections between devices, as a load balancer does.
     sync_all_at: float = math.inf  # Every device asks at this moment.
     surge_rate: float = 0.0  # Additional sessions a second, of one sync each, between the next two times.
@@ -123,7 +126,7 @@ class _Fleet:
         self.result.generator_lag.add(max(self.get_time() - due_time, 0))
 
     async def run_sessions(self, due_time: float) -> None:
-        has_upload = self.plan.has_ramp_uploads
+        has_upload = not self.plan.is_ramp_steady
         while due_time < self.plan.end:
             session_end = min(due_time + self.rng.expovariate(1 / MEAN_SESSION_SECONDS), self.plan.end)
             await self.sleep_until(due_time)
@@ -145,7 +148,8 @@ class _Fleet:
                 asyncio.TaskGroup() as group,
             ):
                 for _ in range(plan.device_count):
-                    group.create_task(self.run_sessions(self.rng.uniform(0, plan.ramp_end)))
+                    fraction = self.rng.uniform(_MIN_INTERVAL_FRACTION, 1) if plan.is_ramp_steady else 1
+                    group.create_task(self.run_sessions(self.rng.uniform(0, fraction * plan.ramp_end)))
                 if plan.surge_rate:
                     group.create_task(self.run_surge(group))
         except TimeoutError:
