@@ -225,6 +225,7 @@ def create_traffic(get_latency, get_rate=lambda second: 10):
     [
         ([Disturbance(20.0, 30.0)], range(20, 37), 7),
         ([Disturbance(20.0, None)], range(20, 23), 3),
+        ([Disturbance(20.0, None)], range(19, 23), 3),  # Requests in flight do not raise the baseline.
         ([Disturbance(20.0, 30.0), Disturbance(25.0, 35.0)], range(20, 37), 2),
         ([Disturbance(20.0, 30.0)], [*range(20, 31), 33], 4),
         ([Disturbance(20.0, 30.0)], range(20, 100), math.inf),

@@ -33,7 +33,8 @@ class WindowSeries:
             (self._settings.end_time - self._settings.start_time) / self._settings.window_seconds
         )
         first_time = min((each.start_time for each in disturbances), default=self._settings.end_time)
-        first_index = min(self._get_index(first_time), self._end_index)
+        # A request counts in the window of its start, so the window before a fault holds affected requests.
+        first_index = min(self._get_index(first_time) - 1, self._end_index)
         # The end of the warm-up stands in when a disturbance starts at once.
         self._baseline_indexes = range(min(0, first_index - BLOCK_WINDOW_COUNT), first_index)
 
