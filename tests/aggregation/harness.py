@@ -23,6 +23,7 @@ from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.membership import MembershipFollower
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
@@ -80,12 +81,13 @@ class Harness:
         self.config = configs[0]
         self.stores = stores
         self.exit_stack = exit_stack
+        self.membership = MembershipFollower(self.config, stores.control)
         self.client = self.create_client()
         self._receipt_key = SecretFiles(self.config.secrets_directory).receipt_key.read_bytes()
         self._aggregators = {}
 
     def create_client(self):
-        client = UploadClient(self.config)
+        client = UploadClient(self.config, self.membership)
         self.exit_stack.push_async_callback(client.close)
         return client
 

@@ -1,3 +1,5 @@
+import asyncio
+import time
 from pathlib import Path
 
 import pytest
@@ -26,6 +28,19 @@ def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset,
         list(SendSchedule(create_config(time_scale=60), shard).generate_send_times(arrival_time))
         == send_times[:1]
     )
+
+
+@pytest.mark.parametrize(("has_recent_loss", "expected_sleep_count"), [(False, 4), (True, 1)])
+async def test_small_batch_is_not_held_after_a_loss(monkeypatch, has_recent_loss, expected_sleep_count):
+    delays = []
+
+    async def record_sleep(seconds):
+        delays.append(seconds)
+
+    monkeypatch.setattr(asyncio, "sleep", record_sleep)
+    queued_at = 600.05 - (time.time() - time.monotonic())  # Just after a send time of small batches.
+    await SendSchedule(create_config(), 0).wait_until_due(queued_at, [None], lambda: has_recent_loss)
+    assert len(delays) == expected_sleep_count
 
 
 @pytest.mark.parametrize("node_count", [8, 11, 16])

@@ -23,6 +23,7 @@ from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
+from splitrank.store.membership import MembershipFollower
 from tests.support.waiting import wait_until
 
 ITEMS = SyntheticCatalog(CatalogKnobs(item_count=500, category_count=10), 1).create_items()
@@ -44,7 +45,8 @@ async def run_store_command(cluster, *arguments):
 
 async def send_uploads(cluster, base_version):
     """Return the positions of one acknowledged upload in each shard."""
-    client, receipt_key = UploadClient(cluster.config), cluster.secret_files.receipt_key.read_bytes()
+    client = UploadClient(cluster.config, MembershipFollower(cluster.config, store=None))  # Never polled.
+    receipt_key = cluster.secret_files.receipt_key.read_bytes()
 
     async def send_upload(shard):
         device_id = shard.to_bytes(4, "little") + os.urandom(12)

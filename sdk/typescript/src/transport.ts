@@ -6,6 +6,7 @@ import type { Schedule } from "./schedule.js";
 const MAX_GATEWAY_COUNT = 16;
 const TIMEOUT_MS = 10_000;
 const HEDGE_MARGIN_MS = 40;
+const ACKNOWLEDGMENT_MS = 800; // How much longer an upload may take, for batching and replication.
 const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
 
@@ -75,7 +76,7 @@ export class Transport {
     const isSync = path === SYNC_PATH;
     // `fetch` hides whether a connection is new, which triples the time to the response.
     const expectedMs = 3 * (this.responseMs ?? INITIAL_RESPONSE_MS) + HEDGE_MARGIN_MS;
-    const isHedgeImmediate = isSync && this.wasSyncOnTime;
+    const isHedgeImmediate = this.wasSyncOnTime && (isSync || schedule.failureCount === 0);
     const timers = [setTimeout(() => controller.abort(), TIMEOUT_MS)];
     let hasResponseStarted = false;
     if (isSync) this.wasSyncOnTime = false;
@@ -112,7 +113,8 @@ export class Transport {
       };
       startAttempt(primary);
       if (secondary && (isHedgeImmediate || schedule.failureCount === 0)) {
-        const delayMs = expectedMs + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
+        const delayMs =
+          expectedMs + (isSync ? 0 : ACKNOWLEDGMENT_MS) + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
         timers.push(setTimeout(() => hasResponseStarted || startAttempt(secondary), delayMs));
       }
     }).finally(() => {

@@ -166,6 +166,16 @@ test("a silent gateway is hedged, once if every gateway is silent", async () => 
   expect(phone.sent).toHaveLength(3 + 6 + 1);
 });
 
+test("an upload to a silent gateway is hedged after the time that batching may take", async () => {
+  await phone.runSession();
+  phone.answer = (url, body, signal) =>
+    url.includes("a.test") ? new Promise(() => {}) : phone.serve(url, body, signal);
+  await phone.uploadInBackground();
+  const [first, second] = phone.sent.filter(({ url }) => url.endsWith("/uploads"));
+  expect(second.url).toBe("https://b.test/v1/uploads");
+  expect(second.time - first.time).toBeCloseTo(840, -1);
+});
+
 test.each([
   ["withdrawal", () => phone.device.setConsent(false)],
   ["a start without consent", () => phone.restart(false)],

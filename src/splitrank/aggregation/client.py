@@ -19,6 +19,7 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import compute_shard
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.membership import MembershipFollower
 
 _MAX_QUEUED_BYTES = 2 * MAX_TABLE_BYTES  # For each shard: about 6,000 codebook uploads.
 _UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an upload was queued.
@@ -60,7 +61,10 @@ def _refuse_upload(upload: _QueuedUpload, code: RefusalCode, message: str, retry
 class _ShardSender:
     """Keeps one request in flight. Uploads that arrive meanwhile form the next one."""
 
-    def __init__(self, config: NodeConfig, route: ShardRoute, receipt_key: bytes) -> None:
+    def __init__(
+        self, config: NodeConfig, route: ShardRoute, receipt_key: bytes, membership: MembershipFollower
+    ) -> None:
+        self._has_recent_loss = membership.has_recent_loss
         self._schedule = SendSchedule(config, route.shard)
         self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
@@ -94,7 +98,9 @@ class _ShardSender:
     async def _send_queue(self) -> None:
         while self._queue or self._batch:
             if not (resent_count := len(self._batch)):
-                await self._schedule.wait_until_due(self._queue[0].queued_at, self._queue)
+                await self._schedule.wait_until_due(
+                    self._queue[0].queued_at, self._queue, self._has_recent_loss
+                )
             self._fill_batch()
             rows = [
                 ROW_STRUCT.pack(
@@ -153,12 +159,12 @@ class _ShardSender:
 
 
 class UploadClient:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, membership: MembershipFollower) -> None:
         secret_files = SecretFiles(config.secrets_directory)
         context = create_mutual_tls_context(secret_files, is_server=False)
         receipt_key = read_secret(secret_files.receipt_key)
         self._senders = [
-            _ShardSender(config, ShardRoute(config, shard, context), receipt_key)
+            _ShardSender(config, ShardRoute(config, shard, context, membership), receipt_key, membership)
             for shard in range(config.aggregation.shard_count)
         ]
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import ssl
+import time
 
 from splitrank.aggregation.transport import (
     CONNECTION_ERRORS,
@@ -17,6 +19,7 @@ from splitrank.aggregation.transport import (
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.protocol.framing import ProtocolError
+from splitrank.store.membership import MembershipFollower
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +33,7 @@ class _Connection:
     def __init__(self, node: NodeAddress, context: ssl.SSLContext) -> None:
         self.node = node
         self.is_reachable = True
+        self.checked_at = -math.inf  # When `is_reachable` was last set, on the monotonic clock.
         self._context = context
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
@@ -49,10 +53,13 @@ class _Connection:
                 raise ProtocolError(f"expected {len(request.uploads)} verdicts, got {len(reply.verdicts)}")
         except CONNECTION_ERRORS as error:
             self.close()
-            self.is_reachable = False
+            self.set_reachable(False)
             return AppendReply(f"no answer ({type(error).__name__}: {error})")
-        self.is_reachable = True
+        self.set_reachable(True)
         return reply
+
+    def set_reachable(self, is_reachable: bool) -> None:
+        self.is_reachable, self.checked_at = is_reachable, time.monotonic()
 
     def close(self) -> None:
         if self._streams is not None:
@@ -61,40 +68,70 @@ class _Connection:
 
 
 class ShardRoute:
-    def __init__(self, config: NodeConfig, shard: int, context: ssl.SSLContext) -> None:
+    def __init__(
+        self, config: NodeConfig, shard: int, context: ssl.SSLContext, membership: MembershipFollower
+    ) -> None:
         self.shard = shard
+        self._membership = membership
         self._shard_count = config.aggregation.shard_count
         self._context = context
         self._connections = [_Connection(node, context) for node in list_aggregators(config, shard)]
         self._current = self._connections[0]
-        self._probe_task: asyncio.Task[None] | None = None
+        self._failover_task: asyncio.Task[None] | None = None
+        self._failback_task: asyncio.Task[None] | None = None
         self._is_failing = False
 
     async def send_uploads(self, uploads: UploadTable) -> AppendReply:
-        """Make one attempt. After a failure, the next one goes to another aggregator."""
+        """Make one attempt. After a failure, the next one may go to another aggregator."""
+        # Otherwise each route of each worker would wait for the silence timeout at its own next batch.
+        if self._membership.get_loss_time(self._current.node.name) > self._current.checked_at:
+            self._current.close()
+            self._current.set_reachable(False)
+            self._start_failover(self._current)
         connection = self._current
         reply = await connection.exchange_messages(AppendRequest(self.shard, self._shard_count, uploads))
         if reply.error:
             if not self._is_failing:
                 logger.warning("shard %d failed on %s: %s", self.shard, connection.node.name, reply.error)
-            self._replace_connection(connection)
+            if connection is self._current:
+                self._start_failover(connection)
         self._is_failing = bool(reply.error)
         return reply
 
-    def _replace_connection(self, failed: _Connection) -> None:
-        """Alternate between the first two reachable nodes, so a store outage loads the shard on no others."""
+    def _start_failover(self, failed: _Connection) -> None:
+        """Use only the first two reachable nodes, so that a store outage loads the shard on no others.
+
+        An aggregator that answers with an error is left only for one that is ready. The error may be a store
+        election, caused by the loss of the very node that comes next. See journal/machine-loss.md.
+        """
         reachable = [connection for connection in self._connections if connection.is_reachable]
         others = [connection for connection in reachable[:WARM_AGGREGATOR_COUNT] if connection is not failed]
-        if others:
-            self._current = others[0]
-        elif not reachable:
-            self._current = self._connections[(self._connections.index(failed) + 1) % len(self._connections)]
-        if self._probe_task is None or self._probe_task.done():
-            self._probe_task = asyncio.create_task(self._probe_preferred_nodes())
+        if not failed.is_reachable:
+            next_index = (self._connections.index(failed) + 1) % len(self._connections)
+            self._current = others[0] if others else self._connections[next_index]
+        elif others and (self._failover_task is None or self._failover_task.done()):
+            self._failover_task = asyncio.create_task(self._switch_if_ready(failed, others[0]))
+        if self._failback_task is None or self._failback_task.done():
+            self._failback_task = asyncio.create_task(self._probe_preferred_nodes())
+
+    async def _probe_node(self, connection: _Connection) -> bool:
+        """Return whether the aggregator is ready, without occupying `connection`."""
+        probe = _Connection(connection.node, self._context)
+        try:
+            reply = await probe.exchange_messages(
+                AppendRequest(self.shard, self._shard_count, UploadTable(b"", []))
+            )
+        finally:
+            probe.close()
+        connection.set_reachable(probe.is_reachable)
+        return not reply.error
+
+    async def _switch_if_ready(self, failed: _Connection, candidate: _Connection) -> None:
+        if await self._probe_node(candidate) and self._current is failed and self._is_failing:
+            self._current = candidate
 
     async def _probe_preferred_nodes(self) -> None:
         """Return to a more preferred aggregator once it is ready, so that gateways converge on one."""
-        request = AppendRequest(self.shard, self._shard_count, UploadTable(b"", []))
         while True:
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
             current_index = self._connections.index(self._current)
@@ -106,19 +143,13 @@ class ShardRoute:
             if not candidates:
                 return
             for connection in candidates:
-                probe = _Connection(connection.node, self._context)
-                try:
-                    reply = await probe.exchange_messages(request)
-                finally:
-                    probe.close()
-                connection.is_reachable = probe.is_reachable
-                if not reply.error and self._connections.index(connection) < current_index:
+                if await self._probe_node(connection) and self._connections.index(connection) < current_index:
                     self._current = connection
                     break
 
     async def close(self) -> None:
-        if self._probe_task is not None:
-            self._probe_task.cancel()
-            await asyncio.wait([self._probe_task])
+        for task in filter(None, (self._failover_task, self._failback_task)):
+            task.cancel()
+            await asyncio.wait([task])
         for connection in self._connections:
             connection.close()

@@ -7,7 +7,7 @@ them all. A wrong clock only causes extra appends. See journal/upload-batching.m
 import asyncio
 import math
 import time
-from collections.abc import Iterator, Sized
+from collections.abc import Callable, Iterator, Sized
 
 from splitrank.config.node import NodeConfig
 
@@ -29,10 +29,16 @@ class SendSchedule:
         for slot in range(first_slot, first_slot + -first_slot % self._small_batch_stride + 1):
             yield slot * self._interval + self._phase
 
-    async def wait_until_due(self, oldest_queued_at: float, queue: Sized) -> None:
-        """`oldest_queued_at` is on the monotonic clock, so a wall clock step cannot prolong the wait."""
+    async def wait_until_due(
+        self, oldest_queued_at: float, queue: Sized, has_recent_loss: Callable[[], bool]
+    ) -> None:
+        """`oldest_queued_at` is on the monotonic clock, so a wall clock step cannot prolong the wait.
+
+        After the loss of a node, its devices' uploads arrive as hedges that have already waited longer than a
+        small batch does, so none is held. See journal/machine-loss.md.
+        """
         clock_offset = time.time() - time.monotonic()
         for send_time in self.generate_send_times(oldest_queued_at + clock_offset):
             await asyncio.sleep(send_time - clock_offset - time.monotonic())
-            if len(queue) >= _SMALL_BATCH_SIZE:
+            if len(queue) >= _SMALL_BATCH_SIZE or has_recent_loss():
                 return

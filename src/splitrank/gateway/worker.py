@@ -67,7 +67,7 @@ class GatewayWorker:
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config))
         self._membership = MembershipFollower(config, stores.control)
-        self._upload_client = UploadClient(config)
+        self._upload_client = UploadClient(config, self._membership)
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(

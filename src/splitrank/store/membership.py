@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 
 import msgspec
@@ -11,6 +12,8 @@ from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailabl
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
+_SUSPECT_MISSED_HEARTBEATS = 2
+_LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
@@ -58,6 +61,10 @@ class MembershipFollower:
     def __init__(self, config: NodeConfig, store: Store) -> None:
         self._nodes = config.nodes
         self._store = store
+        sync_interval_seconds = config.gateway.sync_interval_seconds / config.time_scale
+        self._loss_seconds = _LOSS_SYNC_INTERVAL_COUNT * sync_interval_seconds
+        self._loss_end_time = -math.inf
+        self._loss_times: dict[str, float] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
         self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Alive and ready; never empty.
@@ -69,6 +76,14 @@ class MembershipFollower:
 
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
+
+    def get_loss_time(self, node_name: str) -> float:
+        """Return the monotonic time at which the node's heartbeats were last found to have stopped."""
+        return self._loss_times.get(node_name, -math.inf)
+
+    def has_recent_loss(self) -> bool:
+        """Return whether a node fell silent so recently that devices may still send to it."""
+        return time.monotonic() < self._loss_end_time
 
     async def poll_store(self) -> None:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
@@ -91,5 +106,8 @@ class MembershipFollower:
             missed_count = int(abs(time.time() - heartbeat.sent_at) / HEARTBEAT_INTERVAL_SECONDS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
+        if missed_count == _SUSPECT_MISSED_HEARTBEATS:
+            self._loss_times[node_name] = time.monotonic()
+            self._loss_end_time = time.monotonic() + self._loss_seconds
         self._heartbeats[node_name] = heartbeat
         self._missed_counts[node_name] = missed_count

@@ -1,0 +1,88 @@
+"""A gateway's choice of aggregator, and its batching, when a node falls silent."""
+
+import asyncio
+
+import psutil
+
+from splitrank.aggregation.transport import AppendRequest, read_message
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.membership import MAX_MISSED_HEARTBEATS, send_heartbeat
+from tests.aggregation.harness import create_upload, intercept_stores, is_writing
+from tests.support.waiting import wait_until
+
+
+async def start_silent_aggregator(harness, index):
+    """Return a list that receives the upload count of each request. No request is answered."""
+    upload_counts, config = [], harness.configs[index]
+
+    async def read_request(reader, writer):
+        harness.exit_stack.callback(writer.transport.abort)
+        upload_counts.append(len((await read_message(reader, AppendRequest)).uploads))
+
+    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
+    server = await asyncio.start_server(
+        read_request, config.listen_host, config.address.aggregator_port, ssl=context
+    )
+    harness.exit_stack.callback(server.close)
+    return upload_counts
+
+
+async def wait_until_listening(harness, index):
+    port = harness.configs[index].address.aggregator_port
+    await wait_until(lambda: any(each.laddr.port == port for each in psutil.Process().net_connections("tcp")))
+
+
+async def stop_heartbeats(harness, index):
+    await send_heartbeat(harness.stores.control, harness.configs[index].name, is_ready=True)
+    for _ in range(MAX_MISSED_HEARTBEATS):
+        await harness.membership.poll_store()
+
+
+async def test_store_error_sends_no_upload_to_a_silent_standby(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    upload_counts = await start_silent_aggregator(harness, 1)
+
+    async def fail_until_standby_is_asked(name, keywords, call):
+        if is_writing(keywords, "/segments/") and not upload_counts:
+            raise StoreUnavailableError("the leader changed")
+        return await call()
+
+    harness.start_aggregator(0, intercept_stores(harness.stores, fail_until_standby_is_asked))
+    await wait_until_listening(harness, 0)
+    position = await harness.submit(create_upload())
+    assert set(upload_counts) == {0}
+    await harness.assert_counted_once([position])
+
+
+async def test_lasting_store_error_moves_uploads_to_a_ready_standby(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+
+    async def fail_append(name, keywords, call):
+        if is_writing(keywords, "/segments/"):
+            raise StoreUnavailableError("no etcd member answered")
+        return await call()
+
+    harness.start_aggregator(0, intercept_stores(harness.stores, fail_append))
+    harness.start_aggregator(1)
+    await wait_until_listening(harness, 0)
+    await harness.assert_counted_once([await harness.submit(create_upload())])
+
+
+async def test_node_whose_heartbeats_stopped_gets_no_upload(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    upload_counts = await start_silent_aggregator(harness, 0)
+    harness.start_aggregator(1)
+    await wait_until_listening(harness, 1)
+    await stop_heartbeats(harness, 0)
+    await harness.assert_counted_once([await harness.submit(create_upload())])
+    assert not any(upload_counts)
+
+
+async def test_loss_is_recent_for_a_limited_time(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, time_scale=20)
+    assert not harness.membership.has_recent_loss()
+    await stop_heartbeats(harness, 2)
+    assert harness.membership.has_recent_loss()
+    await wait_until(lambda: not harness.membership.has_recent_loss())
