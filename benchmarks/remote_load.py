@@ -20,7 +20,6 @@ from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.load import LoadPlan, LoadResult
 from splitrank.cluster.operator import open_operator
 from splitrank.config.node import load_node_config
-from splitrank.protocol.messages import GatewayAddress
 from splitrank.runtime.resources import get_available_cores
 
 
@@ -32,12 +31,7 @@ async def import_catalog(arguments: argparse.Namespace) -> None:
 async def run_part(arguments: argparse.Namespace) -> None:
     config = load_node_config(arguments.config)
     plan = LoadPlan(
-        gateways=[
-            GatewayAddress(
-                *(config.get_public_url(node, port) for port in (node.gateway_port, node.first_slate_port))
-            )
-            for node in config.nodes
-        ],
+        gateways=config.list_gateway_addresses(),
         secrets_directory=config.secrets_directory,
         item_count=arguments.items,
         seed=arguments.seed + int(arguments.start_time) * 1000,

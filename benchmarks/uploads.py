@@ -33,6 +33,7 @@ from splitrank.cluster.operator import Operator, open_operator
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.messages import OutcomeStatus
 from splitrank.runtime.resources import get_available_cores
+from splitrank.simulation.harness.resources import get_process_role
 
 PEAK_RATE = 12_000
 _BASE_VERSION_COUNT = 50
@@ -50,8 +51,7 @@ def get_cpu_seconds_by_role(cluster: LocalCluster) -> Counter[str]:
     cpu_seconds: Counter[str] = Counter()
     for node in cluster.nodes:
         for process in node.list_processes():
-            role = "etcd" if process.name() == "etcd" else process.cmdline()[-2]
-            cpu_seconds[role] += sum(process.cpu_times()[:2])
+            cpu_seconds[get_process_role(process)] += sum(process.cpu_times()[:2])
     cpu_seconds["operator"] = sum(psutil.Process().cpu_times()[:2])  # This process runs the final fold.
     return cpu_seconds
 

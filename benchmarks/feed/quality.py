@@ -9,12 +9,13 @@ import json
 import tempfile
 from collections import Counter
 from pathlib import Path
+from random import SystemRandom
 
-from benchmarks.feed.sessions import Experiment, SlateSource, create_claims
+from benchmarks.feed.sessions import Experiment, SlateSource
 from benchmarks.feed.shop import Shop
-from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
-from splitrank.model.weights import WEIGHT_COUNT, Weights, create_initial_weights
-from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta, sum_payloads
+from splitrank.model.weights import Weights, create_initial_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.simulation.replay.federation import Federation
 from splitrank.simulation.workload import CatalogKnobs
 
 BUFFER_SIZE = 1000
@@ -23,24 +24,15 @@ FIRST_TRAINING_USER = 1_000_000  # Measured users are held out.
 
 def train_weights(shop: Shop, version_count: int) -> Weights:
     """Fold one buffer of randomized uploads for each version, planning pages for each as a cluster does."""
-    weights, optimizer_state = create_initial_weights(), INITIAL_OPTIMIZER_STATE
+    federation = Federation(DEFAULT_PRIVACY, BUFFER_SIZE, SystemRandom())
     user_indexes = itertools.count(FIRST_TRAINING_USER)
     for version in range(1, version_count + 1):
+        weights = federation.weights
         experiment = Experiment(shop, shop.open_index(weights), weights)
-        uploads = []
-        while len(uploads) < BUFFER_SIZE:
-            user_index = next(user_indexes)
-            for session_index, examples in enumerate(experiment.run_user(user_index, Counter())):
-                # A device uploads once for each base version, so each session stands for another device.
-                device_id = create_claims(shop, user_index).device_id[:-1] + bytes([session_index])
-                delta = examples.compute_delta(weights, shop.feature_space)
-                uploads.append((device_id, randomize_delta(delta, DEFAULT_PRIVACY, device_id, version)))
-        integer_sum = sum_payloads(uploads, DEFAULT_PRIVACY, version, WEIGHT_COUNT)
-        delta_sum = DeltaSum(0, len(uploads), integer_sum, compute_delta_scale(DEFAULT_PRIVACY))
-        weights, optimizer_state = fold_deltas(
-            weights, optimizer_state, [delta_sum], create_update_rule(BUFFER_SIZE)
-        )
-    return weights
+        sessions = (examples for index in user_indexes for examples in experiment.run_user(index, Counter()))
+        for examples in itertools.islice(sessions, BUFFER_SIZE):
+            federation.upload_delta(examples.compute_delta(weights, shop.feature_space), version)
+    return federation.weights
 
 
 def measure_source(shop: Shop, source: SlateSource, weights: Weights, user_count: int) -> dict[str, float]:

@@ -22,7 +22,7 @@ from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import NO_CATALOG_CHANGES, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
-from splitrank.simulation.sampling import create_random
+from splitrank.simulation.sampling import create_random, draw_log_normal
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSession
 
 SESSIONS_PER_USER = 3  # The first starts with an empty cache.
@@ -96,9 +96,9 @@ class Experiment:
             totals.update(slates=1, bytes=len(body))
 
         for session_index in range(SESSIONS_PER_USER):
-            seconds = knobs.session_median_sim_s * math.exp(rng.gauss(0, knobs.session_sigma))
+            seconds = draw_log_normal(rng, knobs.session_median_sim_s, knobs.session_sigma)
             steps_per_second = (
-                knobs.tiles_per_sim_s * math.exp(rng.gauss(0, knobs.tile_rate_sigma)) / VIEWPORT_TILE_COUNT
+                draw_log_normal(rng, knobs.tiles_per_sim_s, knobs.tile_rate_sigma) / VIEWPORT_TILE_COUNT
             )
             feed.clear_displayed()
             self._scroll(

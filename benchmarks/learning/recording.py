@@ -22,11 +22,12 @@ from splitrank.model.features import (
     compute_features,
     prepare_candidates,
 )
-from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.history import History, join_events
 from splitrank.model.ranking import score_candidates, select_tiles
 from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.groups import compute_server_scores, decode_groups
 from splitrank.protocol.items import ITEM_DTYPE
+from splitrank.simulation.fleet.reaction import create_reaction_event
 from splitrank.simulation.sampling import create_random, draw_log_normal
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSession
 
@@ -123,13 +124,7 @@ def record_users(
                 reactions = shopper.view_tiles(pool.item_numbers[tiles])
                 recording.tap_probabilities += [reaction.tap_probability for reaction in reactions]
                 viewport = join_events(*(
-                    create_event(
-                        pool.items[tile],
-                        EventKind[reaction.kind.upper()],
-                        dwell_ms=1000 * reaction.dwell_seconds,
-                        server_score=int(pool.server_scores[tile]),
-                        position=position,
-                    )
+                    create_reaction_event(pool.items[tile], int(pool.server_scores[tile]), position, reaction)
                     for position, (tile, reaction) in enumerate(zip(tiles, reactions, strict=True))
                 ))  # fmt: skip
                 history, events = history.add_events(viewport), join_events(events, viewport)

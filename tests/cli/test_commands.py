@@ -189,7 +189,7 @@ def test_cluster_init_writes_private_files_once(tmp_path):
     run_command(tmp_path, *arguments, "--set", "aggregation.buffer_size=500", check=True)
     node_directory = tmp_path / "deployment" / "node-1"
     config = load_node_config(node_directory / "node.toml")
-    assert config.get_public_url(config.address, 7400) == "https://a.shop.example:7400"
+    assert config.get_gateway_address(config.address).url == "https://a.shop.example:7400"
     assert (config.store.backend, config.aggregation.buffer_size) == ("etcd", 500)
     assert "splitrank node /etc/splitrank/node.toml" in (node_directory / "splitrank.service").read_text()
     assert {stat.S_IMODE(path.stat().st_mode) for path in config.secrets_directory.iterdir()} == {0o600}

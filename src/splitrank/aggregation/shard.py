@@ -5,7 +5,6 @@ any number of aggregators of one shard, paused or not, keep the log free of dupl
 """
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections import deque
@@ -34,6 +33,7 @@ from splitrank.aggregation.versions import VersionFollower
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import PrivacyParameters
+from splitrank.runtime.events import wait_for_event
 
 logger = logging.getLogger(__name__)
 
@@ -112,9 +112,7 @@ class ShardAggregator:
         """Wait until an append is due, or until it is time to follow the log."""
         if not self._requests:
             self._has_requests.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_FOLLOW_INTERVAL_SECONDS):
-                    await self._has_requests.wait()
+            await wait_for_event(self._has_requests, _FOLLOW_INTERVAL_SECONDS)
         if sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
             # Gateways send at the same instant. The second term bounds the rate of appends for late ones.
             interval = self._settings.commit_interval_seconds

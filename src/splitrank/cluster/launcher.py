@@ -148,13 +148,7 @@ class LocalCluster:
 
     @property
     def gateways(self) -> list[GatewayAddress]:
-        return [
-            GatewayAddress(
-                self.config.get_public_url(node, node.gateway_port),
-                self.config.get_public_url(node, node.first_slate_port),
-            )
-            for node in self.config.nodes
-        ]
+        return self.config.list_gateway_addresses()
 
     @property
     def gateway_urls(self) -> list[str]:

@@ -142,7 +142,7 @@ class StatusReader:
             nodes.append(
                 NodeStatus(
                     name=node.name,
-                    url=config.get_public_url(node, node.gateway_port),
+                    url=config.get_gateway_address(node).url,
                     state="ready" if membership.is_ready(node.name) else "starting" if is_alive else "down",
                     report=reports.get(node.name, NodeReport()) if is_alive else NodeReport(),
                 )

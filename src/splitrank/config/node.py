@@ -12,6 +12,7 @@ from splitrank.config.gateway import GatewayConfig
 from splitrank.config.section import PositiveFloat, Section
 from splitrank.config.store import StoreConfig
 from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import GatewayAddress
 
 DEFAULT_BASE_PORT = 7400
 PORTS_PER_NODE = 20
@@ -105,8 +106,12 @@ class NodeConfig(Section, frozen=True):
             return f"https://{self.address.host}:{self.address.admin_port}"
         return f"http://{self.admin_listen_host}:{self.address.admin_port}"
 
-    def get_public_url(self, node: NodeAddress, port: int) -> str:
-        return f"{self.gateway_scheme}://{node.public_host or node.host}:{port}"
+    def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
+        origin = f"{self.gateway_scheme}://{node.public_host or node.host}"
+        return GatewayAddress(f"{origin}:{node.gateway_port}", f"{origin}:{node.first_slate_port}")
+
+    def list_gateway_addresses(self) -> list[GatewayAddress]:
+        return list(map(self.get_gateway_address, self.nodes))
 
 
 def load_node_config(path: Path) -> NodeConfig:

@@ -38,13 +38,7 @@ class GatewayDirectory:
         self._live_nodes: tuple[NodeAddress, ...] = (config.address,)
         self._home_nodes = _assign_buckets(config.nodes)
         self._lists: dict[int, tuple[GatewayAddress, ...]] = {}
-        self._addresses = {
-            node.name: GatewayAddress(
-                config.get_public_url(node, node.gateway_port),
-                config.get_public_url(node, node.first_slate_port),
-            )
-            for node in config.nodes
-        }
+        self._addresses = {node.name: config.get_gateway_address(node) for node in config.nodes}
 
     def set_live_nodes(self, live_nodes: tuple[NodeAddress, ...]) -> None:
         if live_nodes != self._live_nodes:

@@ -39,7 +39,7 @@ class WindowSeries:
         self._baseline_indexes = range(min(0, first_index - BLOCK_WINDOW_COUNT), first_index)
 
     def _get_index(self, time: float) -> int:
-        return int((time - self._settings.start_time) // self._settings.window_seconds)
+        return self._settings.get_window_index(time)
 
     def _list_windows(self, indexes: Iterable[int]) -> list[Window]:
         return [self._windows.get(index) or Window() for index in indexes]

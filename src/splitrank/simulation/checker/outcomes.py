@@ -93,7 +93,7 @@ class OutcomeResolver:
         is_resolved = outcome.status != OutcomeStatus.PENDING
         findings.expect(Check.U2, is_resolved, "upload %s is in no published version", upload_id)
         publication_time = self._lineage.publication_times.get(outcome.version, math.inf)
-        if self._summary.settings.start_time <= upload.acknowledgment_time < self._summary.settings.end_time:
+        if self._summary.settings.is_measured(upload.acknowledgment_time):
             self._summary.resolution_latencies.add(publication_time - upload.acknowledgment_time)
         if not is_resolved:
             counts.unresolved_upload_count += 1

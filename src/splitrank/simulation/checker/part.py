@@ -202,7 +202,7 @@ class PartChecker:
 
     def _count_candidates(self, exchange: Exchange, response: SyncResponse, encoded_groups: bytes) -> None:
         groups = decode_groups(response.feature_space, encoded_groups, len(response.group_scores))
-        if exchange.origin != Origin.DEVICE or not self._meter.is_measured(exchange.end_time):
+        if exchange.origin != Origin.DEVICE or not self.summary.settings.is_measured(exchange.end_time):
             return
         item_numbers = groups.items["item_number"]
         if self._removal_times:

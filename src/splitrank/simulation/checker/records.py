@@ -28,6 +28,12 @@ class RunSettings(Record):
     staleness_limit_seconds: float = 86400.0  # Simulated time after which a superseded base may be refused.
     max_uploads_per_device_version: int = 4
 
+    def is_measured(self, time: float) -> bool:
+        return self.start_time <= time < self.end_time
+
+    def get_window_index(self, time: float) -> int:
+        return int((time - self.start_time) // self.window_seconds)
+
 
 class Registration(Record):
     """Precedes every other record of `device`."""

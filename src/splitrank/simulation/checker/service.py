@@ -32,15 +32,12 @@ class ServiceMeter:
         # For each interval on one version: online since, end, the version, and its successor or 0.
         self._holdings = array("d")
 
-    def is_measured(self, time: float) -> bool:
-        return self._settings.start_time <= time < self._settings.end_time
-
     def _get_window(self, time: float) -> Window:
-        index = int((time - self._settings.start_time) // self._settings.window_seconds)
+        index = self._settings.get_window_index(time)
         return self._summary.windows.get(index) or self._summary.windows.setdefault(index, Window())
 
     def count_attempt(self, exchange: Exchange, *, is_first: bool) -> None:
-        if self.is_measured(exchange.intended_time):
+        if self._settings.is_measured(exchange.intended_time):
             counts = self._summary.counts
             counts.attempt_count += 1
             counts.logical_request_count += is_first
@@ -57,18 +54,18 @@ class ServiceMeter:
                 timer.start_time if timer.has_server_failure else exchange.intended_time, latency
             )
             self._get_window(exchange.end_time).slate_count += has_groups
-            if self.is_measured(exchange.end_time):
+            if self._settings.is_measured(exchange.end_time):
                 self._summary.counts.slate_count += has_groups
                 self._summary.counts.validation_count += not has_groups
 
     def _add_slate_latency(self, start_time: float, latency: float) -> None:
         self._get_window(start_time).slate_latencies.add(_round_up(latency))
-        if self.is_measured(start_time):
+        if self._settings.is_measured(start_time):
             self._summary.slate_latencies.add(latency)
 
     def add_acknowledgment(self, start_time: float, latency: float, server_latency: float) -> None:
         self._get_window(start_time).upload_latencies.add(_round_up(server_latency))
-        if self.is_measured(start_time):
+        if self._settings.is_measured(start_time):
             self._summary.acknowledgment_latencies.add(latency)
 
     def end_session(self, device: DeviceState, time: float) -> None:
@@ -91,7 +88,7 @@ class ServiceMeter:
         bound_seconds = self._settings.adoption_bound_seconds
         for version, manifest in lineage.manifests.items():
             publication_time = lineage.publication_times[version]
-            if not self.is_measured(publication_time):
+            if not self._settings.is_measured(publication_time):
                 continue
             latencies = end_times - publication_time
             is_behind = (versions < version) & (active_times <= publication_time) & (latencies >= 0)

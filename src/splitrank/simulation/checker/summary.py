@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -12,6 +12,8 @@ from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.checker.records import RunSettings
 
 SUMMARY_FORMAT = 1
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 
 class CheckerError(SplitRankError):
@@ -128,14 +130,23 @@ def merge_summaries(summaries: Iterable[PartSummary]) -> PartSummary:
     return merged
 
 
+def encode_compressed(value: msgspec.Struct, format_version: int) -> bytes:
+    return bytes([format_version]) + zlib.compress(msgspec.msgpack.encode(value))
+
+
+def decode_compressed(encoded: bytes, value_type: type[StructT], format_version: int, name: str) -> StructT:
+    """`name` describes `encoded` in an error."""
+    if encoded[:1] != bytes([format_version]):
+        raise CheckerError(f"{name} must have format {format_version}, got {encoded[:1]!r}")
+    try:
+        return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=value_type)
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CheckerError(f"{name} is truncated or corrupt: {error}") from error
+
+
 def encode_summary(summary: PartSummary) -> bytes:
-    return bytes([SUMMARY_FORMAT]) + zlib.compress(msgspec.msgpack.encode(summary))
+    return encode_compressed(summary, SUMMARY_FORMAT)
 
 
 def decode_summary(encoded: bytes) -> PartSummary:
-    if encoded[:1] != bytes([SUMMARY_FORMAT]):
-        raise CheckerError(f"a summary must have format {SUMMARY_FORMAT}, got {encoded[:1]!r}")
-    try:
-        return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=PartSummary)
-    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise CheckerError(f"the summary is truncated or corrupt: {error}") from error
+    return decode_compressed(encoded, PartSummary, SUMMARY_FORMAT, "the summary")

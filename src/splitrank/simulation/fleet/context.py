@@ -5,6 +5,7 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine
+from random import Random
 from typing import Any
 
 import numpy as np
@@ -61,13 +62,13 @@ class PartContext:
         self._loop = asyncio.get_running_loop()
 
     def is_measured(self, unix_time: float) -> bool:
-        return self.settings.start_time <= unix_time < self.settings.end_time
+        return self.settings.is_measured(unix_time)
 
-    def draw_knob(self, name: str, fraction: float, uniform: float) -> bool:
-        """Return whether `uniform` selects the behaviour of the knob `name`, and count it if so."""
-        if uniform < fraction:
+    def draw_knob(self, name: str, fraction: float, rng: Random) -> bool:
+        """Return True with probability `fraction`, and count that as a use of the knob `name`."""
+        if is_selected := fraction > 0 and rng.random() < fraction:
             self.usage_counts[name] += 1
-        return uniform < fraction
+        return is_selected
 
     def issue_token(self, name: str, profile: Profile) -> str:
         orders = [self.preferences.inventory.get_item_id(index) for index in profile.order_indexes]

@@ -26,6 +26,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
 )
 from splitrank.protocol.token_format import parse_token
+from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.checker.records import Exchange, Origin, Registration
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.sockets import HarnessConnection
@@ -100,7 +101,7 @@ class DefectInjector:
 
     def _draw_knob(self, name: str) -> bool:
         fraction: float = getattr(self._context.workload.misbehaviour, name)
-        return fraction > 0 and self._context.draw_knob(name, fraction, self._rng.random())
+        return self._context.draw_knob(name, fraction, self._rng)
 
     def accompany_request(self, request: Request) -> None:
         """Start the requests that go out together with the device's own."""
@@ -129,8 +130,7 @@ class DefectInjector:
         endpoint = parse_endpoint(self._rng.choice(request.gateways[1:] or request.gateways).url)
 
         async def send_body() -> None:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(context.drain_started.wait(), delay_seconds)
+            if delay_seconds and await wait_for_event(context.drain_started, delay_seconds):
                 await asyncio.sleep(
                     context.rng.uniform(0, min(delay_seconds, context.workload.run.drain_s / 4))
                 )

@@ -1,13 +1,13 @@
 """The timeline events that act on devices."""
 
 import asyncio
-import contextlib
 import functools
 import math
 import time
 
 import numpy as np
 
+from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.installation import Installation
 from splitrank.simulation.fleet.population import Population
@@ -66,8 +66,7 @@ class DeviceEvent:
 
     async def _sleep(self, seconds: float | None) -> None:
         """Sleep for `seconds`, but not into the drain."""
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._context.drain_started.wait(), seconds)
+        await wait_for_event(self._context.drain_started, seconds)
 
     def _is_selected(self, installation: Installation) -> bool:
         if self._event.target == "late_cohort" and not installation.is_late:

@@ -74,7 +74,7 @@ class AccessLink:
         self.clock = DeviceClock(context.time_scale, skew_seconds)
 
     def draw_knob(self, name: str, fraction: float) -> bool:
-        return fraction > 0 and self.context.draw_knob(name, fraction, self.rng.random())
+        return self.context.draw_knob(name, fraction, self.rng)
 
 
 @dataclass(slots=True, eq=False)

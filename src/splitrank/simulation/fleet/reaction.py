@@ -11,13 +11,16 @@ from splitrank.model.ranking import compute_diversity_penalties, score_candidate
 from splitrank.simulation.shop.shoppers import LONG_DWELL_FACTOR, Reaction
 
 _STRONG_SKIP_FACTOR = 0.6  # Of the median dwell.
-_EVENT_KINDS = {"tap": EventKind.TAP, "dwell": EventKind.DWELL, "skip": EventKind.SKIP}
 
 
 def create_reaction_event(item: np.void, server_score: int, position: int, reaction: Reaction) -> EventArray:
     dwell_ms = 1000 * reaction.dwell_seconds if reaction.kind == "dwell" else 0.0
     return create_event(
-        item, _EVENT_KINDS[reaction.kind], dwell_ms=dwell_ms, server_score=server_score, position=position
+        item,
+        EventKind[reaction.kind.upper()],
+        dwell_ms=dwell_ms,
+        server_score=server_score,
+        position=position,
     )
 
 

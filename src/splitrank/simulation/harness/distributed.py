@@ -6,7 +6,6 @@ fragment, and `merge_fragments` turns all of them into the report.
 
 import asyncio
 import time
-import zlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import get_args
@@ -15,6 +14,7 @@ import msgspec
 
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.versions import Manifest
+from splitrank.simulation.checker.summary import decode_compressed, encode_compressed
 from splitrank.simulation.fleet.part import DRAIN_TRAFFIC_FRACTION, FleetPart, PartResult
 from splitrank.simulation.harness import phases
 from splitrank.simulation.harness.operations import Operations
@@ -37,17 +37,11 @@ class Fragment(msgspec.Struct):
 
 
 def encode_fragment(fragment: Fragment) -> bytes:
-    return bytes([FRAGMENT_FORMAT]) + zlib.compress(msgspec.msgpack.encode(fragment))
+    return encode_compressed(fragment, FRAGMENT_FORMAT)
 
 
 def read_fragment(path: Path) -> Fragment:
-    encoded = path.read_bytes()
-    if encoded[:1] != bytes([FRAGMENT_FORMAT]):
-        raise WorkloadError(f"{path} is not a fragment of format {FRAGMENT_FORMAT}")
-    try:
-        return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=Fragment)
-    except (zlib.error, msgspec.DecodeError) as error:
-        raise WorkloadError(f"the fragment {path} is truncated or corrupt: {error}") from error
+    return decode_compressed(path.read_bytes(), Fragment, FRAGMENT_FORMAT, f"the fragment {path}")
 
 
 async def import_catalog(workload: Workload, config: NodeConfig) -> None:

@@ -10,7 +10,6 @@ import numpy as np
 from splitrank.config.node import NodeConfig
 from splitrank.device.transport import create_tls_context
 from splitrank.model.weights import decode_weights
-from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.simulation.checker.probes import fetch_manifests
@@ -52,13 +51,7 @@ def create_plan(
     has_model_bound = any(bound[4:] in _MODEL_METRICS for bound in workload.bounds)
     return FleetPlan(
         workload=workload,
-        gateways=tuple(
-            GatewayAddress(
-                config.get_public_url(node, node.gateway_port),
-                config.get_public_url(node, node.first_slate_port),
-            )
-            for node in config.nodes
-        ),
+        gateways=tuple(config.list_gateway_addresses()),
         gateway_weights=tuple(node.weight for node in config.nodes),
         token_keys_path=secret_files.token_keys,
         ca_certificate_path=secret_files.ca_certificate,

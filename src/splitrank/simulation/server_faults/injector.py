@@ -14,6 +14,7 @@ import psutil
 
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.probes import is_gateway_ready
+from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.server_faults.disks import MachineDisks
 from splitrank.simulation.server_faults.machine import Machine
 from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError, Namespace
@@ -190,8 +191,7 @@ class ServerFaults:
             await asyncio.sleep(0.5)
 
     async def _sleep_until_repair(self, duration_seconds: float | None) -> None:
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._is_draining.wait(), duration_seconds)
+        await wait_for_event(self._is_draining, duration_seconds)
 
     async def _run_disk_loss(self, event: TimelineEvent) -> None:
         """Lose one disk at a time: the promises assume that each is rebuilt before the next is lost."""

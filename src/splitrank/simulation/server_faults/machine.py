@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from splitrank.cluster.launcher import LocalNode
+from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.server_faults.disks import MachineDisks
 from splitrank.simulation.server_faults.namespaces import run_command
 from splitrank.simulation.server_faults.network import PrivateNetwork
@@ -103,8 +104,7 @@ class Machine:
             while True:  # Also takes the space that the node frees.
                 async with self._lock:
                     await asyncio.to_thread(disks.fill)
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(is_repaired.wait(), 0.5)
+                if await wait_for_event(is_repaired, 0.5):
                     async with self._lock:
                         return await asyncio.to_thread(disks.remove_filler)
 
