@@ -86,3 +86,11 @@ async def test_loss_is_recent_for_a_limited_time(start_harness):
     await stop_heartbeats(harness, 2)
     assert harness.membership.has_recent_loss()
     await wait_until(lambda: not harness.membership.has_recent_loss())
+
+
+async def test_loss_of_few_nodes_of_many_does_not_change_batching(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=11)
+    await stop_heartbeats(harness, 0)
+    assert not harness.membership.has_recent_loss()
+    await stop_heartbeats(harness, 1)
+    assert harness.membership.has_recent_loss()

@@ -6,7 +6,7 @@ import type { Schedule } from "./schedule.js";
 const MAX_GATEWAY_COUNT = 16;
 const TIMEOUT_MS = 10_000;
 const HEDGE_MARGIN_MS = 40;
-const ACKNOWLEDGMENT_MS = 800; // How much longer an upload may take, for batching and replication.
+const ACKNOWLEDGMENT_MS = 900; // How much longer an upload may take, for batching and replication.
 const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
 

@@ -173,7 +173,7 @@ test("an upload to a silent gateway is hedged after the time that batching may t
   await phone.uploadInBackground();
   const [first, second] = phone.sent.filter(({ url }) => url.endsWith("/uploads"));
   expect(second.url).toBe("https://b.test/v1/uploads");
-  expect(second.time - first.time).toBeCloseTo(840, -1);
+  expect(second.time - first.time).toBeCloseTo(940, -1);
 });
 
 test.each([

@@ -34,7 +34,7 @@ class TransportConfig:
 
     timeout_seconds: float = 10.0
     hedge_margin_seconds: float = 0.04  # How much later than the round trip a step may complete.
-    acknowledgment_seconds: float = 0.8  # How much longer an upload may take, for batching and replication.
+    acknowledgment_seconds: float = 0.9  # How much longer an upload may take, for batching and replication.
     slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
     first_slate_hedge_seconds: float = 0.4  # The same, for a device with an empty feed.
 

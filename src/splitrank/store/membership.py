@@ -14,6 +14,7 @@ HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
 _SUSPECT_MISSED_HEARTBEATS = 2
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
+_MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
 
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
@@ -82,7 +83,7 @@ class MembershipFollower:
         return self._loss_times.get(node_name, -math.inf)
 
     def has_recent_loss(self) -> bool:
-        """Return whether a node fell silent so recently that devices may still send to it."""
+        """Return whether nodes fell silent so recently that many devices may still send to them."""
         return time.monotonic() < self._loss_end_time
 
     async def poll_store(self) -> None:
@@ -100,6 +101,12 @@ class MembershipFollower:
                 await self.poll_store()
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
+    def _record_loss(self, node_name: str) -> None:
+        now = self._loss_times[node_name] = time.monotonic()
+        lost_count = sum(now - loss_time < self._loss_seconds for loss_time in self._loss_times.values())
+        if lost_count >= _MIN_LOSS_FRACTION * len(self._nodes):
+            self._loss_end_time = now + self._loss_seconds
+
     def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat) -> None:
         previous = self._heartbeats.get(node_name)
         if previous is None:
@@ -107,7 +114,6 @@ class MembershipFollower:
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
         if missed_count == _SUSPECT_MISSED_HEARTBEATS:
-            self._loss_times[node_name] = time.monotonic()
-            self._loss_end_time = time.monotonic() + self._loss_seconds
+            self._record_loss(node_name)
         self._heartbeats[node_name] = heartbeat
         self._missed_counts[node_name] = missed_count
