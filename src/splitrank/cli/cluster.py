@@ -144,6 +144,7 @@ def initialize_cluster(
         create_node_configs,
         get_node_name,
         parse_settings,
+        reduce_member_weights,
         write_cluster_files,
     )
     from splitrank.cluster.systemd import CONFIG_DIRECTORY, write_unit_file
@@ -154,7 +155,7 @@ def initialize_cluster(
     ]
     defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory}
     configs = create_node_configs(addresses, defaults | parse_settings(settings or ()))
-    config_paths = write_cluster_files(output_directory, configs)
+    config_paths = write_cluster_files(output_directory, reduce_member_weights(configs))
     for address, config_path in zip(addresses, config_paths, strict=True):
         write_unit_file(config_path.parent, executable)
         console.print(f"Copy {config_path.parent} to {address.host}:{CONFIG_DIRECTORY}")

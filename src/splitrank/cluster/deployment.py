@@ -6,13 +6,17 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
 from splitrank.runtime.files import write_atomically
+from splitrank.store.placement import get_supervised_groups
 
 CONFIG_FILE_NAME = "node.toml"
 SECRETS_DIRECTORY_NAME = "secrets"
+_MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE = 0.01
+_MIN_MEMBER_WEIGHT = 0.5
 
 
 def get_node_name(index: int) -> str:
@@ -70,6 +74,21 @@ def create_node_configs(addresses: Sequence[NodeAddress], settings: Mapping[str,
         ]
     except msgspec.ValidationError as error:
         raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
+
+
+def reduce_member_weights(configs: Sequence[NodeConfig]) -> list[NodeConfig]:
+    """Give fewer devices to the members of the control group, which every other node polls.
+
+    `configs` holds one entry for each node, in order. Measurements are in journal/scaling.md.
+    """
+    members = {config.address for config in configs if 0 in get_supervised_groups(config)}
+    reduction = _MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE * (len(configs) - len(members))
+    factor = max(1 - reduction, _MIN_MEMBER_WEIGHT)
+    nodes = tuple(
+        replace(node, weight=round(node.weight * factor, 3)) if node in members else node
+        for node in configs[0].nodes
+    )
+    return [replace(config, nodes=nodes) for config in configs]
 
 
 def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[Path]:
