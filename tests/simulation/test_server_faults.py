@@ -162,6 +162,8 @@ async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(
             while not await is_node_voting(machine.node.config):
                 await asyncio.sleep(0.2)
         await faults.inject(TimelineEvent(0, "machine_loss"))
+        with pytest.raises(FaultNotExercisedError, match="majority of 3 store members"):
+            await faults.inject(TimelineEvent(0, "machine_loss"))
         await faults.recover_waiting_store()
         await faults.inject(TimelineEvent(0, "process_kill", duration_s=0, fraction=1))
         assert [len(record.node_names) for record in faults.records] == [1, 2]

@@ -139,6 +139,24 @@ async def test_single_node_keeps_its_uploads_and_releases_through_a_power_loss(t
         pytest.skip(reasons["timeline[0].power_loss"])
 
 
+async def test_catalog_that_is_emptied_and_refilled_breaks_no_promise(tmp_path):
+    events = """
+    [[timeline]]
+    at_s = 0
+    kind = "item_removal"
+    fraction = 1
+    [[timeline]]
+    at_s = 5
+    kind = "item_insertion"
+    fraction = 0.5
+    """
+    text = SMALL_RUN.replace("3000", "40").replace("sim_hour = 0.5", "sim_hour = 0") + events
+    status, output = await run_simulate(write_workload(tmp_path, text), "--report", tmp_path / "report.json")
+    assert status == 0, output
+    metrics = json.loads((tmp_path / "report.json").read_text())["metrics"]
+    assert metrics["empty_feed_fraction"] > 0 and metrics.get("feed_lift", 0) < 10
+
+
 async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path):
     text = (
         SMALL_RUN

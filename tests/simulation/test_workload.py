@@ -6,8 +6,9 @@ import pytest
 
 from splitrank.simulation import workload as schema
 from splitrank.simulation.harness.local import create_control_workload
+from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.report import list_failed_bounds
-from splitrank.simulation.workload import WorkloadError, load_workload, scale_to_cluster
+from splitrank.simulation.workload import RunKnobs, Workload, WorkloadError, load_workload, scale_to_cluster
 
 ROOT = Path(__file__).parents[2]
 
@@ -88,3 +89,14 @@ def test_bound_fails_without_samples_and_on_infinite_latency():
     bounds = {"min_feed_lift": 1.5, "max_slate_p99_ms": 100, "max_recovery_s": 20, "max_upload_epsilon": 4}
     metrics = {"feed_lift": 1.5, "slate_p99_ms": float("inf"), "upload_epsilon": 4}
     assert list_failed_bounds(bounds, metrics) == ["max_slate_p99_ms", "max_recovery_s"]
+
+
+@pytest.mark.parametrize(
+    ("duration_seconds", "time_scale", "bounds", "expected_seconds"),
+    [(60, 1, {}, 120), (60, 10, {}, 30), (600, 10, {}, 120), (60, 1, {"max_adoption_p99_s": 15}, 15)],
+)
+def test_default_adoption_bound_covers_a_sync_interval(
+    duration_seconds, time_scale, bounds, expected_seconds
+):
+    workload = Workload(run=RunKnobs(duration_s=duration_seconds, time_scale=time_scale), bounds=bounds)
+    assert create_settings(workload, 0.0).adoption_bound_seconds == expected_seconds

@@ -197,6 +197,20 @@ def test_adoption_of_a_device_that_stops_before_or_after_the_bound(end_time, tra
     assert scenario.get_metrics()["adoption_p99_s"] == approx(expected)
 
 
+@pytest.mark.parametrize(("bound_seconds", "expected"), [(None, math.inf), (20.0, math.inf), (50.0, 8)])
+def test_rollback_leaves_out_a_device_that_stops_within_its_own_bound(bound_seconds, expected):
+    scenario = Scenario(adoption_bound_seconds=10.0, rollback_bound_seconds=bound_seconds)
+    adopting, stopping = scenario.add_device(), scenario.add_device()
+    scenario.fold(5.0)
+    for device in (adopting, stopping):
+        scenario.install(device, 6.0, 2)
+    scenario.cluster.clock.now = 22.0
+    scenario.cluster.roll_back(1)
+    scenario.install(adopting, 30.0, 3)
+    scenario.record(StateChange(stopping, 52.0, Transition.SESSION_END))
+    assert scenario.get_metrics()["rollback_p99_s"] == approx(expected)
+
+
 def test_rollback_is_timed_from_the_request_on_devices_with_the_defective_version():
     scenario = Scenario(adoption_bound_seconds=60.0)
     affected, unaffected = scenario.add_device(), scenario.add_device()
@@ -234,6 +248,16 @@ def create_traffic(get_latency, get_rate=lambda second: 10):
 def test_recovery_ends_with_the_first_normal_block(disturbances, slow_seconds, expected):
     scenario = create_traffic(lambda second: 0.5 if second in slow_seconds else 0.01)
     assert scenario.get_metrics(disturbances=disturbances)["recovery_s"] == expected
+
+
+@pytest.mark.parametrize(("later_latency", "expected"), [(None, 0), (0.1, 0), (5.0, math.inf)])
+def test_recovery_does_not_wait_for_uploads_that_never_start(later_latency, expected):
+    scenario = create_traffic(lambda second: 0.01)
+    latencies = {10: 0.1} | dict.fromkeys(range(30, 100) if later_latency else (), later_latency)
+    for device, (second, latency) in enumerate(latencies.items()):
+        scenario.upload(device, scenario.train(device, second), second, second + latency)
+    scenario.fold(110.0)
+    assert scenario.get_metrics(disturbances=[Disturbance(20.0, 30.0)])["recovery_s"] == expected
 
 
 def test_worst_window_leaves_out_the_start_of_a_fault():

@@ -22,6 +22,7 @@ from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.records import (
     Exchange,
     Install,
+    ItemRemoval,
     Origin,
     QueueSnapshot,
     Rank,
@@ -454,3 +455,10 @@ def test_l3_one_device_exceeds_its_share_of_a_version(run):
 def test_s4_success_without_a_usable_slate(run, changes):
     replay_sync(run, is_slate, **changes)
     assert list_failed_checks(run) == {"S4"}
+
+
+@pytest.mark.parametrize(("empty_revision", "expected_checks"), [(7, set()), (6, {"S4"}), (0, {"S4"})])
+def test_s4_empty_slate_is_correct_only_for_an_empty_catalog(run, empty_revision, expected_checks):
+    replay_sync(run, is_slate, group_scores=b"", catalog_revision=7)
+    run.records.append(ItemRemoval(0.0, ("item-1",), empty_revision))
+    assert list_failed_checks(run) == expected_checks

@@ -89,9 +89,17 @@ class WindowSeries:
         return self._compute_recovery(lambda window: window.slate_latencies, _SLATE_MARGIN_SECONDS)
 
     def compute_upload_recovery(self) -> float | None:
-        return self._compute_recovery(lambda window: window.upload_latencies, _UPLOAD_MARGIN_SECONDS)
+        """Uploads can be sparse: a disturbance after which none starts gives no sample."""
+        indexes = (
+            i for i, each in self._windows.items() if each.upload_latencies.counts and i < self._end_index
+        )
+        return self._compute_recovery(
+            lambda window: window.upload_latencies, _UPLOAD_MARGIN_SECONDS, max(indexes, default=-1)
+        )
 
-    def _compute_recovery(self, select: Callable[[Window], Histogram], margin_seconds: float) -> float | None:
+    def _compute_recovery(
+        self, select: Callable[[Window], Histogram], margin_seconds: float, last_index: float = math.inf
+    ) -> float | None:
         """Return the longest time from a disturbance's end to a block of normal windows.
 
         A window is normal if its number of slow or failed requests is within three standard deviations of
@@ -109,7 +117,7 @@ class WindowSeries:
         durations = []
         for _, end_time in _merge_overlapping(self._disturbances):
             first_index = self._get_index(end_time)
-            if first_index >= self._end_index:
+            if first_index >= self._end_index or first_index > last_index:
                 continue
             blocks = (
                 (index, self._list_windows(range(index, min(index + BLOCK_WINDOW_COUNT, self._end_index))))

@@ -46,6 +46,9 @@ class PartChecker:
         self._pair_traffic = PairTraffic()
         self._observation_times: dict[int, float] = {}
         self._removal_times: dict[str, float] = {}
+        self._empty_revisions: set[int] = set()
+        # Device and catalog revision of each sync that left no slate. A removal's record may follow it.
+        self._empty_syncs: list[tuple[int, int]] = []
         self._rank_samples: list[tuple[records.Rank, records.RankSample]] = []
         self._offered_rank_count = 0
         self._slate_count = 0
@@ -58,9 +61,7 @@ class PartChecker:
             records.QueueSnapshot: lambda queue: self.ledger.check_queue(self.devices[queue.device], queue),
             records.Install: self._add_install,
             records.Rank: self._add_rank,
-            records.ItemRemoval: lambda removal: self._removal_times.update(
-                dict.fromkeys(removal.item_ids, removal.time)
-            ),
+            records.ItemRemoval: self._add_removal,
         }
 
     def record(self, record: records.AnyRecord) -> None:
@@ -86,6 +87,10 @@ class PartChecker:
         for upload in self.ledger.uploads.values():
             if upload.timer is not None and upload.timer.has_server_failure and not upload.is_discarded:
                 self._meter.add_acknowledgment(upload.timer.start_time, math.inf, math.inf)
+        for device_index, revision in self._empty_syncs:
+            template = "device %d got no groups, and no validation of its pool, at catalog revision %d"
+            is_catalog_empty = revision in self._empty_revisions - {0}
+            self._findings.expect(Check.S4, is_catalog_empty, template, device_index, revision)
         self._meter.measure_adoption(lineage)
         OutcomeResolver(summary, self.ledger, lineage, self._observation_times).resolve_uploads()
         for rank, sample in self._rank_samples:
@@ -100,6 +105,10 @@ class PartChecker:
     def _add_registration(self, registration: records.Registration) -> None:
         self.devices[registration.device] = DeviceState.register(registration)
         self.summary.counts.device_count += 1
+
+    def _add_removal(self, removal: records.ItemRemoval) -> None:
+        self._removal_times.update(dict.fromkeys(removal.item_ids, removal.time))
+        self._empty_revisions.add(removal.empty_revision)
 
     def _add_state_change(self, change: records.StateChange) -> None:
         device, time = self.devices[change.device], change.time
@@ -176,12 +185,12 @@ class PartChecker:
             self._observation_times[version] = time
 
     def _read_sync_response(self, exchange: Exchange, request: SyncRequest) -> SyncResponse | None:
-        """Return the response if it leaves the device with a usable slate and model."""
+        """Return the response if the device can install it."""
         try:
             response, encoded_groups = split_frame(exchange.response, SyncResponse)
             is_same_space = response.feature_space == request.feature_space
             if not response.group_scores and (not is_same_space or response.changes.replace_pool):
-                raise ProtocolError("it has no groups, and does not validate the device's pool")
+                self._empty_syncs.append((exchange.device, response.catalog_revision))
             if response.model is None and (
                 not is_same_space or response.model_version > request.model_version
             ):

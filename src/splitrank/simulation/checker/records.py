@@ -27,6 +27,7 @@ class RunSettings(Record):
     adoption_bound_seconds: float = 120.0  # Releases later than `end_time` minus this are excluded.
     staleness_limit_seconds: float = 86400.0  # Simulated time after which a superseded base may be refused.
     max_uploads_per_device_version: int = 4
+    rollback_bound_seconds: float | None = None  # Default: `adoption_bound_seconds`.
 
     def is_measured(self, time: float) -> bool:
         return self.start_time <= time < self.end_time
@@ -156,6 +157,7 @@ class ItemRemoval(Record):
 
     time: float
     item_ids: tuple[str, ...]
+    empty_revision: int = 0  # The catalog revision of the removal, if it left no item listed.
 
 
 AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | QueueSnapshot | ItemRemoval

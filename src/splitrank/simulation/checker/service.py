@@ -85,20 +85,27 @@ class ServiceMeter:
     def measure_adoption(self, lineage: Lineage) -> None:
         """A device that stops before adopting is left out within the bound, and is infinite after it."""
         active_times, end_times, versions, next_versions = np.array(self._holdings).reshape(-1, 4).T
-        bound_seconds = self._settings.adoption_bound_seconds
-        for version, manifest in lineage.manifests.items():
+        settings = self._settings
+
+        def list_latencies(version: int, min_version: int, bound_seconds: float) -> list[float]:
+            """Return the adoption latencies of `version` on devices that held `min_version` or later."""
             publication_time = lineage.publication_times[version]
-            if not self._settings.is_measured(publication_time):
-                continue
             latencies = end_times - publication_time
-            is_behind = (versions < version) & (active_times <= publication_time) & (latencies >= 0)
+            is_behind = (min_version <= versions) & (versions < version)
+            is_behind &= (active_times <= publication_time) & (latencies >= 0)
             is_overdue = (next_versions == 0) & (latencies > bound_seconds)
             latencies[is_overdue] = math.inf
-            is_sample = is_behind & ((next_versions >= version) | is_overdue)
-            if publication_time <= self._settings.end_time - bound_seconds:
-                for latency in latencies[is_sample].tolist():
+            return list(latencies[is_behind & ((next_versions >= version) | is_overdue)].tolist())
+
+        for version, manifest in lineage.manifests.items():
+            publication_time = lineage.publication_times[version]
+            if not settings.is_measured(publication_time):
+                continue
+            if publication_time <= settings.end_time - settings.adoption_bound_seconds:
+                for latency in list_latencies(version, 0, settings.adoption_bound_seconds):
                     self._summary.adoption_latencies.add(latency)
             if manifest.kind == VersionKind.ROLLBACK:
                 histogram = self._summary.rollback_latencies[version] = Histogram()
-                for latency in latencies[is_sample & (versions > manifest.source_version)].tolist():
+                bound_seconds = settings.rollback_bound_seconds or settings.adoption_bound_seconds
+                for latency in list_latencies(version, manifest.source_version + 1, bound_seconds):
                     histogram.add(latency)

@@ -26,19 +26,19 @@ class CatalogView:
     def __init__(self, inventory: Inventory) -> None:
         self.inventory = inventory
         self.removal_times: dict[int, float] = {}
-        self._listed_count = inventory.listed_count
+        self.listed_count = inventory.listed_count
         self._inserted_count = 0
         self._notices: list[CatalogNotice] = []
         self._item_indexes: dict[int, int] = {}  # By item number, which the catalog never reuses.
 
     @property
     def inserted_share(self) -> float:
-        return self._inserted_count / max(self._listed_count, 1)
+        return self._inserted_count / max(self.listed_count, 1)
 
     def apply_notice(self, notice: CatalogNotice) -> None:
         bisect.insort(self._notices, notice, key=lambda each: each.revision)
         self.removal_times.update(dict.fromkeys(notice.removed_indexes, notice.time))
-        self._listed_count += notice.inserted_count - len(notice.removed_indexes)
+        self.listed_count += notice.inserted_count - len(notice.removed_indexes)
         self._inserted_count += notice.inserted_count
         self._inserted_count -= sum(index >= self.inventory.listed_count for index in notice.removed_indexes)
 

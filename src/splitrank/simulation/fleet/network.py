@@ -83,6 +83,7 @@ class _Leg:
 
     connection: "SimulatedConnection"
     start_time: float
+    send_time: float = 0.0  # Of the request, after any connect and handshake.
     injected_seconds: float = 0.0
     is_fault: bool = False
     wire_request: bytes = b""
@@ -125,7 +126,7 @@ class SimulatedConnection(HarnessConnection):
         link, leg = self._link, self.leg
         knobs = link.context.workload.connectivity
         self.has_response_started = False
-        leg.wire_request = request
+        leg.wire_request, leg.send_time = request, time.time()
         await self._inject_delay(link.round_trip_seconds + len(request) / link.bytes_up_per_second)
         if link.draw_knob("request_loss_fraction", knobs.request_loss_fraction):
             await self._lose_message()
@@ -237,7 +238,7 @@ class SimulatedTransport(Transport):
             self.sync_attempt_count += 1
             self.is_failing = response is None
             if is_slate and not is_corrupt:
-                link.validation_time = last.start_time
+                link.validation_time = last.send_time
         # A hedge starts one round trip after the leg that it replaces, and that wait is the network's.
         earlier_seconds = sum(leg.injected_seconds for leg in legs[: legs.index(last)])
         network_seconds = last.injected_seconds + min(earlier_seconds, last.start_time - legs[0].start_time)

@@ -150,7 +150,8 @@ class FleetPart:
         context.catalog.apply_notice(notice)
         if notice.removed_indexes:
             item_ids = tuple(map(context.catalog.inventory.get_item_id, notice.removed_indexes))
-            context.checker.record(ItemRemoval(notice.time, item_ids))
+            empty_revision = 0 if context.catalog.listed_count else notice.revision
+            context.checker.record(ItemRemoval(notice.time, item_ids, empty_revision))
 
     async def summarize(self) -> None:
         """Call it after the last publication."""

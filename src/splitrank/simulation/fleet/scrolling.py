@@ -124,7 +124,7 @@ class Scroller:
         if not is_measured:
             return
         for name, shown in (
-            ("displayed_quality", reactions),
+            ("displayed_quality", reactions[: len(popularity_reactions)]),
             ("compared_quality", reactions[: len(server_order_reactions)]),
             ("server_order_quality", server_order_reactions),
             ("popularity_quality", popularity_reactions),

@@ -15,7 +15,7 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.simulation.checker.probes import fetch_manifests
 from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.part import FleetPart, PartResult
-from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.plan import FleetPlan, compute_sync_interval
 from splitrank.simulation.harness.workers import Worker
 from splitrank.simulation.workload import Workload
 
@@ -30,12 +30,16 @@ Parts = Sequence[Worker[FleetPart]]
 
 def create_settings(workload: Workload, start_time: float) -> RunSettings:
     run = workload.run
-    default_bound_seconds = min(_MAX_ADOPTION_BOUND_SECONDS, run.duration_s / 2)
+    # Below the sync interval, a device that is merely waiting for its next sync would count as infinite.
+    default_bound_seconds = min(
+        _MAX_ADOPTION_BOUND_SECONDS, max(run.duration_s / 2, 2 * compute_sync_interval(workload))
+    )
     return RunSettings(
         start_time=start_time,
         end_time=start_time + run.duration_s,
         time_scale=run.time_scale,
         adoption_bound_seconds=workload.bounds.get("max_adoption_p99_s", default_bound_seconds),
+        rollback_bound_seconds=workload.bounds.get("max_rollback_p99_s"),
     )
 
 

@@ -21,6 +21,7 @@ from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError
 from splitrank.simulation.server_faults.network import PrivateNetwork
 from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
 from splitrank.store.decision_table import OVERRIDE_COMMAND
+from splitrank.store.placement import get_group_count, get_group_nodes
 from splitrank.store.status import fetch_member_statuses, is_node_voting, override_waiting_members
 
 __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
@@ -77,6 +78,7 @@ class ServerFaults:
         self._fault_tasks: set[asyncio.Task[object]] = set()
         self._disk_loss_lock = asyncio.Lock()
         self._rebuilding_machines: list[Machine] = []
+        self._lost_names: set[str] = set()
         self._stack = contextlib.AsyncExitStack()
 
     async def __aenter__(self) -> Self:
@@ -203,9 +205,20 @@ class ServerFaults:
                     await asyncio.sleep(0.2)
             self._rebuilding_machines = await self._run_fault(event)
 
+    def _reserve_permanent_loss(self, names: Sequence[str]) -> None:
+        """Without a majority the store never commits again, so the run could neither drain nor be checked."""
+        config, lost_names = self.cluster.config, {*self._lost_names, *names}
+        for group_index in range(get_group_count(config)):
+            members = get_group_nodes(config, group_index)
+            if len(members) > 1 and 2 * sum(node.name in lost_names for node in members) >= len(members):
+                raise FaultNotExercisedError(f"it would remove a majority of {len(members)} store members")
+        self._lost_names = lost_names
+
     async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
         machines = self._select_machines(event.target, event.fraction)
         record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
+        if is_permanent := event.kind == "machine_loss" and event.duration_s is None:
+            self._reserve_permanent_loss(record.node_names)
         self.records.append(record)
 
         async def run_on_machine(machine: Machine) -> None:
@@ -222,7 +235,7 @@ class ServerFaults:
                 await slot
         else:
             await asyncio.gather(*map(run_on_machine, machines))
-        if not (event.kind == "machine_loss" and event.duration_s is None):
+        if not is_permanent:
             record.end_time = time.time()
         return machines
 
