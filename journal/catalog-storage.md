@@ -58,3 +58,17 @@ it was 23 ms. Cached files are written without fsync, since every load verifies 
 store's own fsync on the same disk.
 
 etcd holds 10M items (1.3 GB) without trouble, so the object store that the design held in reserve is not needed.
+
+## Publishing a feature space
+
+A re-encoding used to publish its version as soon as the space was stored. A gateway that was still loading the space kept serving the
+previous version, and answered `retry_elsewhere` to each device that had the new one from another node.
+
+| Option | Assessment |
+|---|---|
+| A fixed delay | Too short for a large catalog, and wasted on a small one |
+| Ask each node's `/readyz` | A probe reaches one worker of several |
+| Add the loaded tags to the heartbeat | Heartbeats are positional records that every gateway reads each second |
+| **Add them to the node report**, from gauges that the workers share | Chosen. The report is a map, so older nodes ignore the field, and are not waited for |
+
+Only the last was built. Reports are written every 2 s and read every second: with 2,000 to 30,000 items, a release took 1 to 3 s in all.

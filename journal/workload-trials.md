@@ -24,6 +24,26 @@ violation. Unless stated, each figure is one run on a shared 32-core host with a
 Two guesses were wrong. A longer drain was built for the fourth row, and dropped: the burst itself was the artifact. Going on to the
 report without a last publication did not fix the third, because gateways serve no latest manifest while the store is down.
 
+## A second set
+
+Eleven more workloads took the knobs to their ends: 1 to 5 machines, 1 to 30,000 items, more categories than items, time scales from 0.5
+to 8,640, no warm-up or drain, every fraction at 1, and triggers on releases. Each figure is one run on four cores of a shared host. The
+servers broke no promise. These defects were in the harness and the checker, and all but the last made a result look worse than it was.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 40 violations of S4 and P2 after `item_removal` of the whole catalog | An empty slate was always a violation | It is correct at exactly those catalog revisions that list no item |
+| `adoption_p99_s` and `rollback_p99_s` infinite in a 45 s run at real time | Without a bound, a device counted as infinite after half the run, which was less than its sync interval. Rollback ignored its own bound | At least two sync intervals, and each metric uses its own bound |
+| `recovery_s` 32 with 10% slow readers | An upload's window latency included the stall that the harness had injected | Left out, as for slates |
+| None seen; found while reading that code | A slate that arrived despite a stall, a reordering or a lost hedge did not complete its sync. The next sync counted as a retry, and after a refusal the sync could count as infinite | Only a corrupted slate leaves its sync open |
+| `recovery_s` infinite after a fault near the end | No upload started afterwards, so no block was normal | That disturbance gives no upload sample |
+| `slate_age_p99_sim_s` 174 at a time scale of 240 | The age ran from the connect, two round trips before the request | From the request: 125. The second run also had less generator lag (5 ms against 56), so this is not the change's own gain |
+| No report after the permanent loss of two machines of three | The store can never commit again, so the drain cannot publish | The second loss is listed as not exercised |
+| `feed_lift` 33 after a mass removal | The popularity baseline had no tiles left, and the feed had inserted ones | Equal numbers of tiles are compared |
+
+At a time scale of 240, 96% of tiles were then valid and 3% were empty. A first slate takes three round trips, which at that scale is a
+sixth of a mean session.
+
 ## The event path
 
 With a thousand devices in a process, every re-rank runs on cold caches, and takes twice the time of a hot loop. The profile is flat, at

@@ -98,6 +98,24 @@ def test_slate_latency_includes_refusals_and_backoff_but_not_the_access_network(
     assert metrics["retry_amplification"] == 3
 
 
+@pytest.mark.parametrize(("is_corrupted", "expected_ms"), [(False, 1000), (True, math.inf)])
+def test_slate_that_the_network_stalls_completes_its_sync_unless_corrupted(is_corrupted, expected_ms):
+    scenario = Scenario()
+    device = scenario.add_device()
+    scenario.sync(device, 1.0, 1.1, OVERLOADED)
+    scenario.sync(device, 2.0, 9.0, is_network_fault=True, is_corrupted=is_corrupted)
+    assert scenario.get_metrics()["slate_p99_ms"] == approx(expected_ms)
+
+
+def test_sync_after_a_stalled_slate_is_not_a_retry():
+    scenario = Scenario()
+    device = scenario.add_device()
+    scenario.sync(device, 1.0, 9.0, is_network_fault=True)
+    scenario.sync(device, 70.0, 70.01)
+    metrics = scenario.get_metrics()
+    assert (metrics["retry_amplification"], metrics["slate_p99_ms"]) == (1, approx(10))
+
+
 def test_sync_that_never_completes_has_infinite_latency():
     scenario = Scenario()
     scenario.sync(scenario.add_device(), 1.0, 1.01, OVERLOADED)
@@ -250,12 +268,16 @@ def test_recovery_ends_with_the_first_normal_block(disturbances, slow_seconds, e
     assert scenario.get_metrics(disturbances=disturbances)["recovery_s"] == expected
 
 
-@pytest.mark.parametrize(("later_latency", "expected"), [(None, 0), (0.1, 0), (5.0, math.inf)])
-def test_recovery_does_not_wait_for_uploads_that_never_start(later_latency, expected):
+@pytest.mark.parametrize(
+    ("later_latency", "is_stalled", "expected"),
+    [(None, False, 0), (0.1, False, 0), (5.0, False, math.inf), (5.0, True, 0)],
+)
+def test_recovery_waits_only_for_uploads_that_a_server_delays(later_latency, is_stalled, expected):
     scenario = create_traffic(lambda second: 0.01)
     latencies = {10: 0.1} | dict.fromkeys(range(30, 100) if later_latency else (), later_latency)
     for device, (second, latency) in enumerate(latencies.items()):
-        scenario.upload(device, scenario.train(device, second), second, second + latency)
+        request, is_fault = scenario.train(device, second), is_stalled and latency > 1
+        scenario.upload(device, request, second, second + latency, is_network_fault=is_fault)
     scenario.fold(110.0)
     assert scenario.get_metrics(disturbances=[Disturbance(20.0, 30.0)])["recovery_s"] == expected
 

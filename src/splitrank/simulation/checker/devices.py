@@ -15,14 +15,20 @@ class RequestTimer:
     network_fault_time: float | None = None  # Everything from here to the next attempt is excluded.
     has_server_failure: bool = False
 
-    def add_attempt(self, exchange: Exchange) -> float:
-        """Return the latency of the request, should `exchange` have completed it."""
+    def add_attempt(self, exchange: Exchange) -> float | None:
+        """Return the latency of the request, should `exchange` have completed it.
+
+        The duration of an attempt with a network fault says nothing about the server. Such an attempt gives
+        the time that earlier server failures cost, or None if there was none.
+        """
         if self.network_fault_time is not None:
             self.excluded_seconds += max(exchange.intended_time - self.network_fault_time, 0.0)
         self.network_fault_time = exchange.intended_time if exchange.is_network_fault else None
-        if not exchange.is_network_fault:
-            self.excluded_seconds += exchange.network_seconds
-            self.has_server_failure |= exchange.status != 200
+        if exchange.is_network_fault:
+            earlier_seconds = exchange.intended_time - self.start_time - self.excluded_seconds
+            return earlier_seconds if self.has_server_failure else None
+        self.excluded_seconds += exchange.network_seconds
+        self.has_server_failure |= exchange.status != 200
         return exchange.end_time - self.start_time - self.excluded_seconds
 
     def exclude_from(self, time: float) -> None:

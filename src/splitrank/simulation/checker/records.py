@@ -92,6 +92,7 @@ class Exchange(Record):
     origin: Origin = Origin.DEVICE
     request_head: bytes = b""  # Request line and headers as sent. A sample is enough.
     response_head_size: int = 0
+    is_corrupted: bool = False  # The device got other bytes than `response`. Implies `is_network_fault`.
 
 
 class Train(Record):

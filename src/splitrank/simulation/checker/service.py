@@ -47,12 +47,13 @@ class ServiceMeter:
         self.count_attempt(exchange, is_first=device.sync_timer is None)
         timer = device.sync_timer = device.sync_timer or RequestTimer(exchange.intended_time)
         latency = timer.add_attempt(exchange)
-        if is_usable and not exchange.is_network_fault:
+        if is_usable and not exchange.is_corrupted:
             device.sync_timer = None
-            # Time lost in the access network does not move the request to an earlier window.
-            self._add_slate_latency(
-                timer.start_time if timer.has_server_failure else exchange.intended_time, latency
-            )
+            if latency is not None:
+                # Time lost in the access network does not move the request to an earlier window.
+                self._add_slate_latency(
+                    timer.start_time if timer.has_server_failure else exchange.intended_time, latency
+                )
             self._get_window(exchange.end_time).slate_count += has_groups
             if self._settings.is_measured(exchange.end_time):
                 self._summary.counts.slate_count += has_groups
@@ -63,8 +64,9 @@ class ServiceMeter:
         if self._settings.is_measured(start_time):
             self._summary.slate_latencies.add(latency)
 
-    def add_acknowledgment(self, start_time: float, latency: float, server_latency: float) -> None:
-        self._get_window(start_time).upload_latencies.add(_round_up(server_latency))
+    def add_acknowledgment(self, start_time: float, latency: float, server_latency: float | None) -> None:
+        if server_latency is not None:
+            self._get_window(start_time).upload_latencies.add(_round_up(server_latency))
         if self._settings.is_measured(start_time):
             self._summary.acknowledgment_latencies.add(latency)
 

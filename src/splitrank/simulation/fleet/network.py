@@ -258,6 +258,7 @@ class SimulatedTransport(Transport):
                     is_network_fault=is_fault,
                     request_head=leg.wire_request[: -len(request.body)],
                     response_head_size=len(answer.wire) - len(answer.body) if answer else 0,
+                    is_corrupted=is_corrupt,
                 )
             )
             if leg.is_delayed_in_transit and request.path == UPLOADS_PATH:
