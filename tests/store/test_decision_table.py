@@ -106,6 +106,26 @@ CASES_WITHOUT_QUORUM = {
         [RESEED, WAIT, WAIT],
         [RESEED, WAIT, WAIT],
     ),
+    "one of two voters damaged": (
+        [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB", is_damaged=True), None],
+        [RESEED, WAIT],
+        [RESEED, WAIT],
+    ),
+    "the more recent of two voters damaged": (
+        [create_report("A", 8, voters="AB"), create_report("B", 9, voters="AB", is_damaged=True), None],
+        [WAIT, WAIT],
+        [RESEED, WAIT],
+    ),
+    "one of two voters full": (
+        [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB", has_free_space=False), None],
+        [WAIT, WAIT],
+        [RESEED, WAIT],
+    ),
+    "one empty and one damaged": (
+        [create_report("A", 9), create_report("B", 9, is_damaged=True), EMPTY],
+        [WAIT] * 3,
+        [RESEED, WAIT, WAIT],
+    ),
     "the most recent is damaged": (
         [create_report("A", 9, is_damaged=True), create_report("B", 8), create_report("C", 7)],
         [WAIT] * 3,
@@ -153,6 +173,13 @@ def test_waiting_names_the_silent_node_and_the_override():
     reason = decide_without_quorum("A", reports).reason
     assert "no answer from C" in reason
     assert OVERRIDE_COMMAND in reason
+
+
+def test_no_reseed_while_the_other_voters_could_form_a_quorum():
+    """A damaged member is retried, and may start."""
+    reports = {name: create_report(name, 9, voters="ABCD", is_damaged=name in "CD") for name in "ABCD"}
+    assert decide_without_quorum("A", {**reports, "E": None}).action is WAIT
+    assert decide_without_quorum("A", {**reports, "D": EMPTY, "E": None}).action is RESEED
 
 
 @settings(max_examples=300)

@@ -85,6 +85,11 @@ async def suspend_member(cluster, process):
         await write_value(cluster, f"filler/{index}", bytes(1 << 19))
 
 
+def damage_disk(cluster, index):
+    """Make etcd exit at every start, and leave the log readable."""
+    (cluster.get_store_directory(index) / "group-0/member/snap/db").write_bytes(b"damaged!" * 4096)
+
+
 def prepare_disk_loss(cluster, index, disk):
     return copy_disk(cluster, index) if disk == "old" else lambda: cluster.erase_disk(index)
 
@@ -192,6 +197,33 @@ async def test_last_copy_reseeds_the_group_with_writes_past_its_commit_index(tmp
         cluster.erase_disk(leader)
         cluster.start(A, B, C)
         await assert_on_every_member(cluster, "key")
+
+
+async def test_damaged_one_of_two_voters_is_rebuilt_without_the_override(tmp_path):
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        follower = A + B - await cluster.find_leader()
+        await write_value(cluster, "key")
+        await cluster.kill(follower)
+        damage_disk(cluster, follower)
+        cluster.start(follower)
+        await write_value(cluster, "other")
+        cluster.start(C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_one_empty_and_one_damaged_disk_of_three_need_the_override(cluster):
+    leader = await cluster.find_leader()
+    damaged, erased = (leader + 1) % 3, (leader + 2) % 3
+    await write_value(cluster, "key")
+    await cluster.kill(damaged, erased)
+    damage_disk(cluster, damaged)
+    cluster.erase_disk(erased)
+    cluster.start(damaged, erased)
+    await wait_for_state(cluster, erased, f"{cluster.configs[damaged].name} cannot start")
+    await override_waiting_members(cluster.configs[leader], timeout=120)
+    await assert_on_every_member(cluster, "key")
 
 
 async def test_interrupted_rebuild_does_not_let_an_old_disk_reseed_the_group(tmp_path, monkeypatch):

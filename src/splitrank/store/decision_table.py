@@ -129,7 +129,13 @@ def decide_without_quorum(
             return _wait_for_override("a majority of the members lost their disks")
         if logs[usable[0]].position < logs[ranking[0]].position:
             return _wait_for_override(f"{ranking[0]} has the most recent log but cannot start")
-        if len(usable) < quorum_size <= len(voters):
+        # Damaged voters count as lost, unless they could start after all and form a quorum without the first.
+        is_reseed_safe = (
+            len(voters) == quorum_size
+            and voter_count - len(usable) < get_quorum_size(voter_count)
+            and all(answers[key].has_free_space for key in voters)
+        )
+        if len(usable) < quorum_size <= len(voters) and not is_reseed_safe:
             return _wait_for_override(f"{', '.join(key for key in voters if key not in usable)} cannot start")
     if len(usable) < quorum_size:
         if name == usable[0]:
