@@ -43,15 +43,42 @@ Two bad disks of three is outside the promises, and waiting is the specified beh
 synchronizes the copy, and holds a disk loss until the previous victim votes again. The author of the independent
 check reviewed that change, and the three seeds then passed.
 
+### Was that explanation right?
+
+It was an inference, so I later merged the three nodes' logs with each seed's timeline, and reproduced the states.
+The disks were not kept, so which event hit which node still follows from restart times and durations.
+
+| Seed | First disk | Second disk | The store's message |
+|---|---|---|---|
+| 5 | node-2: rebuilt, then restored from an unsynchronized copy 34 s before a power loss | node-1: emptied at about the time of that power loss | node-2 cannot start |
+| 13 | node-1: the same, 37 s before | node-3: the same | node-1 cannot start |
+| 8 | node-2: `machine_loss` | node-3: a `machine_loss` that had waited 190 s for its trigger, 2 s later | a majority lost their disks |
+
+A rebuilt member's WAL starts after the snapshot that the leader sent it. Emptying that `.snap` file gives exactly
+"wal: slice bounds out of range" on etcd 3.4.23, and with a second disk erased, the same wait. The override then
+recovers with the write. So the explanation holds, and the wait was right: a damaged log may have been shortened, and
+the only other copy of a write may have been on the erased disk.
+
+Going through the table's other waits with only **one** bad disk found two more:
+
+| State | Does a safe start exist? | Decision |
+|---|---|---|
+| Two voters (the third was removed as absent); one is damaged, and its log is not ahead | Yes. Each write is on both. An *empty* disk there already led to a reseed, on less evidence | Fixed: it reseeds. The new test on real etcd waited for the override until its timeout before |
+| No leader, and the member with the most recent log cannot start | Not provably. "Damaged" only means that etcd exited twice, which two `kill -9` also cause. With an old second disk, those extra entries are acknowledged writes | Still waits |
+
+My first idea was to count every damaged voter as lost. That is wrong with four voters and two damaged: they
+are retried every 10 s, and with the third could form a quorum beside the reseeded group. The reseed now requires that
+the others cannot form one.
+
 ### What it did not find
 
 Random faults lost nothing, but the independent check, reasoning from the code, constructed two sequences with
 one old disk that did lose acknowledged writes. Each needs three or four steps in a narrow order. Hundreds of random faults
 are weak evidence about such sequences; they now have tests of their own.
 
-## Recovery after a silent loss
+## Separate machines
 
-On separate machines, uploads met their target at once, but slate p99 stayed at 90 to 220 ms, against 22 to 30 ms
-before, for 70 s in all three runs. Nothing on the server was slow: a third of the devices held a connection to
-the dead machine, each found out at its own next sync, and each then paid for a hedge and a handshake. The fix
-belongs to the device; see [hedging.md](hedging.md).
+The first run (32 faults, 265,680 acknowledged uploads, no violation) preceded the independent check's fixes. The second
+gave four clusters the same 30 faults, with the first leader on different nodes: 518,900 uploads, no violation, and no
+use of the override. It included changes 1 to 3 of [machine-loss.md](machine-loss.md), and not the reseed above.
+A power loss on all machines was made simultaneous by first cutting every link. The simulator lagged by 9 to 23 s at p99.

@@ -35,6 +35,7 @@ expose it uniformly. It was not built.
   hedged at once.
 - **Uploads waited too long.** An acknowledgment is always slower than a slate, so uploads were hedged only after 1.5 s, and upload p99
   stayed at 1.75 s for a sync interval after a machine loss. They are now hedged after 0.54 s, above the 0.3 s that group commit can take.
+  Holding small batches later moved that to 0.94 s; see [machine-loss.md](machine-loss.md).
 - **No session resumption.** The transport had it, until the server measured a resumed TLS 1.3 handshake at the cost of a full one
   (339 against 335 µs) and stopped issuing tickets.
 
@@ -51,5 +52,7 @@ a round trip before the step is late, and a response that arrives in time cancel
 |---|---|---|---|
 | Connect when late | 86, 83, 115 | not within the run, three times | 31, 37, 26 |
 | Connect early | 42, 59, 116 | 0, 0, 12 | 23, 27, 55 |
+
+Separate machines confirmed it: 0 s in 16 of 16 runs ([machine-loss.md](machine-loss.md)).
 
 On loopback, with no round trip to hide it in, the floor is still the 40 ms margin plus one new connection.
