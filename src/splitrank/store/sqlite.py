@@ -23,7 +23,7 @@ from splitrank.store.records import (
     validate_commit,
 )
 
-_POLL_INTERVAL_SECONDS = 0.02
+_POLL_INTERVAL_SECONDS = 0.1  # Each watch costs about 0.4% of a core.
 _LOCK_TIMEOUT_SECONDS = 10.0
 
 _Result = TypeVar("_Result")
