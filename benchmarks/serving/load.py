@@ -260,13 +260,16 @@ class _Session:
                     is_first_slate=kind == "first_sync",
                     due_time=due_time,
                     failure_count=schedule.failure_count,
+                    is_after_backoff=schedule.failure_count > 0 and schedule.is_backing_off,
                 )
                 fleet.count_event(f"{kind}_attempt")
+                is_reset = False
                 try:
                     status, body, gateway = await self._transport.send(request)
                 except TransportError as error:
                     fleet.count_event("connection_failure")
-                    retry_after_seconds = 0.0 if error.is_overload else None
+                    is_reset = error.is_overload
+                    retry_after_seconds = 0.0 if is_reset else None
                 else:
                     if status == 200:
                         latency = fleet.get_time() - due_time
@@ -288,6 +291,8 @@ class _Session:
                 )
                 if kind == "upload" and schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT:
                     return b"", request.gateways[0]  # As in the SDK, the next attempt follows the next sync.
+                if is_reset and not request.is_first_slate:
+                    schedule.postpone_retry()
                 backoff_seconds = schedule.due_time - fleet.clock.get_monotonic_time()
                 await asyncio.sleep(_IGNORED_BACKOFF_SECONDS if self._ignores_backoff else backoff_seconds)
         finally:

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import socket
 import ssl
 
@@ -112,11 +113,31 @@ async def test_requests_share_one_connection_and_have_constant_headers(start_ser
 
 async def test_untrusted_certificate_gets_no_request(start_server, secret_files):
     server = await start_server(create_gateway_tls_context(secret_files))
-    with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"):
+    with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED") as raised:
         await Transport(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), config=NO_HEDGING).send(
             create_request(server.address)
         )
-    assert server.requests == []
+    assert server.requests == [] and not raised.value.is_overload
+
+
+async def test_reset_of_one_handshake_ends_the_other_attempts_at_that_gateway(unserved_socket):
+    unserved_socket.listen()
+    unserved_socket.setblocking(False)
+    connect_count = 0
+
+    class CountedConnection(Connection):
+        async def connect(self):
+            nonlocal connect_count
+            connect_count += 1
+            await super().connect()
+
+    transport = Transport(config=HEDGING, create_connection=CountedConnection)
+    sending = asyncio.create_task(transport.send(create_request(get_address(unserved_socket, "https"))))
+    await wait_until(lambda: connect_count >= 2)
+    (await asyncio.get_running_loop().sock_accept(unserved_socket))[0].close()
+    with pytest.raises(TransportError, match="closed the connection") as raised:
+        await sending
+    assert raised.value.is_overload
 
 
 async def test_first_slate_uses_its_own_port_and_honours_connection_close(start_server):
@@ -164,6 +185,27 @@ async def test_overloaded_network_gets_at_most_one_extra_connect(is_after_backof
     with pytest.raises(TransportError):
         await Transport(config=config, create_connection=DroppedConnection).send(request)
     assert len(endpoints) <= expected_count
+
+
+@pytest.mark.parametrize(
+    ("dropped_connects", "is_overload"), [({0, 1, 2}, False), (set(), False), ({1, 2}, True)]
+)
+async def test_timeout_is_overload_only_if_some_connects_are_admitted_and_some_dropped(
+    dropped_connects, is_overload
+):
+    connect_indexes = itertools.count()
+
+    class ScriptedConnection(Connection):
+        async def connect(self):
+            if next(connect_indexes) in dropped_connects:
+                await asyncio.Future()
+            self.is_open = True
+
+    config = TransportConfig(timeout_seconds=0.5, hedge_margin_seconds=0.001, slow_hedge_seconds=120)
+    transport = Transport(config=config, create_connection=ScriptedConnection)
+    with pytest.raises(TransportError, match="no response") as raised:
+        await transport.send(create_request(GatewayAddress("https://127.0.0.1:1", "https://127.0.0.1:1")))
+    assert raised.value.is_overload == is_overload
 
 
 async def test_paused_gateway_is_hedged_during_the_handshake(start_server, secret_files, unserved_socket):

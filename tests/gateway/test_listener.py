@@ -15,8 +15,10 @@ def queue_connections():
     """Return a listener with CONNECTION_COUNT queued connections, each of which has sent its index."""
     with contextlib.ExitStack() as stack:
 
-        def queue(*, is_first_slate):
-            listener = Listener("127.0.0.1", 0, is_first_slate=is_first_slate)
+        def queue(*, is_first_slate, max_burst_seconds=0.25):
+            listener = Listener(
+                "127.0.0.1", 0, is_first_slate=is_first_slate, max_burst_seconds=max_burst_seconds
+            )
             address = stack.enter_context(listener.socket).getsockname()
             clients = [
                 stack.enter_context(socket.create_connection(address)) for _ in range(CONNECTION_COUNT)
@@ -55,10 +57,13 @@ def test_first_slate_port_gets_the_larger_share_and_sheds_nothing_that_fits(queu
     assert accept_indexes(listener) == list(range(64, CONNECTION_COUNT))
 
 
-def test_late_connections_are_served_when_no_newer_one_waits(queue_connections):
-    listener, _ = queue_connections(is_first_slate=True)
-    time.sleep(1.1)
-    assert accept_indexes(listener) == list(range(CONNECTION_COUNT - 64, CONNECTION_COUNT))
+def test_burst_is_served_in_order_however_late(queue_connections):
+    listener, _ = queue_connections(is_first_slate=False, max_burst_seconds=120)
+    indexes = accept_indexes(listener)
+    time.sleep(0.3)
+    while batch := accept_indexes(listener):
+        indexes += batch
+    assert indexes == list(range(CONNECTION_COUNT))
 
 
 def count_queued_connections(listener):
@@ -77,7 +82,8 @@ def count_queued_connections(listener):
 
 def test_kernel_drops_a_flood_until_it_has_ended(queue_connections):
     listener, _ = queue_connections(is_first_slate=False)
-    time.sleep(1.1)
+    accept_indexes(listener)
+    time.sleep(0.3)
     accept_indexes(listener)
     assert count_queued_connections(listener) < CONNECTION_COUNT / 2
     while accept_indexes(listener):

@@ -244,6 +244,8 @@ class ProtocolClient:
         if self.is_in_flight(request):
             self._log_error(cause)
             self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
+            if is_overload and not request.is_first_slate:
+                (self._syncs if request.path == SYNC_PATH else self._uploads).postpone_retry()
             self.on_change()
 
     def _get_sync_due_time(self) -> float:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
+import struct
 from typing import NamedTuple, cast
 
 import httptools
@@ -12,6 +14,7 @@ from splitrank.protocol.messages import CONTENT_TYPE, MAX_RESPONSE_BYTES
 
 _MAX_HEADER_BYTES = 16384
 _TLS_RECORD_BYTES = 16384
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 class HttpResponse(NamedTuple):
@@ -112,7 +115,11 @@ class Connection(asyncio.Protocol):
         return parser.response
 
     def close(self) -> None:
-        if self._transport is not None:
+        if self._transport is not None and not self._transport.is_closing():
+            if self.tls is not None and self.tls.version() is None:
+                # Otherwise the kernel keeps retransmitting the ClientHello to an overloaded gateway.
+                raw_socket = self._transport.get_extra_info("socket")
+                raw_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self._transport.abort()
         self.is_open = False
 

@@ -12,6 +12,7 @@ MAX_SYNC_INTERVAL_SECONDS = 3600.0
 
 _FIRST_BACKOFF_SECONDS = 1.0
 _MAX_RETRY_AFTER_SECONDS = 3600.0
+_POSTPONEMENT_RANGE_SECONDS = (10.0, 110.0)  # Device time, around the default sync interval.
 
 
 class Schedule:
@@ -62,6 +63,14 @@ class Schedule:
                 min(retry_after_seconds or 0.0, _MAX_RETRY_AFTER_SECONDS) * self._random.uniform(1.0, 1.5),
             )
         self.due_time = self._clock.get_monotonic_time() + delay_seconds * self._clock.time_scale
+
+    def postpone_retry(self) -> None:
+        """After `record_failure` for a sustained overload, wait about a sync interval.
+
+        A refused device then asks no more often than a served one. See journal/overload.md.
+        """
+        delay_seconds = self._random.uniform(*_POSTPONEMENT_RANGE_SECONDS)
+        self.due_time = max(self.due_time, self._clock.get_monotonic_time() + delay_seconds)
 
     def shorten_backoff(self) -> None:
         """Retry within a second. The jitter spreads out devices that leave a tunnel together."""

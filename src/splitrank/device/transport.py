@@ -17,6 +17,7 @@ from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
 _MAX_ATTEMPT_COUNT = 3
 _ROUND_TRIP_FACTOR = 1.2
+_SYN_RETRANSMISSION_SECONDS = 0.99
 _MAX_CONNECT_LEAD_FRACTION = 0.8  # Of the time by which a step may exceed the round trip.
 
 
@@ -25,7 +26,7 @@ class TransportError(SplitRankError):
 
     def __init__(self, message: str, *, is_overload: bool = False) -> None:
         super().__init__(message)
-        self.is_overload = is_overload  # A gateway's admission control closed the connection before TLS.
+        self.is_overload = is_overload  # A gateway's admission control refused the connection before TLS.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -50,6 +51,7 @@ class _Attempt:
     gateway: GatewayAddress
     connection: Connection
     stage: _Stage
+    start_time: float
     is_late: bool = False
 
     def is_waiting_in(self, stage: _Stage) -> bool:
@@ -95,7 +97,8 @@ class Transport:
             async with asyncio.timeout(self.config.timeout_seconds):
                 return await race.result
         except TimeoutError:
-            raise TransportError(f"no response within {self.config.timeout_seconds} s") from None
+            message = f"no response within {self.config.timeout_seconds} s"
+            raise TransportError(message, is_overload=race.has_seen_overload()) from None
         finally:
             race.cancel()
             if request.path == SYNC_PATH:
@@ -155,6 +158,8 @@ class _Race:
         self._attempt_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._is_connect_hedged = False
+        self._was_reset = False  # A gateway closed a connection during the handshake.
+        self._was_syn_lost = False
         self.is_hedged = False  # A handshake or response was hedged at once.
         self.is_on_time = False  # The attempt that ended the race had no late step.
         self.result: asyncio.Future[Response] = self._loop.create_future()
@@ -165,6 +170,16 @@ class _Race:
             self._timer.cancel()
         for attempt in list(self._tasks):
             self._cancel_attempt(attempt)
+
+    def has_seen_overload(self) -> bool:
+        """Return whether a gateway reset a handshake, or acts as if its accept queue overflows.
+
+        Such a queue drops some SYNs, and leaves the connections that it admits unanswered. A dead machine or
+        network admits none, and a paused process drops none.
+        """
+        stages = {attempt.stage for attempt in self._tasks}
+        was_syn_lost = self._was_syn_lost or _Stage.CONNECTING in stages
+        return self._was_reset or (was_syn_lost and max(stages, default=None) is _Stage.HANDSHAKING)
 
     def _cancel_attempt(self, attempt: _Attempt) -> None:
         self._tasks.pop(attempt).cancel()
@@ -179,11 +194,13 @@ class _Race:
         self._attempt_count += 1
         connection = self._transport.acquire_connection(self._request, gateway)
         stage = _Stage.SENT if connection.is_open else _Stage.CONNECTING
-        attempt = _Attempt(gateway=gateway, connection=connection, stage=stage)
+        attempt = _Attempt(gateway=gateway, connection=connection, stage=stage, start_time=self._loop.time())
         self._tasks[attempt] = self._loop.create_task(self._run_attempt(attempt))
         self._restart_timer(attempt)
 
     def _enter_stage(self, attempt: _Attempt, stage: _Stage) -> None:
+        if attempt.stage is _Stage.CONNECTING:
+            self._was_syn_lost |= self._loop.time() - attempt.start_time > _SYN_RETRANSMISSION_SECONDS
         attempt.stage = stage
         for other in [other for other in self._tasks if other.stage < stage]:
             self._cancel_attempt(other)
@@ -251,6 +268,11 @@ class _Race:
     def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
         if self.result.done():
             return
+        if attempt.stage is _Stage.HANDSHAKING and isinstance(error, ConnectionError):
+            self._was_reset = True
+            for other in [other for other in self._tasks if other.gateway == attempt.gateway]:
+                if other.stage < _Stage.SENT:
+                    self._cancel_attempt(other)
         if not isinstance(error, OSError | UnicodeError):  # UnicodeError: an invalid host name.
             self.result.set_exception(error)
         elif attempt.stage is _Stage.CONNECTING and self._has_untried_gateway():
@@ -258,6 +280,4 @@ class _Race:
         elif not self._tasks:
             self.is_on_time = not attempt.is_late
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
-            self.result.set_exception(
-                TransportError(message, is_overload=attempt.stage is _Stage.HANDSHAKING)
-            )
+            self.result.set_exception(TransportError(message, is_overload=self._was_reset))

@@ -1,7 +1,7 @@
 """A listening port with admission control before TLS. Measurements are in journal/overload.md."""
 
+import math
 import socket
-import struct
 import sys
 import time
 from collections import deque
@@ -10,30 +10,33 @@ from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import get_queue_delay
 
-_BACKLOG = 4096
+_MAX_BACKLOG = 4096
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole slate, and bounds the kernel memory of a slow reader.
-_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_MAX_QUEUE_DELAY_SECONDS = 1.0
 _OVERLOAD_QUEUE_DELAY_SECONDS = 0.024  # A device hedges after 40 ms.
-_MAX_BACKLOG_SECONDS = 0.25
 _MAX_SHED_BATCH = 512
-_SHORT_BACKLOG_SECONDS = 1.0
+_MAX_RESETS_PER_HANDSHAKE = 0.5
+_WINDOW_SECONDS = 0.05
+_OVERLOAD_END_SECONDS = 1.0  # This long without a reset ends an overload.
 
 
 def shed_connection(client_socket: socket.socket) -> None:
-    """Reset the connection, which tells the device to back off, and leaves no state in the kernel."""
+    """Close with the first bytes unread. That resets the connection, and leaves no state in the kernel."""
     metrics.CONNECTION_EVENTS.counts["shed"] += 1
-    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
     client_socket.close()
 
 
 class Listener:
-    """Shares its port with the other workers of the node."""
+    """Shares its port with the other workers of the node.
 
-    def __init__(self, host: str, port: int, *, is_first_slate: bool) -> None:
+    A queue that has not been empty for `max_burst_seconds` is overload; until then it is served in order.
+    """
+
+    def __init__(self, host: str, port: int, *, is_first_slate: bool, max_burst_seconds: float) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            self.socket = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
+            self.socket = socket.create_server(
+                (host, port), family=family, backlog=_MAX_BACKLOG, reuse_port=True
+            )
         except OSError as error:
             raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
         self.socket.setblocking(False)
@@ -46,50 +49,62 @@ class Listener:
         self.is_first_slate = is_first_slate
         # Under overload, the two ports share the capacity for handshakes in this ratio.
         self._batch_size = 64 if is_first_slate else 8
-        self._backlog_start_time: float | None = None
-        self._last_flood_time: float | None = None
+        self._max_burst_seconds = max_burst_seconds
+        self._queue_start_time = math.inf  # Since when the queue has not been empty.
+        self._last_shed_time = -math.inf
+        self._backlog = _MAX_BACKLOG
+        self._window_start_time = time.monotonic()
+        self._served_count = self._shed_count = 0
 
     def accept_sockets(self) -> deque[socket.socket]:
-        """Return the next batch of connections, after resetting those that have waited too long.
+        """Return the next batch of connections. Under overload, first reset those that are late.
 
-        A queue that has not emptied for _MAX_BACKLOG_SECONDS is overload. With a long queue, every device
-        would wait long enough to hedge, and so double the load; so the limit on waiting becomes short. A
-        connection is reset only to make room for a newer one, so a full batch is served however late.
+        With a long queue, every device would wait long enough to hedge, and so double the load. A connection
+        is reset only to make room for a newer one, so a full batch is served however late.
         """
         now = time.monotonic()
-        backlog_start_time = self._backlog_start_time or now
-        is_overloaded = now - backlog_start_time > _MAX_BACKLOG_SECONDS
-        max_queue_delay = _OVERLOAD_QUEUE_DELAY_SECONDS if is_overloaded else _MAX_QUEUE_DELAY_SECONDS
+        was_shedding = now - self._last_shed_time < _OVERLOAD_END_SECONDS
         batch: deque[socket.socket] = deque()
-        shed_count = 0
-        while shed_count < _MAX_SHED_BATCH:
-            if len(batch) == self._batch_size and get_queue_delay(batch[0]) <= max_queue_delay:
-                break
-            try:
-                batch.append(self.socket.accept()[0])
-            except OSError:  # The queue is empty, or the peer has already reset the connection.
-                break
-            if len(batch) > self._batch_size:
-                shed_connection(batch.popleft())
-                shed_count += 1
-        self._backlog_start_time = backlog_start_time if len(batch) == self._batch_size else None
-        self._adjust_backlog(
-            now, is_flooded=shed_count > self._batch_size, is_full=len(batch) == self._batch_size
-        )
+        is_full, shed_count = self._fill_batch(batch, self._batch_size), 0
+        if was_shedding or now - self._queue_start_time > self._max_burst_seconds:
+            while (
+                is_full
+                and shed_count < _MAX_SHED_BATCH
+                and get_queue_delay(batch[0]) > _OVERLOAD_QUEUE_DELAY_SECONDS
+            ):
+                is_full = self._fill_batch(batch, 2 * self._batch_size)
+                while len(batch) > self._batch_size:
+                    shed_connection(batch.popleft())
+                    shed_count += 1
+        self._queue_start_time = min(self._queue_start_time, now) if is_full else math.inf
+        if shed_count:
+            self._last_shed_time = now
+        self._served_count += len(batch)
+        self._shed_count += shed_count
+        if now - self._window_start_time >= _WINDOW_SECONDS:
+            self._adjust_backlog(is_shedding=was_shedding or shed_count > 0)
+            self._window_start_time, self._served_count, self._shed_count = now, 0, 0
         return batch
 
-    def _adjust_backlog(self, now: float, *, is_flooded: bool, is_full: bool) -> None:
-        """While resets outnumber handshakes, shorten the kernel's queue, so that it drops the excess SYNs.
+    def _fill_batch(self, batch: deque[socket.socket], size: int) -> bool:
+        try:
+            while len(batch) < size:
+                batch.append(self.socket.accept()[0])
+        except OSError:  # The queue is empty, or the peer has already reset the connection.
+            return False
+        return True
 
-        A reset costs a tenth of a handshake, and a device that ignores backoff returns at once. A dropped SYN
-        costs this process nothing, and the device's TCP waits a second before it retries.
+    def _adjust_backlog(self, *, is_shedding: bool) -> None:
+        """Size the kernel's queue so that it drops the SYNs beyond _MAX_RESETS_PER_HANDSHAKE.
+
+        A reset costs a twentieth of a handshake, and sends the device away. A dropped SYN costs this process
+        nothing, but the device keeps trying. The queue's throughput is proportional to its length.
         """
-        if self._last_flood_time is None:
-            if is_flooded:
-                self._last_flood_time = now
-                self.socket.listen(3 * self._batch_size)
-        elif is_full:
-            self._last_flood_time = now
-        elif now - self._last_flood_time > _SHORT_BACKLOG_SECONDS:
-            self._last_flood_time = None
-            self.socket.listen(_BACKLOG)
+        backlog, total_count = _MAX_BACKLOG, self._served_count + self._shed_count
+        if is_shedding and total_count:
+            factor = (1 + _MAX_RESETS_PER_HANDSHAKE) * self._served_count / total_count
+            length = min(self._backlog, total_count) if factor < 1 else self._backlog
+            backlog = min(max(int(length * factor), 2 * self._batch_size), _MAX_BACKLOG)
+        if backlog != self._backlog:
+            self._backlog = backlog
+            self.socket.listen(backlog)

@@ -6,6 +6,7 @@ waited. So there is no queue in the process to bound. Measurements are in journa
 
 import asyncio
 import contextlib
+import math
 import selectors
 import socket
 import time
@@ -23,6 +24,7 @@ from splitrank.gateway.tls import TlsTerminator
 _READS_PER_SAMPLE = 16
 _PRIORITY_INTERVAL_SECONDS = 0.02
 _SWEEP_INTERVAL_SECONDS = 1.0
+_IDLE_SWEEPS_PER_TIMEOUT = 15  # Each reads every connection.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -33,6 +35,10 @@ class ServerLimits:
     transfer_timeout_seconds: float = 15.0
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = 5.0
+    # How long an accept queue may stand before connections are reset. A reset on the main port postpones a
+    # sync by about a minute, which a burst that drains within seconds does not justify.
+    max_burst_seconds: float = 3.0
+    max_first_slate_burst_seconds: float = 0.25
 
 
 class HttpServer:
@@ -59,12 +65,19 @@ class HttpServer:
         self._priority_selector = selectors.DefaultSelector()
         self._priority_connections: set[Connection] = set()
         self._last_priority_time = 0.0
+        self._next_idle_sweep_time = 0.0
         self._reads_until_sample = 1
         self._is_backlog_expiring = False
 
     def listen(self, host: str, port: int, *, is_first_slate: bool) -> int:
         """Start accepting connections, and return the bound port."""
-        listener = Listener(host, port, is_first_slate=is_first_slate)
+        limits = self._limits
+        max_burst_seconds = (
+            limits.max_first_slate_burst_seconds if is_first_slate else limits.max_burst_seconds
+        )
+        if not self.tls:
+            max_burst_seconds = math.inf  # A reset would save no handshake, and break a load balancer's pool.
+        listener = Listener(host, port, is_first_slate=is_first_slate, max_burst_seconds=max_burst_seconds)
         self._listeners.append(listener)
         accept_connections = partial(self._accept_connections, listener)
         self.loop.add_reader(listener.socket.fileno(), accept_connections)
@@ -161,9 +174,11 @@ class HttpServer:
 
     def _close_overdue_connections(self) -> None:
         now = self.coarse_time = self.loop.time()
-        idle_threshold = now - self._limits.idle_timeout_seconds
         overdue = {connection for connection, deadline in self.transfer_deadlines.items() if deadline < now}
-        overdue.update([each for each in self.connections if each.last_response_time < idle_threshold])
+        if now >= self._next_idle_sweep_time:
+            self._next_idle_sweep_time = now + self._limits.idle_timeout_seconds / _IDLE_SWEEPS_PER_TIMEOUT
+            idle_threshold = now - self._limits.idle_timeout_seconds
+            overdue.update([each for each in self.connections if each.last_response_time < idle_threshold])
         for connection in overdue:
             self._close_connection(connection, "timed_out")
 
