@@ -1,28 +1,37 @@
 """The list of gateways that a sync response carries."""
 
+import hashlib
 import math
 from collections.abc import Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import GatewayAddress
 
 MAX_LISTED_GATEWAYS = 4
 _BUCKET_COUNT = 4096
 
 
-def _assign_buckets(nodes: Sequence[NodeAddress]) -> list[NodeAddress]:
-    """Return the home node of each bucket: round-robin, until a node has its weight's share."""
+def _assign_buckets(nodes: Sequence[NodeAddress]) -> list[int]:
+    """Return the index of each bucket's home node: round-robin, until a node has its weight's share."""
     total_weight = sum(node.weight for node in nodes)
-    quotas = {node: _BUCKET_COUNT * node.weight / total_weight for node in nodes}
-    round_count = math.ceil(max(quotas.values()))
-    return [node for index in range(round_count) for node, quota in quotas.items() if index < quota]
+    quotas = [_BUCKET_COUNT * node.weight / total_weight for node in nodes]
+    rounds = range(math.ceil(max(quotas)))
+    return [index for count in rounds for index, quota in enumerate(quotas) if count < quota][:_BUCKET_COUNT]
 
 
-def _compute_rank(bucket: int, node: NodeAddress) -> float:
-    """Return an exponential variate of rate `node.weight`: the lowest wins in proportion to its weight."""
-    uniform = int.from_bytes(compute_digest(f"{bucket}/{node.name}".encode())[:6]) / 2**48
-    return -math.log1p(-uniform) / node.weight
+def _rank_nodes(nodes: Sequence[NodeAddress]) -> NDArray[np.uint16]:
+    """Return each bucket's node indexes in order of preference, starting with its home node.
+
+    The others are sorted by exponential variates, of which the lowest wins in proportion to `weight`.
+    """
+    streams = b"".join(hashlib.shake_128(node.name.encode()).digest(4 * _BUCKET_COUNT) for node in nodes)
+    uniforms = np.frombuffer(streams, "<u4").reshape(len(nodes), _BUCKET_COUNT).T / 2**32
+    variates = -np.log1p(-uniforms) / [node.weight for node in nodes]
+    variates[np.arange(_BUCKET_COUNT), _assign_buckets(nodes)] = -1
+    return np.argsort(variates, kind="stable").astype(np.uint16)
 
 
 class GatewayDirectory:
@@ -35,14 +44,17 @@ class GatewayDirectory:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
+        self._addresses = config.list_gateway_addresses()
+        self._own_index = config.nodes.index(config.address)
+        self._rankings = _rank_nodes(config.nodes)
         self._live_nodes: tuple[NodeAddress, ...] = (config.address,)
-        self._home_nodes = _assign_buckets(config.nodes)
+        self._live_indexes = {self._own_index}
         self._lists: dict[int, tuple[GatewayAddress, ...]] = {}
-        self._addresses = {node.name: config.get_gateway_address(node) for node in config.nodes}
 
     def set_live_nodes(self, live_nodes: tuple[NodeAddress, ...]) -> None:
         if live_nodes != self._live_nodes:
             self._live_nodes = live_nodes
+            self._live_indexes = set(map(self._config.nodes.index, live_nodes))
             self._lists = {}
 
     def list_gateways(self, device_id: bytes) -> tuple[GatewayAddress, ...]:
@@ -55,9 +67,8 @@ class GatewayDirectory:
     def _order_gateways(self, bucket: int) -> tuple[GatewayAddress, ...]:
         if url := self._config.gateway.load_balancer_url:
             return (GatewayAddress(url, url),)
-        home_node, own_node = self._home_nodes[bucket], self._config.address
-        nodes = sorted(self._live_nodes, key=lambda node: (node != home_node, _compute_rank(bucket, node)))
-        listed_nodes = nodes[:MAX_LISTED_GATEWAYS]
-        if own_node in nodes[MAX_LISTED_GATEWAYS:]:
-            listed_nodes.append(own_node)
-        return tuple(self._addresses[node.name] for node in listed_nodes)
+        indexes = [index for index in self._rankings[bucket].tolist() if index in self._live_indexes]
+        listed_indexes = indexes[:MAX_LISTED_GATEWAYS]
+        if self._own_index in indexes[MAX_LISTED_GATEWAYS:]:
+            listed_indexes.append(self._own_index)
+        return tuple(self._addresses[index] for index in listed_indexes)
