@@ -21,7 +21,7 @@ from splitrank.device.client import MAX_BACKGROUND_FAILURE_COUNT
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request
 from splitrank.device.gateways import GatewayList
-from splitrank.device.schedule import SYNC_JITTER_FRACTION, Schedule
+from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, SYNC_JITTER_FRACTION, Schedule
 from splitrank.device.transport import Transport, TransportError, create_tls_context
 from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
 from splitrank.protocol.messages import (
@@ -263,13 +263,13 @@ class _Session:
                     is_after_backoff=schedule.failure_count > 0 and schedule.is_backing_off,
                 )
                 fleet.count_event(f"{kind}_attempt")
-                is_reset = False
+                is_overload = False
                 try:
                     status, body, gateway = await self._transport.send(request)
                 except TransportError as error:
                     fleet.count_event("connection_failure")
-                    is_reset = error.is_overload
-                    retry_after_seconds = 0.0 if is_reset else None
+                    is_overload = error.is_overload
+                    retry_after_seconds = 0.0 if is_overload else None
                 else:
                     if status == 200:
                         latency = fleet.get_time() - due_time
@@ -289,10 +289,11 @@ class _Session:
                 schedule.record_failure(
                     max_backoff_seconds=_MAX_BACKOFF_SECONDS, retry_after_seconds=retry_after_seconds
                 )
-                if kind == "upload" and schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT:
+                is_exhausted = schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT
+                if kind == "upload" and (is_overload or is_exhausted):
                     return b"", request.gateways[0]  # As in the SDK, the next attempt follows the next sync.
-                if is_reset and not request.is_first_slate:
-                    schedule.postpone_retry()
+                if is_overload and kind == "sync":
+                    schedule.postpone_request(MAX_SYNC_POSTPONEMENT_SECONDS)
                 backoff_seconds = schedule.due_time - fleet.clock.get_monotonic_time()
                 await asyncio.sleep(_IGNORED_BACKOFF_SECONDS if self._ignores_backoff else backoff_seconds)
         finally:

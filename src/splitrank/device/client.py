@@ -14,7 +14,7 @@ from splitrank.device.gateways import GatewayList
 from splitrank.device.observer import Observer
 from splitrank.device.pool import decode_sync_response
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, check_format, read_record
-from splitrank.device.schedule import Schedule
+from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, MAX_UPLOAD_POSTPONEMENT_SECONDS, Schedule
 from splitrank.device.storage import Changes, Storage, StorageError
 from splitrank.device.uploader import Trainer, Uploader
 from splitrank.device.uploads import PendingReceipt
@@ -104,6 +104,7 @@ class ProtocolClient:
         )
         self._syncs = Schedule(options.clock, options.random_source)
         self._uploads = Schedule(options.clock, options.random_source)
+        self._overload_hold = Schedule(options.clock, options.random_source)  # Of uploads; a sync ends it.
         self.quiet_until = -math.inf  # Until this time, the device causes no packet.
         self._is_sync_requested = False
         self._may_upload = False
@@ -152,6 +153,7 @@ class ProtocolClient:
         """The network is back: cut any backoff short."""
         self._syncs.shorten_backoff()
         self._uploads.shorten_backoff()
+        self._overload_hold.shorten_backoff()
         self.on_change()
 
     def set_uploads_paused(self, is_paused: bool) -> None:
@@ -240,12 +242,15 @@ class ProtocolClient:
     def handle_failure(
         self, request: Request, *, is_overload: bool = False, cause: str = "no response"
     ) -> None:
-        """No response arrived. With `is_overload`, even the first retry waits."""
+        """No response arrived. With `is_overload`, the retry and any upload are postponed."""
         if self.is_in_flight(request):
             self._log_error(cause)
             self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
-            if is_overload and not request.is_first_slate:
-                (self._syncs if request.path == SYNC_PATH else self._uploads).postpone_retry()
+            if is_overload:
+                # Before TLS a gateway cannot tell an upload from a sync, so the device sheds uploads first.
+                self._overload_hold.postpone_request(MAX_UPLOAD_POSTPONEMENT_SECONDS)
+                if request.path == SYNC_PATH and not request.is_first_slate:
+                    self._syncs.postpone_request(MAX_SYNC_POSTPONEMENT_SECONDS)
             self.on_change()
 
     def _get_sync_due_time(self) -> float:
@@ -257,11 +262,12 @@ class ProtocolClient:
         is_allowed = self._may_upload and self.has_consent and self.cache.is_training_enabled
         if (
             self._uploads.in_flight
+            or (self._syncs.in_flight and not self.is_in_session)  # It may yet find an overload.
             or self._is_upload_paused
             or not (is_allowed and self.uploader.queue.queued)
         ):
             return math.inf
-        return max(self._uploads.due_time, self.quiet_until)
+        return max(self._uploads.due_time, self._overload_hold.due_time, self.quiet_until)
 
     def _get_quiet_period_end(self) -> float:
         return self.clock.get_monotonic_time() + QUIET_PERIOD_SECONDS * self.clock.time_scale
@@ -282,10 +288,12 @@ class ProtocolClient:
         self.uploader.apply_sync(self._sent_receipts, message.outcomes, message.server_time, changes)
         self.cache = cache
         self.gateways.set_listed(message.gateways, response.gateway)
+        if self._get_upload_due_time() > upload_time:  # This sync may be what releases an upload.
+            self._uploads.due_time = max(self._uploads.due_time, upload_time)
         self._syncs.record_success(message.next_sync_ms / 1000)
         self._is_sync_requested = False
+        self._overload_hold.record_success(None)
         if not self._may_upload:
-            self._uploads.due_time = max(self._uploads.due_time, upload_time)
             self._open_upload_window()
         self.on_install(cache)
         self._observer.on_install(cache)

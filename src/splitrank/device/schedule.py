@@ -9,10 +9,13 @@ from splitrank.device.exchange import Request
 SYNC_JITTER_FRACTION = 0.25
 MIN_SYNC_INTERVAL_SECONDS = 1.0
 MAX_SYNC_INTERVAL_SECONDS = 3600.0
+# On average a refused device asks no more often than a served one. See journal/overload.md.
+MAX_SYNC_POSTPONEMENT_SECONDS = 110.0
+MAX_UPLOAD_POSTPONEMENT_SECONDS = 600.0
 
 _FIRST_BACKOFF_SECONDS = 1.0
 _MAX_RETRY_AFTER_SECONDS = 3600.0
-_POSTPONEMENT_RANGE_SECONDS = (10.0, 110.0)  # Device time, around the default sync interval.
+_MIN_POSTPONEMENT_SECONDS = 10.0
 
 
 class Schedule:
@@ -64,13 +67,11 @@ class Schedule:
             )
         self.due_time = self._clock.get_monotonic_time() + delay_seconds * self._clock.time_scale
 
-    def postpone_retry(self) -> None:
-        """After `record_failure` for a sustained overload, wait about a sync interval.
-
-        A refused device then asks no more often than a served one. See journal/overload.md.
-        """
-        delay_seconds = self._random.uniform(*_POSTPONEMENT_RANGE_SECONDS)
+    def postpone_request(self, max_delay_seconds: float) -> None:
+        """Wait for up to `max_delay_seconds` of device time, because the gateways are overloaded."""
+        delay_seconds = self._random.uniform(_MIN_POSTPONEMENT_SECONDS, max_delay_seconds)
         self.due_time = max(self.due_time, self._clock.get_monotonic_time() + delay_seconds)
+        self.failure_count = max(self.failure_count, 1)
 
     def shorten_backoff(self) -> None:
         """Retry within a second. The jitter spreads out devices that leave a tunnel together."""

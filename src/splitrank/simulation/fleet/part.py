@@ -33,6 +33,7 @@ from splitrank.simulation.sampling import derive_uniform
 
 DRAIN_STOP_FRACTION = 0.3  # Sessions end, and withheld uploads leave, over this share of the drain.
 DRAIN_TRAFFIC_FRACTION = 0.7  # Devices then have until this point to finish their uploads.
+_DRAIN_RECONNECT_SECONDS = 5.0  # The drain may itself be an overload, which postpones uploads.
 _INITIAL_CACHE_COUNT = 4
 _COLLECTION_INTERVAL_SECONDS = 0.05
 _MIN_COLLECTED_GROWTH_BYTES = 2 << 30
@@ -130,8 +131,14 @@ class FleetPart:
                 context.call_at(start_time + offset, installation.begin_drain)
         await asyncio.sleep(start_time + DRAIN_STOP_FRACTION * drain_seconds - time.time() + 0.01)
         deadline = start_time + DRAIN_TRAFFIC_FRACTION * drain_seconds
+        reconnect_time = time.time() + _DRAIN_RECONNECT_SECONDS
         while context.tasks and time.time() < deadline:
             await asyncio.sleep(0.1)
+            if time.time() > reconnect_time:
+                reconnect_time += _DRAIN_RECONNECT_SECONDS
+                for installation in installations:
+                    if installation.app is not None:
+                        installation.begin_drain()
         for installation in installations:
             installation.shut_down()
         for task in context.tasks:
