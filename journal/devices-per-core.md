@@ -39,6 +39,36 @@ do not expect it to raise capacity, and it adds latency to every request. Neithe
 to ship. The untried lever is an open-file limit that allows one worker a core; it was fixed at 20,000 on every
 machine available.
 
+### A second look at cold caches
+
+The handler of a sync takes 16 µs in a hot loop: 6 to select the groups, 4 for the rest of the response, 2 for the token.
+At 47,000 devices a core the average event took 540 µs on a slow day. So fewer instructions would gain little, and the
+candidates were those that touch less memory or wake less often. Cores varied by 2x, so the variants ran **at the same
+time on one core**, each as its own node with 10,000 TLS devices, and were compared by CPU time. One run each.
+
+| Variant | Gateway, % of a core | Reference on that core | Slate p50 | Kept |
+|---|--:|--:|--:|---|
+| A selector of our own inside the event loop, polled at once | 20.4 | 17.6 | 4 ms | no |
+| The same, polled every 10 ms | 17.2 | 18.4 | 10 ms | no |
+| The same, every 20 ms | 14.9 | 17.6 | 18 ms | no |
+| Python 3.13 with profile-guided optimization and OpenSSL 3.6 | 16.9 | 17.2 | | no gain |
+| The heap on transparent huge pages | 16.4 | 17.2 | | yes |
+
+A worker sees three events in 10 ms, of different kinds, so a batch shares little. 20 ms saves 15%, and spends half of
+the devices' hedging margin on every step.
+
+The same method for a handshake and one exchange in memory, with 6,000 live sessions, against 811 µs:
+
+| Variant | µs | Kept |
+|---|--:|---|
+| AES-128 with SHA-256 instead of AES-256 with SHA-384 | 807 | no |
+| A larger `malloc` thread cache | 818 | no |
+| That, and huge pages | **733** | huge pages only |
+| Python 3.13 and OpenSSL 3.6 | 858, and 38% more memory | |
+
+Two fixed costs also went. Each idle process of a single node spent 3.5% of a core polling SQLite every 20 ms, now 100 ms.
+The scan for idle connections, 1.5% of a worker's samples, runs every 10 s instead of every second.
+
 ## Virtual machines
 
 On three 2-core cloud machines whose traffic passes through a user-space tunnel, 12,000 devices a core were 70%

@@ -46,12 +46,63 @@ reads that return bytes count as samples.
    device's TCP then waits a second. By itself, in one run: goodput **73%**, first-slate p99 from 252 to 148 ms. On
    loopback the client's core pays for a dropped SYN, which flatters it slightly.
 
-The targets of 90% and of recovery within 20 s are still missed. Goodput falls further once devices time out after
-10 s, so handshakes for connections that are about to be abandoned are the next suspect. Recovery cannot take 20 s
-under this workload, whose refused sessions never leave: they amount to more than 40 s of capacity.
-
 First-slate priority had the opposite fault at first. Polling that port after every 16 reads gave it 64 handshakes
 for each 16 syncs, and established devices waited seconds. It is now polled out of order once in 20 ms.
+
+## Ending an overload
+
+Attempt 4 missed both targets, and I blamed handshakes for connections that were about to be abandoned. **Wrong guess:**
+the gateway's counters showed one slate for every accepted connection. Two other things were going on.
+
+**The core's speed is not constant.** A fixed loop on the host's cores ran at 88 to 213 iterations from one second to the
+next, with the load on their hyperthreads. The saturated gateway served 890 to 1,950 slates a second with almost no resets.
+So a ratio of two phases says little by itself, and the generator, which is far busier during the surge, slows the server.
+The benchmark now times a fixed computation on the server's core and reports the ratio at equal speed too. That probe
+does not see cache contention, so it is a rough correction. Capacity is now the best of finer steps, which is stricter.
+
+**Refused devices never left.** 20 s at 3x leave 40 s of work. If they all keep trying, nothing is normal for 40 s, whatever
+the server does. They have a cached pool and would have asked again in a minute anyway, so they must stay away for about that
+long. For that a device has to know that it is overload and not a tunnel. The two ways to refuse differ:
+
+| Refusal | Server cost | What the device learns |
+|---|--:|---|
+| Reset: accept, `TCP_INFO`, `SO_LINGER`, close | 42 to 46 µs | Overload |
+| Reset: accept, close (shipped) | 36 to 39 µs, 5% of a session | Overload |
+| Reset through the private `_accept` and `os.close` | 31 to 32 µs | Overload |
+| SYN dropped by a full queue | none in the process | Nothing |
+
+Each row below is one run of `python -m benchmarks.overload --items 100000`, and adds to the row above. The noise in goodput
+is larger than most of the differences; recovery is the column to read.
+
+| Attempt | Resets allowed for each handshake | Goodput, raw and at equal speed | Normal after |
+|---|--:|--:|--:|
+| Attempt 4 again | about 0.2, unregulated | 1.12 against a capacity measured on a slow core | over 26 s, the run's end |
+| Backlog sized by feedback; after a reset, wait 8 times as long as already waited | 1 | 0.86, 0.80 | 67 s |
+| Serve 3 s bursts in order; then the first reset postpones by 10 to 90 s | 3 | 0.56, 0.67 | 28 s |
+| The same, with the generator's idle cores kept busy | 2 | 0.91, 0.81 | 20 s, and one slow second at 45 s |
+| A reset also ends the device's other attempts at that gateway | 2 | 0.74, 0.77 | 30 s, and one slow second at 100 s |
+| **A timeout counts as overload if some connects were admitted and some dropped** | **0.5** | 1.06, 1.00 | 16 s |
+
+- Resets alone cannot work. Devices that ignore backoff take 39% of the main port's handshakes however many are refused, so
+  the port needs 3.3 resets for each unit of capacity, which costs a fifth of the core and raises the number again.
+- Dropped SYNs alone cannot work either: they slow those devices to one attempt a second, but keep all others waiting too.
+- Postponing after any timeout was rejected. It would keep a shopper's feed stale for a minute after a tunnel that the
+  phone did not notice, and after a pause of all servers. A full queue has a signature that neither has.
+- About half of the timeouts show no signature, because all their SYNs were dropped. A connect to the first-slate port would
+  tell those apart too. It was not built; it is the next step if recovery must be faster.
+- After the surge the gateway still reset 2,200 connections a second while no device reported a failure. They were abandoned
+  handshakes, whose ClientHello the client's kernel kept retransmitting. A device now resets those itself.
+- The old rule had a defect of its own: any full batch prolonged the short backlog. At 1,000 sessions a second, below
+  saturation of the port, p99 was 1,051 ms from dropped SYNs; with the feedback rule it was 29 ms.
+
+**Uploads were not shed first.** The first valid run of `workloads/overload.toml` recovered after 23 s, and spent most of them
+serving 430 slates and up to 1,900 background uploads a second. Each upload had its own handshake, and before TLS a gateway cannot
+tell it from a sync. A device that has seen overload now holds its uploads for up to ten minutes, or until a sync succeeds. Slates
+in the 10 s after the burst rose from about 700 to 880 a second, and recovery took 15, 12 and 26 s in three runs. In the last the
+core was simply full with the burst's surviving sessions.
+
+The price: a device with a cached pool that meets a sustained overload is stale for a minute more on average, even if the overload
+ends a second later. Browsers cannot observe a handshake, so the TypeScript client keeps the plain backoff.
 
 ## Mistakes in the load generator
 
