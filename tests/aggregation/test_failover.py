@@ -94,3 +94,14 @@ async def test_loss_of_few_nodes_of_many_does_not_change_batching(start_harness)
     assert not harness.membership.has_recent_loss()
     await stop_heartbeats(harness, 1)
     assert harness.membership.has_recent_loss()
+
+
+async def test_timeouts_on_live_nodes_load_the_shard_on_no_other_node(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    upload_counts = [await start_silent_aggregator(harness, index) for index in range(3)]
+    for config in harness.configs:
+        await send_heartbeat(harness.stores.control, config.name, is_ready=True)
+    await harness.membership.poll_store()
+    harness.start_task(harness.submit(create_upload()))
+    await wait_until(lambda: sum(map(sum, upload_counts)) >= 3)
+    assert [sum(counts) for counts in upload_counts] == [2, 1, 0]

@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 _SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5
 _PROBE_INTERVAL_SECONDS = 3.0
+_MAX_LIVE_SILENCE_SECONDS = 20.0  # Until then, a silent aggregator on a live node counts as overloaded.
 
 
 class _Connection:
@@ -34,6 +35,7 @@ class _Connection:
         self.node = node
         self.is_reachable = True
         self.checked_at = -math.inf  # When `is_reachable` was last set, on the monotonic clock.
+        self.silent_since: float | None = None  # The first of the latest consecutive timeouts.
         self._context = context
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
@@ -53,13 +55,14 @@ class _Connection:
                 raise ProtocolError(f"expected {len(request.uploads)} verdicts, got {len(reply.verdicts)}")
         except CONNECTION_ERRORS as error:
             self.close()
-            self.set_reachable(False)
+            self.set_reachable(False, is_timeout=isinstance(error, TimeoutError))
             return AppendReply(f"no answer ({type(error).__name__}: {error})")
         self.set_reachable(True)
         return reply
 
-    def set_reachable(self, is_reachable: bool) -> None:
+    def set_reachable(self, is_reachable: bool, *, is_timeout: bool = False) -> None:
         self.is_reachable, self.checked_at = is_reachable, time.monotonic()
+        self.silent_since = (self.silent_since or self.checked_at) if is_timeout else None
 
     def close(self) -> None:
         if self._streams is not None:
@@ -98,14 +101,24 @@ class ShardRoute:
         self._is_failing = bool(reply.error)
         return reply
 
+    def _is_candidate(self, connection: _Connection) -> bool:
+        """Under overload every aggregator times out. If gateways then moved on, every node would load the
+        shard, and their appends would conflict until none succeeds. See journal/scaling.md.
+        """
+        return connection.is_reachable or (
+            connection.silent_since is not None
+            and time.monotonic() - connection.silent_since < _MAX_LIVE_SILENCE_SECONDS
+            and self._membership.is_alive(connection.node.name)
+        )
+
     def _start_failover(self, failed: _Connection) -> None:
-        """Use only the first two reachable nodes, so that a store outage loads the shard on no others.
+        """Use only the first two candidates, so that a store outage loads the shard on no others.
 
         An aggregator that answers with an error is left only for one that is ready. The error may be a store
         election, caused by the loss of the very node that comes next. See journal/machine-loss.md.
         """
-        reachable = [connection for connection in self._connections if connection.is_reachable]
-        others = [connection for connection in reachable[:WARM_AGGREGATOR_COUNT] if connection is not failed]
+        candidates = list(filter(self._is_candidate, self._connections))
+        others = [connection for connection in candidates[:WARM_AGGREGATOR_COUNT] if connection is not failed]
         if not failed.is_reachable:
             next_index = (self._connections.index(failed) + 1) % len(self._connections)
             self._current = others[0] if others else self._connections[next_index]
@@ -123,7 +136,7 @@ class ShardRoute:
             )
         finally:
             probe.close()
-        connection.set_reachable(probe.is_reachable)
+        connection.set_reachable(probe.is_reachable, is_timeout=probe.silent_since is not None)
         return not reply.error
 
     async def _switch_if_ready(self, failed: _Connection, candidate: _Connection) -> None:

@@ -143,6 +143,7 @@ def initialize_cluster(
     from splitrank.cluster.deployment import (
         create_node_configs,
         get_node_name,
+        merge_settings,
         parse_settings,
         reduce_member_weights,
         write_cluster_files,
@@ -153,8 +154,8 @@ def initialize_cluster(
         NodeAddress(name=get_node_name(index), host=host, base_port=base_port, public_host=public_host)
         for index, (host, _, public_host) in enumerate(entry.partition("=") for entry in hosts)
     ]
-    defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory}
-    configs = create_node_configs(addresses, defaults | parse_settings(settings or ()))
+    defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory, "gateway": {"niceness": 10}}
+    configs = create_node_configs(addresses, merge_settings(defaults, parse_settings(settings or ())))
     config_paths = write_cluster_files(output_directory, reduce_member_weights(configs))
     for address, config_path in zip(addresses, config_paths, strict=True):
         write_unit_file(config_path.parent, executable)

@@ -6,6 +6,7 @@ Each role imports only its own modules, which keeps start-up time and memory low
 import contextlib
 import gc
 import logging
+import os
 import sys
 from pathlib import Path
 
@@ -46,6 +47,8 @@ def main() -> None:
     role, config_path = Role(sys.argv[1]), Path(sys.argv[2])
     config = load_node_config(config_path)
     configure_logging(node_name=config.name, role=role)
+    if role is Role.GATEWAY:
+        os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     gc.set_threshold(50_000)
     try:

@@ -13,6 +13,10 @@ _MAX_WORKERS_PER_CORE = 3
 
 class GatewayConfig(Section, frozen=True):
     worker_count: PositiveInt | None = None  # Default: see `get_worker_count`.
+    # Added to the workers' nice value, so that saturated gateways do not starve etcd and the aggregator.
+    # `cluster init` sets 10. It is 0 otherwise, because on a shared machine every other program would take
+    # precedence too. See journal/scaling.md.
+    niceness: Annotated[int, msgspec.Meta(ge=0, le=19)] = 0
     tls_enabled: bool = True  # Turn off only behind a TLS-terminating load balancer, or on loopback.
     # If set, responses list this URL instead of the live nodes.
     load_balancer_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""

@@ -1,0 +1,16 @@
+import os
+
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.simulation.harness.resources import get_process_role
+from tests.support.waiting import wait_until
+
+
+async def test_niceness_applies_to_gateways_only(tmp_path):
+    async with LocalCluster.create(tmp_path, node_count=1, settings={"gateway": {"niceness": 3}}) as cluster:
+
+        def get_nice_values():
+            return {get_process_role(each): each.nice() for each in cluster.nodes[0].list_processes()}
+
+        base_value = os.nice(0)
+        expected_values = dict.fromkeys(("supervisor", "control", "aggregator"), base_value)
+        await wait_until(lambda: get_nice_values() == expected_values | {"gateway": min(base_value + 3, 19)})
