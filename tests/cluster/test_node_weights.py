@@ -8,9 +8,9 @@ from splitrank.config.node import NodeAddress
     ("store_settings", "expected_weights"),
     [
         ({}, [1.0] * 3),
-        ({}, [0.89] * 5 + [1.0] * 11),
+        ({}, [0.67] * 5 + [1.0] * 11),
         ({}, [0.5] * 5 + [1.0] * 75),
-        ({"member_count": 3, "log_group_count": 1}, [0.87] * 3 + [1.0] * 13),
+        ({"member_count": 3, "log_group_count": 1}, [0.61] * 3 + [1.0] * 13),
         ({"external_endpoints": ["https://etcd:2379"]}, [1.0] * 16),
     ],
 )

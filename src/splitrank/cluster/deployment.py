@@ -15,7 +15,7 @@ from splitrank.store.placement import get_supervised_groups
 
 CONFIG_FILE_NAME = "node.toml"
 SECRETS_DIRECTORY_NAME = "secrets"
-_MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE = 0.01
+_MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE = 0.03
 _MIN_MEMBER_WEIGHT = 0.5
 
 
