@@ -93,12 +93,12 @@ is larger than most of the differences; recovery is the column to read.
 - After the surge the gateway still reset 2,200 connections a second while no device reported a failure. They were abandoned
   handshakes, whose ClientHello the client's kernel kept retransmitting. A device now resets those itself.
 - The old rule had a defect of its own: any full batch prolonged the short backlog. At 1,000 sessions a second, below
-  saturation of the port, p99 was 1,051 ms from dropped SYNs; with the feedback rule it was 29 ms.
+  saturation of the port, p99 was 1,051 ms from dropped SYNs; with feedback it was 29 ms, on a somewhat faster core.
 
 **Uploads were not shed first.** The first valid run of `workloads/overload.toml` recovered after 23 s, and spent most of them
 serving 430 slates and up to 1,900 background uploads a second. Each upload had its own handshake, and before TLS a gateway cannot
 tell it from a sync. A device that has seen overload now holds its uploads for up to ten minutes, or until a sync succeeds. Slates
-in the 10 s after the burst rose from about 700 to 880 a second, and recovery took 15, 12 and 26 s in three runs. In the last the
+in the 10 s after the burst rose from 710 to 860 a second, and recovery took 15 s; with the release by a sync, 12 and 26 s. In the last the
 core was simply full with the burst's surviving sessions.
 
 The price: a device with a cached pool that meets a sustained overload is stale for a minute more on average, even if the overload
