@@ -49,6 +49,10 @@ reads that return bytes count as samples.
 First-slate priority had the opposite fault at first. Polling that port after every 16 reads gave it 64 handshakes
 for each 16 syncs, and established devices waited seconds. It is now polled out of order once in 20 ms.
 
+The main port was polled with it. When 25,000 connected devices asked at once, that gave up to half of the core to the
+handshakes of their hedges, so requests expired: p99 was 18 s, and 101 s once refused devices postponed their retry. With the
+main port served in order, nothing expired and p99 was 3.2 s (one run each).
+
 ## Ending an overload
 
 Attempt 4 missed both targets, and I blamed handshakes for connections that were about to be abandoned. **Wrong guess:**

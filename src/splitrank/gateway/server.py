@@ -60,8 +60,9 @@ class HttpServer:
         # The remaining descriptors serve connections that are closed after one response.
         self._max_persistent_connections = limits.max_connections - limits.max_connections // 16
         self._listeners: list[Listener] = []
-        # The listeners, and first-slate connections before their first response. The event loop serves
-        # sockets in order of arrival; while it has a backlog, these are also polled out of order.
+        # The first-slate listener, and its connections before their first response. The event loop serves
+        # sockets in order of arrival; while it has a backlog, these are also polled out of order. The main
+        # port is not: its new connections are then mostly hedges of the requests in that backlog.
         self._priority_selector = selectors.DefaultSelector()
         self._priority_connections: set[Connection] = set()
         self._last_priority_time = 0.0
@@ -81,7 +82,8 @@ class HttpServer:
         self._listeners.append(listener)
         accept_connections = partial(self._accept_connections, listener)
         self.loop.add_reader(listener.socket.fileno(), accept_connections)
-        self._priority_selector.register(listener.socket, selectors.EVENT_READ, accept_connections)
+        if is_first_slate:
+            self._priority_selector.register(listener.socket, selectors.EVENT_READ, accept_connections)
         return int(listener.socket.getsockname()[1])
 
     async def run(self) -> None:
@@ -187,7 +189,8 @@ class HttpServer:
         for listener in self._listeners:
             self._accept_connections(listener)
             self.loop.remove_reader(listener.socket.fileno())
-            self._priority_selector.unregister(listener.socket)
+            if listener.is_first_slate:
+                self._priority_selector.unregister(listener.socket)
             listener.socket.close()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._limits.drain_timeout_seconds):
