@@ -90,24 +90,6 @@ Each has a feature space change and one node paused for good. Four nodes of two 
 
 A 107 s ramp opens connections 3.3 times as fast as the steady state, so it is a harder test than the one intended.
 
-## From 3 to 16 machines
-
-Cloud machines differ by up to 2x in speed, so the same machines ran first as five clusters of 3 and then as one of 16.
-
-The first load, 36,000 pooled devices on each 2-core machine, kept four of the small clusters about half busy. It looked
-safe, and was not: the fifth and the large cluster collapsed. The large one served 430 of 10,400 slates a second, with 21,600
-connection failures and 30,700 upload attempts a second, while its machines were only 75% busy. The generator lagged by 2 s even
-in the healthy runs and by 6 to 26 s in the collapsed ones.
-
-The cause is not established. Two suspects, neither tested:
-
-- The generator's pool opens a backend connection for every waiting request, without a cap. A stall of uploads then
-  becomes a connection storm, which a real balancer would queue. The tunnel saturates on packets before the gateway does.
-- The default 4 shards and 5 etcd members put all upload work on a few of the 16 machines, which take a full share of devices too.
-
-At 20,000 a machine, slates per busy core were 458 and 451. That compares cost, not capacity: the busiest of the 16 machines used
-1.5 cores against a mean of 0.8. Next steps: cap the generator's pool, spread the shards, and give store members fewer devices.
-
 ## The baseline
 
 The commit in `benchmarks/BASELINE` serves **at least 24,000 devices a core**. Its source ran under the current

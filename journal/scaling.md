@@ -1,0 +1,83 @@
+# Scaling from 3 to 16 machines
+
+## Problem
+
+Capacity on 16 machines must be at least 85% of linear. Cloud machines differ by up to 2x in speed, so the same 2-core machines
+run as five clusters of 3 and as one of 16. Connections are pooled, and traffic passes through a user-space tunnel on the same cores.
+
+The first load, 36,000 devices a machine reached in 60 s, kept four of the small clusters about half busy. It looked safe, and was
+not: the fifth and the large cluster collapsed. The large one served 430 of 10,400 slates a second, with 21,600 connection failures
+and 30,700 upload attempts a second, while its machines were only 75% busy. At 20,000 a machine, slates per busy core were 458 and
+451, but that compares cost, not capacity.
+
+## The collapse
+
+The counts by second showed that it began in second 0, not at the peak. Every session of the generator uploaded at its start, so the
+ramp offered 9,600 uploads a second, four times the steady rate. That was the trigger. The fifth small cluster had a different one:
+its generators were up to 26 s late and then sent their backlog at once.
+
+**Wrong guess: it is all the generator.** Two of its defects did amplify the overload:
+
+- Its pool opened a backend connection for every waiting request. It now queues at 128, as HAProxy does with `maxconn`.
+- It retried an upload forever and held back the device's syncs meanwhile. The SDK stops after six failures until the next sync.
+
+On one host, with three nodes on one core and 54,000 devices reached in 25 s, the old generator stayed collapsed and the new one was
+normal 11 s after the ramp. That seemed to settle it. On 16 machines it did not, and the servers' logs showed the loop:
+
+1. Gateways saturate a machine. etcd and the aggregator are each one runnable process among many, and one append waits for the
+   scheduler at every hop, on three machines.
+2. Appends miss their 1.5 s deadline. Gateways move to the standby, time out there, and move on. All 56 cold copies of the four
+   shards were loaded, so up to 16 aggregators competed for each compare-and-set. Three nodes allow only three.
+3. No upload is acknowledged, so each is hedged and sent up to six times. That keeps the gateways saturated. etcd lost its quorum
+   repeatedly.
+
+Each row is one run of the same surge on 16 machines with 6 workers each; the last three are on the same machines. Rates are for
+the 30 s after the ramp, when 2,300 uploads a second are offered.
+
+| Change, cumulative | Slates/s | Slate p99 | Uploads/s acknowledged | Upload attempts/s | Cold shard loads |
+|---|--:|--:|--:|--:|--:|
+| None | 964 | unanswered | 16 | 32,300 | not counted |
+| The generator's two defects fixed, and no resets of plaintext connections | 7,360 | 27 s | 601 | 42,000 | 56 |
+| A timeout on a node with heartbeats loads no cold shard for 20 s | 8,529 | 14 s | 1,318 | 25,200 | 13 or more |
+| **Gateways at nice 10** | 9,452 | **29 ms** | 2,429 | 2,313 | 0 |
+
+In the last run the surge itself was served too: 10,700 uploads a second, with a slate p99 of 60 ms. The priority is what breaks the
+loop. It was not measured without the routing change, and it favours the tunnel's processes too, so its gain may be smaller on a
+real network interface.
+
+Lowering the gateways needs no privilege, unlike raising etcd. Its price is that any other program on the machine takes precedence
+over them. So `cluster init`, which assumes dedicated machines, sets `gateway.niceness = 10`, and local clusters keep 0.
+
+Not tried: a `Retry-After` that grows with the share of refused uploads. It would cut the retries of step 3, and delay recovery
+after every short outage.
+
+## Weights
+
+The load on the store does not grow with syncs, but it grows with nodes: every process polls membership and renews its watches.
+In a cluster of 56, a member was one core busy with no device at all. `nodes[].weight` now divides the devices, and `cluster init`
+lowers it for the members.
+
+| Weight of the 5 members | Devices a machine | Busy cores, members | Busy cores, the other 11 |
+|--:|--:|--:|--:|
+| 0.89 | 40,000 | 1.17 | 0.74 |
+| 0.89 | 70,000 | 1.43 | 1.00 |
+| 0.67 | 100,000 | 1.62 | 1.30 |
+| 0.67 | 125,000 | 1.76 | 1.51 |
+
+The right weight depends on the machines' size, which `cluster init` does not know. The rule of 0.03 for each other node, down to
+0.5, is fitted to 16 machines of 2 cores and 40 of 4. Its gain in capacity was not measured against equal weights.
+
+**Wrong guess: four shards concentrate the work.** An aggregator took 0.05 to 0.13 cores, with up to 2 million devices. Its cost is
+mostly per request, and each worker sends one request per shard and interval whatever the shard count, so more shards add requests
+and appends without relieving any aggregator much. Log groups divide storage, not polling. Both defaults therefore stay independent
+of the node count; more shards were not measured.
+
+## A second handshake for each session
+
+A response listed a device's four preferred gateways, and a device stays only on a listed one. A device without a saved list picks
+any gateway, so with N nodes it moved with probability 1 - 4/N and paid a second TLS handshake: never with 3 nodes, 93% of the time
+with 56. Pooled connections hide this. It hit new installations, and every simulated session, because the simulator does not keep the
+list. A gateway now appends itself to the list. [scale-run.md](scale-run.md) has the effect.
+
+The lists also cost one digest per node for each of 4,096 buckets, again after every change of membership. They now come from one
+table, sorted at start-up.
