@@ -44,6 +44,19 @@ servers broke no promise. These defects were in the harness and the checker, and
 At a time scale of 240, 96% of tiles were then valid and 3% were empty. A first slate takes three round trips, which at that scale is a
 sixth of a mean session.
 
+### Review of these changes
+
+A separate reading compared each change with the definitions of the metrics. One was too lenient: with no upload after a disturbance,
+`recovery_s` passed on slates alone, even if uploads had ceased or an earlier one was never acknowledged. It is now infinite again, unless
+the earlier rate predicts fewer than five uploads; then it ends with the last acknowledgment. An infinite upload p99 before the
+disturbance also passed, and no longer does. The other changes stand, with these limits:
+
+- A device's wait after overload precedes an upload's first attempt, so `upload_ack_p99_s` and `upload_recovery_s` omit it.
+- The drain cuts backoff short every 5 s. `upload_included_fraction` thus shows that held uploads are kept, but not how soon they leave.
+- A postponed sync counts in the window in which it was due, so `recovery_s` can be shorter than that device's wait.
+- Pooled runs assume a load balancer with 128 connections for each simulator process, gateway port and path. It queues the excess, so
+  such a run does not test the gateway's own admission control under overload.
+
 ## The event path
 
 With a thousand devices in a process, every re-rank runs on cold caches, and takes twice the time of a hot loop. The profile is flat, at

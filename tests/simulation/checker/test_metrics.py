@@ -282,6 +282,28 @@ def test_recovery_waits_only_for_uploads_that_a_server_delays(later_latency, is_
     assert scenario.get_metrics(disturbances=[Disturbance(20.0, 30.0)])["recovery_s"] == expected
 
 
+@pytest.mark.parametrize(
+    ("latencies", "expected"),
+    [
+        (dict.fromkeys(range(18), 0.1), math.inf),
+        ({10: 0.1, 25: math.inf}, math.inf),
+        ({10: 0.1, 25: 20.0}, pytest.approx(16, abs=1.1)),
+        ({10: math.inf, 40: 0.1}, math.inf),
+    ],
+    ids=["uploads cease", "never acknowledged", "acknowledged late", "failed baseline"],
+)
+def test_recovery_does_not_pass_on_slates_alone(latencies, expected):
+    scenario = create_traffic(lambda second: 0.01)
+    for device, (second, latency) in enumerate(latencies.items()):
+        request = scenario.train(device, second)
+        if latency == math.inf:
+            scenario.upload(device, request, second, second + 0.1, OVERLOADED)
+        else:
+            scenario.upload(device, request, second, second + latency)
+    scenario.fold(110.0)
+    assert scenario.get_metrics(disturbances=[Disturbance(20.0, 30.0)])["recovery_s"] == expected
+
+
 def test_worst_window_leaves_out_the_start_of_a_fault():
     scenario = create_traffic(lambda second: {21: 0.8, 61: 0.2}.get(second, 0.01))
     worst_p99 = scenario.get_metrics(disturbances=[Disturbance(20.5, None)])["slate_window_p99_ms"]

@@ -11,6 +11,7 @@ BLOCK_WINDOW_COUNT = 5  # Windows in a block: the unit of the worst latency, of 
 _SLATE_MARGIN_SECONDS = 0.05
 _UPLOAD_MARGIN_SECONDS = 0.5
 _SLOW_FRACTION = 0.01
+_MAX_SPARSE_COUNT = 5  # At this expected count, no request starts with a probability of 0.7%.
 
 
 def _merge_overlapping(disturbances: Iterable[Disturbance]) -> list[tuple[float, float]]:
@@ -89,25 +90,26 @@ class WindowSeries:
         return self._compute_recovery(lambda window: window.slate_latencies, _SLATE_MARGIN_SECONDS)
 
     def compute_upload_recovery(self) -> float | None:
-        """Uploads can be sparse: a disturbance after which none starts gives no sample."""
-        indexes = (
-            i for i, each in self._windows.items() if each.upload_latencies.counts and i < self._end_index
-        )
         return self._compute_recovery(
-            lambda window: window.upload_latencies, _UPLOAD_MARGIN_SECONDS, max(indexes, default=-1)
+            lambda window: window.upload_latencies, _UPLOAD_MARGIN_SECONDS, may_be_sparse=True
         )
 
     def _compute_recovery(
-        self, select: Callable[[Window], Histogram], margin_seconds: float, last_index: float = math.inf
+        self, select: Callable[[Window], Histogram], margin_seconds: float, *, may_be_sparse: bool = False
     ) -> float | None:
         """Return the longest time from a disturbance's end to a block of normal windows.
 
         A window is normal if its number of slow or failed requests is within three standard deviations of
         1%. A request is slow above twice the baseline p99, and at least `margin_seconds` above it.
+        With `may_be_sparse`, a disturbance after which no request starts ends with the last earlier request,
+        provided that the baseline rate explains the absence.
         """
-        baseline = self._merge_latencies(self._baseline_indexes, select).get_quantile(0.99)
-        if baseline is None or baseline == math.inf:
+        baseline_latencies = self._merge_latencies(self._baseline_indexes, select)
+        if (baseline := baseline_latencies.get_quantile(0.99)) is None or not self._disturbances:
             return None
+        if baseline == math.inf:
+            return math.inf
+        count_per_window = baseline_latencies.count / len(self._baseline_indexes)
         threshold = max(2 * baseline, baseline + margin_seconds)
 
         def is_normal(window: Window) -> bool:
@@ -117,11 +119,15 @@ class WindowSeries:
         durations = []
         for _, end_time in _merge_overlapping(self._disturbances):
             first_index = self._get_index(end_time)
-            if first_index >= self._end_index or first_index > last_index:
+            if not (later_indexes := range(first_index, self._end_index)):
+                continue
+            is_sparse = may_be_sparse and count_per_window * len(later_indexes) < _MAX_SPARSE_COUNT
+            if is_sparse and not self._merge_latencies(later_indexes, select).count:
+                durations.append(max(self._get_last_completion_time(select) - end_time, 0.0))
                 continue
             blocks = (
                 (index, self._list_windows(range(index, min(index + BLOCK_WINDOW_COUNT, self._end_index))))
-                for index in range(first_index, self._end_index)
+                for index in later_indexes
             )
             index = next(
                 (
@@ -135,6 +141,14 @@ class WindowSeries:
                 max(self._settings.start_time + index * self._settings.window_seconds - end_time, 0.0)
             )
         return max(durations, default=None)
+
+    def _get_last_completion_time(self, select: Callable[[Window], Histogram]) -> float:
+        """Return an upper bound, for the requests that started before the end of the run."""
+        return self._settings.start_time + max(
+            (index + 1) * self._settings.window_seconds + latency
+            for index, window in self._windows.items()
+            if index < self._end_index and (latency := select(window).get_quantile(1.0)) is not None
+        )
 
     def list_rows(self) -> list[dict[str, float | None]]:
         """Return each window's rates and latencies, for plots."""
