@@ -90,19 +90,17 @@ def summarize_result(
     result: LoadResult, start: int, end: int, release_time: float | None
 ) -> dict[str, object]:
     events = sorted({event for event, _ in result.counts})
-    adoption_p99 = 0.0
+    adoption_p99, is_adopted = None, True
     if release_time is not None:
         adoption_times = result.adoption_times or [math.inf]
         adoption_p99 = float(np.quantile(adoption_times, 0.99, method="higher")) - release_time
+        # After 80 s, every device has had a sync since the release.
+        is_adopted = adoption_p99 <= MAX_ADOPTION_P99_SECONDS and end - release_time >= 80
     slate_p99_ms = result.get_latency_ms(SYNC_KINDS, start, end, 0.99)
     is_degraded = result.get_rate("changes_only", start, end) > 0.01 * result.get_rate("slate", start, end)
+    is_passing = slate_p99_ms <= MAX_SLATE_P99_MS and is_adopted and not (is_degraded or result.wrong_answers)
     return {
-        "is_well_served": slate_p99_ms <= MAX_SLATE_P99_MS
-        and adoption_p99 <= MAX_ADOPTION_P99_SECONDS
-        and (
-            release_time is None or end - release_time >= 80
-        )  # Every device has had a sync since the release.
-        and not (is_degraded or result.wrong_answers),
+        "is_well_served_without_release" if release_time is None else "is_well_served": is_passing,
         "slate_ms": {
             f"p{100 * fraction:g}": result.get_latency_ms(SYNC_KINDS, start, end, fraction)
             for fraction in (0.5, 0.99, 0.999)
@@ -112,7 +110,7 @@ def summarize_result(
             for second in range(start, end, _WINDOW_SECONDS)
         ],
         "upload_p99_ms": result.get_latency_ms(("upload",), start, end, 0.99),
-        "adoption_p99_s": round(adoption_p99, 1),
+        "adoption_p99_s": None if adoption_p99 is None else round(adoption_p99, 1),
         "rates_per_s": {event: round(result.get_rate(event, start, end), 1) for event in events},
         "generator_lag_p99_ms": round(1000 * (result.generator_lag.get_quantile(0.99) or 0), 1),
         "wrong_answers": result.wrong_answers,
