@@ -2,6 +2,7 @@ import asyncio
 import signal
 
 import msgspec
+import pytest
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.cluster import operator as operator_module
@@ -11,6 +12,7 @@ from splitrank.cluster.operator import open_operator
 from splitrank.cluster.preloading import wait_for_preloading
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.cluster.reports import NodeReport, read_reports, write_report
+from splitrank.errors import SplitRankError
 from splitrank.store.membership import send_heartbeat
 from tests.support.cluster import create_items, run_cluster
 from tests.support.waiting import wait_until
@@ -31,6 +33,23 @@ async def test_rollback_keeps_its_feature_space_from_delayed_maintenance(tmp_pat
         # Maintenance read the served model before the rollback, and commits after it.
         await operator.catalog.record_served_space(third.model.feature_space)
         assert rollback.model.feature_space in (await operator.catalog.get_summary()).feature_spaces
+
+
+@pytest.mark.parametrize("is_rollback", [True, False])
+async def test_space_that_is_dropped_while_nodes_load_it_is_not_published(tmp_path, monkeypatch, is_rollback):
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await operator.import_catalog(create_items())
+        await operator.reencode_catalog()
+
+        async def release_twice(*_):
+            monkeypatch.undo()
+            for _ in range(2):
+                manifest = await operator.reencode_catalog()
+                await operator.catalog.record_served_space(manifest.model.feature_space)
+
+        monkeypatch.setattr(operator_module, "wait_for_preloading", release_twice)
+        with pytest.raises(SplitRankError, match="feature space"):
+            await (operator.roll_back(1) if is_rollback else operator.reencode_catalog())
 
 
 async def test_reencoding_is_published_only_after_every_worker_has_loaded_it(tmp_path, monkeypatch):

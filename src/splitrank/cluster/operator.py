@@ -60,6 +60,8 @@ class Operator:
         timeout_seconds = _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
         await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
         await self.publish()  # Counts the buffered uploads, which the new space would make stale.
+        if not await self._has_feature_space(feature_space):
+            raise SplitRankError(f"feature space {feature_space.hex()} was superseded by another re-encoding")
         return await releases.publish_feature_space(self.config, self.stores, feature_space)
 
     async def get_latest_version(self) -> int:
@@ -77,19 +79,22 @@ class Operator:
         feature_space = (await require_manifest(self.stores.control, version)).model.feature_space
         latest = await require_manifest(self.stores.control, await self.get_latest_version())
         if feature_space != latest.model.feature_space:
+            if await self._has_feature_space(feature_space):
+                await wait_for_preloading(
+                    self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
+                )
             # Otherwise, maintenance that has yet to see the rollback could drop this space.
             await self.catalog.record_served_space(feature_space)
-        summary = await self.catalog.get_summary()
-        if summary is None or feature_space not in summary.feature_spaces:
+        if not await self._has_feature_space(feature_space):
             raise SplitRankError(
                 f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "
                 "keeps; choose a version in the current or the previous space from `splitrank versions`"
             )
-        if feature_space != latest.model.feature_space:
-            await wait_for_preloading(
-                self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
-            )
         return await releases.roll_back(self.config, self.stores, version)
+
+    async def _has_feature_space(self, feature_space: bytes) -> bool:
+        summary = await self.catalog.get_summary()
+        return summary is not None and feature_space in summary.feature_spaces
 
     async def set_controls(self, **changes: bool) -> Controls:
         return await update_controls(self.stores.control, **changes)
