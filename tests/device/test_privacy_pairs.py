@@ -9,6 +9,7 @@ import pytest
 from splitrank.device import PrivacyLimits
 from splitrank.device.client import QUIET_PERIOD_SECONDS
 from splitrank.device.connection import format_request
+from splitrank.device.exchange import Response
 from splitrank.device.gateways import parse_endpoint
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport
@@ -98,6 +99,20 @@ def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
         assert traffic == expected_traffic
         assert prefetch_lists == expected_prefetch_lists
     assert any(delta is not None and delta.any() for _, delta in trained)
+
+
+@pytest.mark.parametrize("training_fraction", [0.1, 0.9])
+def test_upload_time_does_not_show_how_long_training_delayed_a_response(training_fraction):
+    phone = VirtualPhone()
+    client = phone.device.client
+    phone.open_feed()
+    client.request_sync()
+    request = client.poll_request()
+    session_end_time = phone.clock.now
+    phone.device.end_session()
+    phone.clock.now += training_fraction * QUIET_PERIOD_SECONDS
+    client.handle_response(request, Response(*phone.answer(request.path, request.body), request.gateways[0]))
+    assert client.get_due_time() == pytest.approx(session_end_time + 2 * QUIET_PERIOD_SECONDS, abs=1e-6)
 
 
 async def test_connection_closes_after_the_quiet_period_not_when_training_ends():

@@ -67,7 +67,7 @@ def test_overloaded_sync_holds_back_uploads_until_the_overload_may_have_ended(ph
     elif cause == "network":
         client.notify_online()
     phone.run_for(600 if cause == "timer" else 2)
-    assert len(phone.gateway.uploads) == 1
+    assert len(phone.gateway.uploads) == 1 and phone.get_requests(UPLOADS_PATH)[0].held_seconds >= 9
 
 
 def test_session_without_a_displayed_tile_uploads_too():

@@ -240,7 +240,8 @@ export class ProtocolClient {
     const receipts = pending.map(({ receipt }) => receipt);
     const body = encodeFrame(SyncRequest, { ...this.cache, token: this.token, featureSpace, receipts });
     return this.send(this.syncs, body, featureSpace.length === 0, async (answer) => {
-      const uploadTime = performance.now() + QUIET_PERIOD_MS;
+      // A response that arrives during training is handled after it, so the quiet periods add up.
+      const uploadTime = Math.max(performance.now(), this.quietUntil) + QUIET_PERIOD_MS;
       const { response, cache, changes } = applySyncResponse(this.cache, answer.body);
       check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
       const resolved = pending.filter(

@@ -130,7 +130,7 @@ class ProtocolClient:
         if not self.is_in_session:
             return
         self.is_in_session = False
-        self.quiet_until = self._get_quiet_period_end()
+        self.quiet_until = self._get_quiet_period_end(self.clock.get_monotonic_time())
         if self.has_consent and self.cache.is_training_enabled:
             self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
         if self.get_extra_records():
@@ -188,7 +188,7 @@ class ProtocolClient:
 
     def poll_request(self) -> Request | None:
         now = self.clock.get_monotonic_time()
-        cache, queue = self.cache, self.uploader.queue
+        cache, queue, held_seconds = self.cache, self.uploader.queue, 0.0
         if (due_time := self._get_sync_due_time()) <= now:
             self._sent_receipts = queue.receipts[:MAX_RECEIPTS_PER_SYNC]
             message: Message = SyncRequest(
@@ -203,6 +203,7 @@ class ProtocolClient:
         elif (due_time := self._get_upload_due_time()) <= now:
             upload = queue.queued[0]
             self._sent_upload_id = upload.upload_id
+            held_seconds = due_time - max(self._uploads.due_time, self.quiet_until)
             message = UploadRequest(
                 self._token, upload.upload_id, upload.base_version, upload.kind, upload.payload
             )
@@ -217,6 +218,7 @@ class ProtocolClient:
             due_time=due_time,
             failure_count=schedule.failure_count,
             is_after_backoff=schedule.failure_count > 0 and schedule.is_backing_off,
+            held_seconds=held_seconds,
         )
         return schedule.in_flight
 
@@ -269,15 +271,17 @@ class ProtocolClient:
             return math.inf
         return max(self._uploads.due_time, self._overload_hold.due_time, self.quiet_until)
 
-    def _get_quiet_period_end(self) -> float:
-        return self.clock.get_monotonic_time() + QUIET_PERIOD_SECONDS * self.clock.time_scale
+    def _get_quiet_period_end(self, start_time: float) -> float:
+        return start_time + QUIET_PERIOD_SECONDS * self.clock.time_scale
 
     def _open_upload_window(self) -> None:
         self._may_upload = bool(self.uploader.queue.queued)
         self._uploads.advance_to_now()
 
     def _install(self, response: Response) -> None:
-        upload_time = self._get_quiet_period_end()
+        # A response that arrives during training is handled after it, so the quiet periods add up.
+        start_time = max(self.clock.get_monotonic_time(), self.quiet_until)
+        upload_time = self._get_quiet_period_end(start_time)
         message, groups = decode_sync_response(response.body)
         if len(message.outcomes) != len(self._sent_receipts):
             raise ProtocolError(f"expected {len(self._sent_receipts)} outcomes, got {len(message.outcomes)}")
@@ -288,12 +292,12 @@ class ProtocolClient:
         self.uploader.apply_sync(self._sent_receipts, message.outcomes, message.server_time, changes)
         self.cache = cache
         self.gateways.set_listed(message.gateways, response.gateway)
-        if self._get_upload_due_time() > upload_time:  # This sync may be what releases an upload.
-            self._uploads.due_time = max(self._uploads.due_time, upload_time)
         self._syncs.record_success(message.next_sync_ms / 1000)
         self._is_sync_requested = False
-        self._overload_hold.record_success(None)
+        if self._overload_hold.due_time > start_time or not self.is_in_session:
+            self._overload_hold.due_time = upload_time  # This sync releases the uploads that waited for it.
         if not self._may_upload:
+            self._uploads.due_time = max(self._uploads.due_time, upload_time)
             self._open_upload_window()
         self.on_install(cache)
         self._observer.on_install(cache)

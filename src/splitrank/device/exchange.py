@@ -20,6 +20,7 @@ class Request:
     due_time: float  # When the attempt was due, on the device's monotonic clock.
     failure_count: int  # Consecutive failures before this attempt; 0 starts a new logical request.
     is_after_backoff: bool = False  # A retry that had to wait, so the gateways may be overloaded.
+    held_seconds: float = 0.0  # Device time before `due_time` for which overload held back an upload.
 
     def get_url(self, gateway: GatewayAddress) -> str:
         return gateway.first_slate_url if self.is_first_slate else gateway.url

@@ -41,6 +41,7 @@ class Upload:
     refusals: dict[Content, tuple[RefusalCode, float]] | None = None
     timer: RequestTimer | None = None  # From the device's first attempt to its acknowledgment.
     initial_offline_seconds: float = 0.0
+    held_seconds: float = 0.0
 
 
 def read_refusal_code(exchange: Exchange) -> RefusalCode | None:
@@ -213,6 +214,7 @@ class UploadLedger:
         if upload.timer is None:
             upload.timer = RequestTimer(exchange.intended_time)
             upload.initial_offline_seconds = device.get_offline_seconds(exchange.intended_time)
+            upload.held_seconds = exchange.held_seconds
         timer = upload.timer
         server_latency = timer.add_attempt(exchange)
         if is_settled:
@@ -221,5 +223,5 @@ class UploadLedger:
                 offline_seconds = (
                     device.get_offline_seconds(exchange.end_time) - upload.initial_offline_seconds
                 )
-                latency = exchange.end_time - timer.start_time - offline_seconds
+                latency = exchange.end_time - timer.start_time - offline_seconds + upload.held_seconds
                 self._meter.add_acknowledgment(timer.start_time, latency, server_latency)

@@ -243,6 +243,7 @@ class SimulatedTransport(Transport):
         earlier_seconds = sum(leg.injected_seconds for leg in legs[: legs.index(last)])
         network_seconds = last.injected_seconds + min(earlier_seconds, last.start_time - legs[0].start_time)
         is_fault = is_corrupt or is_abandoned or not link.is_online or any(leg.is_fault for leg in legs)
+        held_seconds = min(request.held_seconds / context.time_scale, intended_time - link.eligible_time)
         for leg in (*(leg for leg in legs if leg is not last and leg.wire_request), last):
             answer = leg.response if leg is last and response is not None else None
             context.checker.record(
@@ -256,6 +257,7 @@ class SimulatedTransport(Transport):
                     response=answer.body if answer else b"",
                     network_seconds=network_seconds if leg is last else 0.0,
                     is_network_fault=is_fault,
+                    held_seconds=max(held_seconds, 0.0),
                     request_head=leg.wire_request[: -len(request.body)],
                     response_head_size=len(answer.wire) - len(answer.body) if answer else 0,
                     is_corrupted=is_corrupt,
