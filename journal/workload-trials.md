@@ -51,7 +51,7 @@ A separate reading compared each change with the definitions of the metrics. One
 the earlier rate predicts fewer than five uploads; then it ends with the last acknowledgment. An infinite upload p99 before the
 disturbance also passed, and no longer does. The other changes stand, with these limits:
 
-- A device's wait after overload precedes an upload's first attempt, so `upload_ack_p99_s` and `upload_recovery_s` omit it.
+- A device's wait after overload precedes an upload's first attempt, so `upload_recovery_s` omits it. `upload_ack_p99_s` did too, and now counts it.
 - The drain cuts backoff short every 5 s. `upload_included_fraction` thus shows that held uploads are kept, but not how soon they leave.
 - A postponed sync counts in the window in which it was due, so `recovery_s` can be shorter than that device's wait.
 - Pooled runs assume a load balancer with 128 connections for each simulator process, gateway port and path. It queues the excess, so
