@@ -80,6 +80,16 @@ that every commit tests. The leader deletes it once a majority has joined.
 The second row first read 5 of 5 as well. The fault was in the experiment: five concurrent runs had patched and
 restored one module attribute out of order, which left the patch in place.
 
+## A learner that is ahead
+
+The table ranked only recorded voters. A review found a hole by reading, and showed it on the table, not with etcd: C is
+promoted, B and C acknowledge a write while A lags, all stop before any records the promotion, and B's disk is then bad. A
+would start or reseed without that write, with one bad disk of three. The window is at most about 0.1 s of each rebuild.
+
+The same reports arise harmlessly if a true learner saved an entry that the leader had sent but not yet synchronized. The two
+cannot be told apart, so the store now waits for the override in both. Recording the promotion before requesting it was
+rejected: a true learner would then count toward the quorum that starts, and that quorum could never elect a leader.
+
 ## A new cluster with an old identity
 
 etcd derives cluster and member identifiers from the peer URLs and a token. With my first, constant token, a

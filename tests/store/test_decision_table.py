@@ -175,6 +175,21 @@ def test_waiting_names_the_silent_node_and_the_override():
     assert OVERRIDE_COMMAND in reason
 
 
+@pytest.mark.parametrize("fault", ["damaged", "empty", "old"])
+@pytest.mark.parametrize("learner_index", [8, 9])
+def test_no_start_behind_a_learner_whose_promotion_was_not_recorded(fault, learner_index):
+    """At index 9, B and the promoted C acknowledged a write that A lacks. Then B's disk failed."""
+    members = (*create_members("AB"), GroupMember("C", ord("C"), is_voter=False))
+    reports = {
+        name: replace(create_report(name, index), members=members)
+        for name, index in zip("ABC", (8, 7, learner_index), strict=True)
+    }
+    reports["B"] = EMPTY if fault == "empty" else replace(reports["B"], is_damaged=fault == "damaged")
+    actions = {decide_without_quorum(name, reports).action for name in reports}
+    assert (actions == {WAIT}) == (learner_index == 9)
+    assert decide_without_quorum("A", reports, accept_data_loss=True).action in (START, RESEED)
+
+
 def test_no_reseed_while_the_other_voters_could_form_a_quorum():
     """A damaged member is retried, and may start."""
     reports = {name: create_report(name, 9, voters="ABCD", is_damaged=name in "CD") for name in "ABCD"}

@@ -129,6 +129,11 @@ def decide_without_quorum(
             return _wait_for_override("a majority of the members lost their disks")
         if logs[usable[0]].position < logs[ranking[0]].position:
             return _wait_for_override(f"{ranking[0]} has the most recent log but cannot start")
+        # A learner may have been promoted, and have acknowledged writes, before any node recorded that.
+        listed_ids = {member.member_id for key in ranking for member in answers[key].members}
+        for key, log in sorted(logs.items()):
+            if log.member_id in listed_ids and log.position > logs[usable[0]].position:
+                return _wait_for_override(f"the learner {key} has a more recent log than every voter")
         # Damaged voters count as lost, unless they could start after all and form a quorum without the first.
         is_reseed_safe = (
             len(voters) == quorum_size
