@@ -107,7 +107,7 @@ acknowledged after the start of the restored backup.
 Six more runs of `--nodes 3 --faults overlapping`, with seeds 4 to 9, had no violation either. Seed 4 had failed
 twice before: those are findings 3 and 5.
 
-## Repeat on the final code
+## First repeat
 
 The check was repeated with new seeds after the last changes to the model, the store and the transport. Two things
 changed in the harness. `arithmetic.py` follows the manual's new lag weight and bounds, and still compares bit for
@@ -140,3 +140,42 @@ Changes to the simulator's faults, checks and metrics were compared with what th
 | New devices copy a whole pool, and one that is minutes old (a922eb2, 95afc32) | Easier on the pool, and fewer devices are ahead of their gateway. The checks are unchanged |
 | The popularity baseline omits removed items; a pair shares its network draws; server faults honour `fraction`; disk faults run on one node | Yes, or stricter |
 | The reference fold and ranking follow the new model | Yes, with the same tolerances |
+
+## Second repeat, at 593c4b5
+
+This followed the changes to failover, overload handling and reseeding. The harness was unchanged, and up to four
+clusters shared six cores of a busy VM. Every run detected 28 of 28 planted violations, and none failed or was repeated.
+`lost` uploads are those of the deliberate restore.
+
+| Seed | Nodes | Faults | Acknowledged | Counted | Stale | Lost | Versions recomputed | Slowest recovery | Violations |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 51 | 1 | 12 | 4,093 | 3,054 | 192 | 847 | 78 | 6.2 s | 0 |
+| 52 | 3 | 22 | 18,721 | 16,901 | 387 | 1,433 | 311 | 17.3 s | 0 |
+| 53 | 5 | 22 | 26,481 | 24,688 | 227 | 1,566 | 351 | 34.4 s | 0 |
+| 54 | 3 | 2 overlapping | 2,257 | 2,257 | 0 | 0 | 43 | 12.2 s | 0 |
+| 55 | 3 | 2 overlapping | 1,853 | 1,697 | 156 | 0 | 44 | 14.1 s | 0 |
+| 56 | 3 | 2 overlapping | 3,503 | 3,503 | 0 | 0 | 44 | 8.6 s | 0 |
+| 57 | 5 | 2 overlapping | 6,379 | 6,347 | 32 | 0 | 65 | 6.0 s | 0 |
+
+Each of the five promises has a check. Beyond the list under "Not covered", these runs do not exercise a device's
+postponement after an overload, TLS admission, node weights, or the reseed when one of two voters is damaged.
+
+### Upgrade from 1e7d19e
+
+A one-off script created clusters, tokens and device files with the code of 1e7d19e. It then upgraded one node at a
+time under upload load, without faults or gateway TLS, and retried earlier uploads after each step.
+
+| Nodes | `catalog reencode` | Acknowledged | Counted | Versions |
+|--:|---|--:|--:|--:|
+| 1 | After the upgrade | 387 | 387 | 13 |
+| 3 | By the new CLI with one new node, and by the old CLI with two | 1,011 | 1,011 | 31 |
+
+- Versions, receipts and outcomes were unchanged, and `audit` accepted a version that the old code had published.
+- Offline, the new SDK ranked an old device file's 300 items in the same order as the old SDK. Online, it resolved
+  the stored receipt. A stored unsent upload was sent and refused as stale, correctly, after the re-encodings.
+- The old SDK synced, uploaded and received outcomes from the new nodes.
+- `weights` reported two versions in each run, because the script left the three SDK devices' uploads out of its
+  history. With those added, exactly one choice of their payload bytes reproduces each version bit for bit.
+  The other checks of server responses had no violation.
+
+Downgrades and the TypeScript SDK's storage were not tested.
