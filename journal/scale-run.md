@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 3 million well-served devices on 64 cores, through a release and the loss of a machine. A full run
-costs about 250 to 300 core-hours, so there was a budget for one small run and two full ones.
+costs about 250 to 300 core-hours, so each full run follows one at a tenth of the size.
 
 ## Sizing, and why not 64 cores
 
@@ -25,6 +25,9 @@ against 2.3 on the others.
 | A tenth | 299,500 | 30 | 76 | 8.7, **101**, 267 | 5.9 ms | 0 |
 | Full, first | 3,014,400 | 244 | 594 | 14.6, **151**, 445 | 17.8 ms | 0 |
 | Full, second | 3,015,500 | 244 | 760 | 12.4, 63, 138 | 5.9 ms | 0 |
+| A tenth, 80,000 a server | 288,000 | 20 | 72 | 7.9, 40, 63 | 3.9 ms | 0 |
+| A tenth, 100,000 a server | 359,900 | 20 | 92 | 12.7, **179**, 368 | 4.6 ms | 0 |
+| Full, third | 3,015,700 | 160 | 760 | 8.5, 57, 139 | 5.4 ms | 0 |
 
 **A tenth.** It missed by 1 ms. One machine in six was lost, so about 5% of the run's requests paid for a hedge, and that
 share would be ten times smaller at full size. Wrong guess: that this was the whole explanation, and that the
@@ -49,13 +52,39 @@ p99.9 from 144 to 20 ms and p99 from 17 to 13 ms. The servers' CPU was the same 
 66.6 were gateways, which supports the diagnosis. The code between the runs also gained small changes to hedging
 and to the update rule, whose effect was not measured separately.
 
+## From 244 cores to 160
+
+The second run was 55% busy and no search for the smallest cluster. Three things changed before the third.
+
+| Change | Effect |
+|---|---|
+| A gateway lists itself ([scaling.md](scaling.md)) | With 56 nodes, 93% of the sessions had paid a second handshake to move to a listed gateway. That share is computed from the rule, not counted |
+| Node weights | The etcd members take half a share of devices on 4 cores, instead of a full one on 8 |
+| Five workers instead of four | 92,000 connections a server under the open-file limit, instead of 74,000 |
+
+The gateways' own changes ([devices-per-core.md](devices-per-core.md)) and the return to the default four shards came in the same
+interval. Together they took the gateways from 66.6 to 46.3 busy cores and the tunnels from 53.5 to 38.4 for the same devices; the
+shares were not separated. Utilization hardly rose, from 55% to 59%, so the gain is mostly less work and not less slack.
+
+One simulator rule changed: a returning device now draws its first gateway by weight, where it drew uniformly. That stands for the
+list that a real device saves. With equal weights it is the same distribution.
+
+**The two runs at a tenth** had five servers of 4 cores, three of them members. The one to be destroyed had a weight of 0.1, so
+that its loss moved 3% of the devices, near the share at full size. The others had 0.6 (it re-encoded), 0.9, 1 and 1. So the result
+is the devices that a server of weight 1 holds, not the run's devices per core. At 80,000 those servers were 1.9 and 2.7 cores
+busy. At 100,000, with six workers, they were at 2.9 and 3.2 after the loss, but the slowest machine, which held etcd and re-encoded,
+saturated with 58,000 devices: p99 failed from the start of the re-encoding, and the release came at 134 s, too late to measure
+adoption. So one slow machine sets the limit, and 100,000 may be feasible with weights fitted to each machine's speed. Machine sizes
+other than 4 cores were not compared.
+
+**Full, third.** Sized at the 80,000 that had passed, because there was a budget for one run. The p99 of 1 s windows rose from about 55
+to 70 ms over the last 40 s, and was 111 ms in the last one; the cause is not known. Waiting for all nodes to load the new space is now part of a release, which was published at 74 s instead of 51.
+
 ## What is left
 
-- Gateways used 1.2 ms of CPU for each slate, handshakes and uploads included, against the roofline's 0.16 ms. Packing
+- Gateways used 0.8 ms of CPU for each slate, handshakes and uploads included, against the roofline's 0.16 ms. Packing
   more devices on a core batches more work into each wake-up, but needs more descriptors than these machines allow a
   process.
-- The tunnels took 41% of the busy time. A real network interface would take less; how much less was not measured,
+- The tunnels took 42% of the busy time. A real network interface would take less; how much less was not measured,
   so no figure is extrapolated.
-- A new feature space is published as soon as it is stored, and each node then downloads about 30 MB. For a few
-  seconds, a device that moves from a loaded node to one still loading is told to retry elsewhere. Publishing only
-  once the nodes report the space loaded would remove that.
+- Equally loaded servers were between 1.9 and 3.2 cores busy. Weights that follow measured load would use that spread.
