@@ -81,3 +81,27 @@ list. A gateway now appends itself to the list. [scale-run.md](scale-run.md) has
 
 The lists also cost one digest per node for each of 4,096 buckets, again after every change of membership. They now come from one
 table, sorted at start-up.
+
+## Capacity
+
+The generator now starts its sessions in their steady state; `--surge` keeps the earlier ramp. The search ran twice, on two sets of
+machines. Figures are the slate p99 in ms, and a run passes at 100.
+
+| Devices a machine | First set, 16 | First set, five of 3 | Second set, 16 | Second set, five of 3 |
+|--:|--:|---|--:|---|
+| 70,000 | 42 to 48 | | | |
+| 100,000 | 44 to 49 | lost | | 28, 33, 43, 150, 244 |
+| 125,000 | 53 to 57 | 42, 148, 340, 497, 1,010 | 57 | 53, 69, 188, 419, 651 |
+| 140,000 | | | 2,271 | 196, 208, 326, 1,116, 6,234 |
+| 150,000 | 9,200 or more | | | |
+
+The first set's result files were not collected, so its figures are those that single generators printed, and the search was repeated.
+It used commit e4d16ce, and 7b9b10f for 70,000; the second used 593c4b5.
+
+Sixteen machines hold at least 125,000 each and no three hold 140,000, which bounds the ratio below by 89%. The fastest three failed
+at 140,000 only in their first 10 s, so their true limit may be somewhat higher. Most clusters of three hold less than the large one,
+probably because each of their machines also runs etcd and aggregators, and a slow one is a third of the cluster.
+
+Past capacity the large cluster still degrades sharply. At 140,000, 12% more than it serves well, it delivered 41,600 slates a second
+but with a median of 0.3 s, and acknowledged 4,500 of 9,000 uploads a second out of 21,300 attempts. Recovery from that state was not
+measured. A pooled request costs a gateway too little for a refusal to help, so the limit has to be the balancer's.
