@@ -87,6 +87,11 @@ is larger than most of the differences; recovery is the column to read.
 | A reset also ends the device's other attempts at that gateway | 2 | 0.74, 0.77 | 30 s, and one slow second at 100 s |
 | **A timeout counts as overload if some connects were admitted and some dropped** | **0.5** | 1.06, 1.00 | 16 s |
 
+Five later runs of the last row gave a goodput of 0.63, 0.84, 0.85, 0.91 and 1.00, and were normal after 73, 21, 22, 18 and 13 s.
+So both targets are met in some runs and not reliably. The roofline is about 0.97: half a reset for each handshake, at 5%. The
+gateway was busy throughout and wasted no handshake, so I attribute the rest to a slower core, but have not shown it. That needs
+the generator on another machine, with a network that costs the server less than a tunnel does.
+
 - Resets alone cannot work. Devices that ignore backoff take 39% of the main port's handshakes however many are refused, so
   the port needs 3.3 resets for each unit of capacity, which costs a fifth of the core and raises the number again.
 - Dropped SYNs alone cannot work either: they slow those devices to one attempt a second, but keep all others waiting too.
