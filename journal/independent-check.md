@@ -141,34 +141,45 @@ Changes to the simulator's faults, checks and metrics were compared with what th
 | The popularity baseline omits removed items; a pair shares its network draws; server faults honour `fraction`; disk faults run on one node | Yes, or stricter |
 | The reference fold and ranking follow the new model | Yes, with the same tolerances |
 
-## Second repeat, at 593c4b5
+## Second repeat
 
 This followed the changes to failover, overload handling and reseeding. The harness was unchanged, and up to four
 clusters shared six cores of a busy VM. Every run detected 28 of 28 planted violations, and none failed or was repeated.
-`lost` uploads are those of the deliberate restore.
+`lost` uploads are those of the deliberate restore: each was acknowledged after the backup began. Seeds 62 and 63
+have far more of them. The restore fault waits for running operator actions, which may explain it, but a passing run
+keeps no history to confirm that.
 
-| Seed | Nodes | Faults | Acknowledged | Counted | Stale | Lost | Versions recomputed | Slowest recovery | Violations |
-|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 51 | 1 | 12 | 4,093 | 3,054 | 192 | 847 | 78 | 6.2 s | 0 |
-| 52 | 3 | 22 | 18,721 | 16,901 | 387 | 1,433 | 311 | 17.3 s | 0 |
-| 53 | 5 | 22 | 26,481 | 24,688 | 227 | 1,566 | 351 | 34.4 s | 0 |
-| 54 | 3 | 2 overlapping | 2,257 | 2,257 | 0 | 0 | 43 | 12.2 s | 0 |
-| 55 | 3 | 2 overlapping | 1,853 | 1,697 | 156 | 0 | 44 | 14.1 s | 0 |
-| 56 | 3 | 2 overlapping | 3,503 | 3,503 | 0 | 0 | 44 | 8.6 s | 0 |
-| 57 | 5 | 2 overlapping | 6,379 | 6,347 | 32 | 0 | 65 | 6.0 s | 0 |
+| Commit | Seed | Nodes | Faults | Acknowledged | Counted | Stale | Lost | Versions recomputed | Slowest recovery | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 593c4b5 | 51 | 1 | 12 | 4,093 | 3,054 | 192 | 847 | 78 | 6.2 s | 0 |
+| 593c4b5 | 52 | 3 | 22 | 18,721 | 16,901 | 387 | 1,433 | 311 | 17.3 s | 0 |
+| 593c4b5 | 53 | 5 | 22 | 26,481 | 24,688 | 227 | 1,566 | 351 | 34.4 s | 0 |
+| 593c4b5 | 54 | 3 | 2 overlapping | 2,257 | 2,257 | 0 | 0 | 43 | 12.2 s | 0 |
+| 593c4b5 | 55 | 3 | 2 overlapping | 1,853 | 1,697 | 156 | 0 | 44 | 14.1 s | 0 |
+| 593c4b5 | 56 | 3 | 2 overlapping | 3,503 | 3,503 | 0 | 0 | 44 | 8.6 s | 0 |
+| 593c4b5 | 57 | 5 | 2 overlapping | 6,379 | 6,347 | 32 | 0 | 65 | 6.0 s | 0 |
+| 7031e1d | 61 | 1 | 12 | 3,757 | 2,654 | 9 | 1,094 | 70 | 4.8 s | 0 |
+| 7031e1d | 62 | 3 | 22 | 26,006 | 19,900 | 561 | 5,545 | 324 | 20.4 s | 0 |
+| 7031e1d | 63 | 5 | 22 | 37,946 | 29,712 | 1,196 | 7,038 | 411 | 37.1 s | 0 |
+| 7031e1d | 64 | 3 | 2 overlapping | 3,277 | 3,277 | 0 | 0 | 57 | 16.1 s | 0 |
+| 7031e1d | 65 | 3 | 2 overlapping | 3,923 | 3,841 | 82 | 0 | 54 | 7.0 s | 0 |
+| 7031e1d | 66 | 3 | 2 overlapping | 6,156 | 6,040 | 116 | 0 | 81 | 6.1 s | 0 |
+| 7031e1d | 67 | 5 | 2 overlapping | 5,982 | 5,809 | 173 | 0 | 76 | 10.7 s | 0 |
 
 Each of the five promises has a check. Beyond the list under "Not covered", these runs do not exercise a device's
-postponement after an overload, TLS admission, node weights, or the reseed when one of two voters is damaged.
+postponement after an overload, TLS admission, or node weights. No fault targets the reseed when one of two voters is
+damaged, or the wait for a learner whose log is ahead of every voter's.
 
 ### Upgrade from 1e7d19e
 
 A one-off script created clusters, tokens and device files with the code of 1e7d19e. It then upgraded one node at a
-time under upload load, without faults or gateway TLS, and retried earlier uploads after each step.
+time under upload load, without faults or gateway TLS, and retried earlier uploads after each step. The table is for
+7031e1d; an upgrade to 593c4b5 passed too.
 
-| Nodes | `catalog reencode` | Acknowledged | Counted | Versions |
-|--:|---|--:|--:|--:|
-| 1 | After the upgrade | 387 | 387 | 13 |
-| 3 | By the new CLI with one new node, and by the old CLI with two | 1,011 | 1,011 | 31 |
+| Nodes | `catalog reencode` | Acknowledged | Counted | Stale | Versions |
+|--:|---|--:|--:|--:|--:|
+| 1 | After the upgrade | 393 | 393 | 0 | 14 |
+| 3 | By the new CLI with one new node, and by the old CLI with two | 798 | 791 | 7 | 26 |
 
 - Versions, receipts and outcomes were unchanged, and `audit` accepted a version that the old code had published.
 - Offline, the new SDK ranked an old device file's 300 items in the same order as the old SDK. Online, it resolved
