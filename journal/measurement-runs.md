@@ -40,7 +40,9 @@ the cache misses of sending it. A whole request costs 1.085 times as much (76a4d
 nodes alternate on one core, so that a drift of the machine's speed affects both. A simulation ran on other cores
 during the import.
 
-## Pooled connections, 4 x 2 cores (31c0597)
+## Pooled connections, 4 x 2 cores
+
+The first four runs are of 31c0597, and the last of 13a6cbc, which has the new admission control.
 
 | Devices a core | Busy before, after the loss | Slate p99 | Worst 10 s | Generator lag p99 | Verdict |
 |--:|---|--:|--:|--:|---|
@@ -48,6 +50,7 @@ during the import.
 | 125,000 | 45%, 61% | 43 ms | 419 ms | 99 ms | passed |
 | 125,000 | 46%, 61% | 43 ms | 304 ms | 113 ms | passed |
 | 150,000 | 23%, 8% | none | none | 11.7 s | failed |
+| 125,000 | 46%, 64% | 84 ms | 887 ms | 196 ms | passed |
 
 The failure is the generator's: all its 24 processes were at 100% of a core while the servers were nearly idle.
 Its requests timed out in its own event loops, and their retries sustained the lag. So 150,000 is unmeasured.
@@ -69,6 +72,17 @@ handshakes), a heap on huge pages, less polling and the new admission control. T
 The single passing run that the manual used to quote for the old code did not reproduce: it passes one time in three.
 The generator's lag stayed below 9 ms, so both failures are saturation of the servers, the first on a contended
 host. Against the old code's best run, the new code needs 13% less CPU before the loss and 4% less after it.
+
+Two more runs, of 13a6cbc on another machine, with `--seconds 185`:
+
+| Devices a core | Busy before, after the loss | Slate p99 | Worst 10 s | Wait for the host's CPUs | Verdict |
+|--:|---|--:|--:|--:|---|
+| 54,000, `--ramp-seconds 250` | 80%, not reached | 134 ms | 172 ms | 530 s | failed |
+| 47,000 | 64%, 82% | 55 ms | 77 ms | 10 s | passed |
+
+At 54,000 the re-encoding, at idle priority, took 189 s instead of about 80, and the release came after the end of
+the load. The generator's lag was 11 ms, so the limit was on the servers' side. Two things confound the run: the host
+was contended, and the descriptor limit forces a fourth worker on each core. It was not repeated, and 60,000 was not tried.
 
 ## `workloads/headline.toml`
 
