@@ -82,3 +82,15 @@ The first run (32 faults, 265,680 acknowledged uploads, no violation) preceded t
 gave four clusters the same 30 faults, with the first leader on different nodes: 518,900 uploads, no violation, and no
 use of the override. It included changes 1 to 3 of [machine-loss.md](machine-loss.md), and not the reseed above.
 A power loss on all machines was made simultaneous by first cutting every link. The simulator lagged by 9 to 23 s at p99.
+
+## The repeat
+
+The first campaign had 545 faults and 2,946,259 uploads over 17 seeds before the fixes to the rules for starting members,
+and 258 faults and 2,292,058 uploads over 9 seeds after them. Neither reached 5 million on one version of the code, so it was
+repeated with new seeds. After nine, a review found the [learner that is ahead](store-supervision.md#a-learner-that-is-ahead),
+and the count started again on the fixed code: 17 seeds, 545 faults, 6,059,484 uploads, no violation and no override. Again
+reading found what 296 random faults had not. Three planned faults of the 26 seeds were reported as not exercised. The
+simulator lagged by 3 to 161 s at p99 in the last 17.
+
+The soak was repeated too. Memory is flat once retention starts, at about 3,030 MiB against 1,880 in the first soak
+(9f3c280), and started at 1,873 against 1,239. The cause of that difference was not measured; the gateways' heap is now on huge pages.
