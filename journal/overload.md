@@ -108,7 +108,8 @@ the generator on another machine, with a network that costs the server less than
 serving 430 slates and up to 1,900 background uploads a second. Each upload had its own handshake, and before TLS a gateway cannot
 tell it from a sync. A device that has seen overload now holds its uploads for up to ten minutes, or until a sync succeeds. Slates
 in the 10 s after the burst rose from 710 to 860 a second, and recovery took 15 s; with the release by a sync, 12 and 26 s. In the last the
-core was simply full with the burst's surviving sessions.
+core was simply full with the burst's surviving sessions. Three runs of the final code took 19, 23 and 18 s, and included 92%, 93%
+and 100% of the uploads. The likely cause is that held uploads overload the 30 s drain in turn; I did not confirm it.
 
 The price: a device with a cached pool that meets a sustained overload is stale for a minute more on average, even if the overload
 ends a second later. Browsers cannot observe a handshake, so the TypeScript client keeps the plain backoff.
