@@ -260,7 +260,7 @@ class _Session:
                     is_first_slate=kind == "first_sync",
                     due_time=due_time,
                     failure_count=schedule.failure_count,
-                    is_after_backoff=schedule.failure_count > 0 and schedule.is_backing_off,
+                    is_after_backoff=schedule.is_after_backoff,
                 )
                 fleet.count_event(f"{kind}_attempt")
                 is_overload = False

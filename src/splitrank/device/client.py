@@ -217,7 +217,7 @@ class ProtocolClient:
             is_first_slate=path == SYNC_PATH and not cache.reported_feature_space,
             due_time=due_time,
             failure_count=schedule.failure_count,
-            is_after_backoff=schedule.failure_count > 0 and schedule.is_backing_off,
+            is_after_backoff=schedule.is_after_backoff,
             held_seconds=held_seconds,
         )
         return schedule.in_flight

@@ -31,6 +31,11 @@ class Schedule:
         self.is_backing_off = False  # Meaningful while `failure_count` is positive.
         self.in_flight: Request | None = None
 
+    @property
+    def is_after_backoff(self) -> bool:
+        """Whether the next attempt is a retry that had to wait."""
+        return self.failure_count > 0 and self.is_backing_off
+
     def advance_to_now(self) -> bool:
         """Move an expired `due_time` to the present, and return whether it had expired."""
         now = self._clock.get_monotonic_time()

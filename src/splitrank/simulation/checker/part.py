@@ -89,7 +89,7 @@ class PartChecker:
                 self._meter.add_acknowledgment(upload.timer.start_time, math.inf, math.inf)
         for device_index, revision in self._empty_syncs:
             template = "device %d got no groups, and no validation of its pool, at catalog revision %d"
-            is_catalog_empty = revision in self._empty_revisions - {0}
+            is_catalog_empty = revision in self._empty_revisions
             self._findings.expect(Check.S4, is_catalog_empty, template, device_index, revision)
         self._meter.measure_adoption(lineage)
         OutcomeResolver(summary, self.ledger, lineage, self._observation_times).resolve_uploads()
@@ -108,7 +108,8 @@ class PartChecker:
 
     def _add_removal(self, removal: records.ItemRemoval) -> None:
         self._removal_times.update(dict.fromkeys(removal.item_ids, removal.time))
-        self._empty_revisions.add(removal.empty_revision)
+        if removal.empty_revision:
+            self._empty_revisions.add(removal.empty_revision)
 
     def _add_state_change(self, change: records.StateChange) -> None:
         device, time = self.devices[change.device], change.time
