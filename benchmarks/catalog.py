@@ -23,18 +23,18 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
-from splitrank.catalog.replica import CatalogReplica
+from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeConfig
+from splitrank.membership.connections import open_stores
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
 from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.stores import open_stores
-from splitrank.store.supervision import run_etcd_members
 
 REQUEST_COUNT = 100_000
 _PROCESSES = multiprocessing.get_context("spawn")

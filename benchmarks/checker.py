@@ -10,6 +10,8 @@ from random import Random
 
 import psutil
 
+from fixtures.recorded_run import InMemoryCluster
+from fixtures.scripted_gateway import VirtualClock
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.token_format import TOKEN_SIZE
@@ -17,8 +19,6 @@ from splitrank.simulation.checker import records
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.summary import decode_summary, encode_summary
 from splitrank.simulation.checker.verdict import evaluate_run
-from tests.support.recorded_run import InMemoryCluster
-from tests.support.scripted_gateway import VirtualClock
 
 SCROLLING_COUNT = int(sys.argv[1]) if len(sys.argv) > 1 else 10_000
 MINUTE_COUNT = 10

@@ -9,11 +9,11 @@ from random import Random
 
 import numpy as np
 
+from fixtures.scripted_gateway import GATEWAYS, ScriptedGateway, VirtualClock, create_token
 from splitrank.device import Device, DeviceOptions, MemoryStorage, PrivacyLimits, SqliteStorage
 from splitrank.device.client import ProtocolClient
 from splitrank.device.exchange import Response
 from splitrank.device.pool import MAX_SLATE_COUNT
-from tests.support.scripted_gateway import GATEWAYS, ScriptedGateway, VirtualClock, create_token
 
 SESSION_COUNT = 200
 EVENTS_PER_SESSION = 100

@@ -7,11 +7,11 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.device import print_durations
+from fixtures.browser import launch_chromium
+from fixtures.cluster import run_cluster
+from splitrank.demo.storefront.server import serve_storefront
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.storefront.server import serve_storefront
 from splitrank.simulation.workload import CatalogKnobs
-from tests.support.browser import launch_chromium
-from tests.support.cluster import run_cluster
 
 PAGE_LOAD_COUNT = 5
 MEASURE_SESSION = """async () => {

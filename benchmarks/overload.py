@@ -20,8 +20,8 @@ from benchmarks.serving.cluster import get_memory_mib, get_supervisors, run_clus
 from benchmarks.serving.core_speed import CoreSpeedProbe
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.load import LoadPlan, LoadResult
+from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.operator import open_operator
 from splitrank.runtime.resources import get_available_cores
 
 _START_DELAY_SECONDS = 3

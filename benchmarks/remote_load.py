@@ -18,7 +18,7 @@ from benchmarks.devices_per_core import summarize_result
 from benchmarks.serving.cluster import create_items
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.load import LoadPlan, LoadResult
-from splitrank.cluster.operator import open_operator
+from splitrank.admin.operator import open_operator
 from splitrank.config.node import load_node_config
 from splitrank.runtime.resources import get_available_cores
 

@@ -14,12 +14,12 @@ from unittest import mock
 
 import psutil
 
+from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import REQUIRE_LEADER, EtcdClient, RpcError
 from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.status import fetch_member_statuses
-from splitrank.store.stores import open_stores
-from splitrank.store.supervision import run_etcd_members
 
 COMMIT_COUNT = 1000
 BATCH = bytes(16 << 10)

@@ -21,15 +21,15 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.serving.cluster import describe_machine, get_cpu_seconds
-from splitrank.aggregation.audit import audit_version
+from fixtures.etcd import EtcdCluster
 from splitrank.aggregation.log import BaseSum, Segment, ShardLog
-from splitrank.aggregation.releases import publish_initial_version, publish_now
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import ROW_DTYPE, UploadTable
 from splitrank.aggregation.verdicts import Verdict
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.model.weights import WEIGHT_COUNT
-from tests.support.etcd import EtcdCluster
+from splitrank.versions.audit import audit_version
+from splitrank.versions.releases import publish_initial_version, publish_now
 
 UPLOADS_PER_DEVICE = 4  # In two days, at the default privacy budget.
 PEAK_BATCH_SIZE = 450  # 12,000 uploads/s over four shards, at the default commit interval.

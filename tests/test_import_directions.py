@@ -10,7 +10,8 @@ import splitrank
 SOURCE_DIRECTORY = Path(splitrank.__file__).parent
 PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}
-SERVER = SERVER_BASE | {"catalog", "aggregation", "gateway", "cluster"}
+SERVICES = SERVER_BASE | {"membership", "catalog", "candidates", "aggregation", "versions"}
+SERVER = SERVICES | {"gateway", "admin", "cluster"}
 ALLOWED_IMPORTS = {
     "protocol": {"errors"},
     "model": {"errors", "protocol"},
@@ -18,13 +19,19 @@ ALLOWED_IMPORTS = {
     "device": PURE,
     "config": PURE,
     "runtime": PURE | {"config"},
-    "store": {"errors", "protocol", "config", "runtime"},
+    "store": {"errors", "protocol", "runtime"},
+    "membership": SERVER_BASE,
     "catalog": SERVER_BASE,
-    "aggregation": SERVER_BASE,
-    "gateway": SERVER_BASE | {"catalog", "aggregation"},
+    "candidates": SERVER_BASE | {"catalog"},
+    "aggregation": SERVER_BASE | {"membership"},
+    "versions": SERVER_BASE | {"aggregation"},
+    "gateway": SERVICES,
+    "admin": SERVICES,
     "cluster": SERVER,
+    "evaluation": SERVER_BASE | {"catalog", "candidates", "device"},
     "simulation": SERVER | {"device"},
-    "cli": SERVER | {"device", "simulation"},
+    "demo": SERVER | {"device", "simulation"},
+    "cli": SERVER | {"device", "evaluation", "simulation", "demo"},
 }
 IO_MODULES = {"asyncio", "socket", "ssl", "sqlite3", "pathlib", "subprocess", "aiohttp"}
 

@@ -13,9 +13,9 @@ import numpy as np
 from benchmarks.alternatives.retrievers import FaissRetriever, MixedFaissRetriever, ScoredPoolRetriever
 from benchmarks.feed.quality import create_parser, measure_source, open_shop, train_weights
 from benchmarks.feed.sessions import create_claims
+from splitrank.candidates.index import Slate
 from splitrank.catalog.encoder import encode_catalog
 from splitrank.catalog.grouping import compute_integer_key, get_display_fields
-from splitrank.catalog.index import Slate
 from splitrank.catalog.item import CatalogItem
 from splitrank.protocol.groups import encode_group
 from splitrank.protocol.items import ItemArray

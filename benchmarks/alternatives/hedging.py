@@ -13,13 +13,13 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from fixtures.cluster import run_cluster
 from splitrank.device.connection import Connection
 from splitrank.device.exchange import Request
 from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
-from tests.support.cluster import run_cluster
 
 DEVICE_COUNT = 300
 ROUND_SECONDS = 2.0

@@ -21,10 +21,10 @@ from splitrank.gateway.http import RequestHandler, RequestHead, Response, encode
 from splitrank.gateway.server import HttpServer, ServerLimits
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
+from splitrank.membership.connections import open_stores
 from splitrank.protocol.messages import CONTENT_TYPE
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.store.stores import open_stores
 
 
 def answer_request(handle_request: RequestHandler, method: str, path: str, body: bytes) -> Response:

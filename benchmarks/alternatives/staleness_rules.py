@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from splitrank.evaluation.federation import Federation
 from splitrank.model.update_rule import DeltaSum
-from splitrank.simulation.replay.federation import Federation
 
 
 class BlindDeltaAveraging(Federation):

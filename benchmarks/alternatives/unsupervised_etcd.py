@@ -13,12 +13,12 @@ from unittest import mock
 
 from aetcd import rpc
 
+from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.membership.connections import create_group_client
+from splitrank.membership.placement import get_peer_url
 from splitrank.store.etcd import EtcdStore
-from splitrank.store.etcd_client import create_group_client
-from splitrank.store.etcd_process import EtcdProcess
 from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.placement import get_peer_url
 
 RUN_COUNT = 5
 VALUE = b"an acknowledged value"

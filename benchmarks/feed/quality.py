@@ -13,9 +13,9 @@ from random import SystemRandom
 
 from benchmarks.feed.sessions import Experiment, SlateSource
 from benchmarks.feed.shop import Shop
+from splitrank.evaluation.federation import Federation
 from splitrank.model.weights import Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.simulation.replay.federation import Federation
 from splitrank.simulation.workload import CatalogKnobs
 
 BUFFER_SIZE = 1000

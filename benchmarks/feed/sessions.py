@@ -9,7 +9,7 @@ from typing import Protocol
 import numpy as np
 
 from benchmarks.feed.shop import Shop
-from splitrank.catalog.index import Slate
+from splitrank.candidates.index import Slate
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.feed import Feed, SessionExamples
 from splitrank.device.observer import Observer

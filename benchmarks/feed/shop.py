@@ -4,9 +4,9 @@ import asyncio
 from dataclasses import dataclass
 from pathlib import Path
 
-from splitrank.catalog.index import CandidateIndex
+from splitrank.candidates.index import CandidateIndex
+from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.model.weights import Weights, encode_weights
 from splitrank.simulation.shop.shoppers import PreferenceModel

@@ -28,8 +28,8 @@ from benchmarks.independent_check.faults import (
 )
 from benchmarks.independent_check.history import TIME_SCALE, History
 from benchmarks.independent_check.mutations import detect_mutations
+from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.operator import open_operator
 
 _CLIENT_COUNT = 160
 _PHONE_COUNT = 12

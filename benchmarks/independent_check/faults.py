@@ -14,9 +14,9 @@ from functools import partial
 import psutil
 
 from benchmarks.independent_check.history import Restore
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
-from splitrank.cluster.backup import create_backup, restore_backup
-from splitrank.cluster.operator import open_operator
 from splitrank.errors import SplitRankError
 
 RECOVERY_TIMEOUT_SECONDS = 90

@@ -29,7 +29,7 @@ from benchmarks.learning.population import (
     run_seeds,
     train_versions,
 )
-from splitrank.simulation.replay.federation import Federation
+from splitrank.evaluation.federation import Federation
 from splitrank.simulation.shop.shoppers import PreferenceModel
 
 LATE_INTEREST_SKEW = 0.5

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 
 from benchmarks.learning.population import create_federation, print_result
 from splitrank.catalog.readers.files import read_catalog
+from splitrank.evaluation.dataset import build_dataset
+from splitrank.evaluation.evaluation import train_federated
+from splitrank.evaluation.event_log import EventLogOptions, read_taps
+from splitrank.evaluation.scoring import evaluate_rankers, list_targets
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta, sum_payloads
 from splitrank.protocol.versions import Mechanism, PrivacyParameters
-from splitrank.simulation.replay.dataset import build_dataset
-from splitrank.simulation.replay.evaluation import train_federated
-from splitrank.simulation.replay.event_log import EventLogOptions, read_taps
-from splitrank.simulation.replay.scoring import evaluate_rankers, list_targets
 
 NOISE_TRIAL_COUNT = 5000
 

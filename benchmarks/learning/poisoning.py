@@ -21,6 +21,7 @@ from benchmarks.learning.population import (
     run_seeds,
     train_versions,
 )
+from splitrank.evaluation.federation import Federation
 from splitrank.model.training import train_examples
 from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, WEIGHT_COUNT, Weights, create_initial_weights
 from splitrank.privacy import codebook, gaussian
@@ -28,7 +29,6 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY, sum_payloads, validate
 from splitrank.protocol.digests import DIGEST_SIZE
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import Mechanism
-from splitrank.simulation.replay.federation import Federation
 
 ATTACKER_FRACTION = 0.05
 _PROBE_STEP = 0.5

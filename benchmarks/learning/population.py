@@ -14,12 +14,12 @@ from benchmarks.feed.quality import create_parser, open_shop
 from benchmarks.feed.shop import Shop
 from benchmarks.learning.recording import QualityMeter, Recording, record_users
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.evaluation.federation import Federation
 from splitrank.model.examples import Examples
 from splitrank.model.training import train_examples
 from splitrank.model.weights import Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.versions import PrivacyParameters
-from splitrank.simulation.replay.federation import Federation
 
 BUFFER_SIZE = AggregationConfig().buffer_size
 FINAL_VERSION_COUNT = 20

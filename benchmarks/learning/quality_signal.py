@@ -25,7 +25,6 @@ from benchmarks.learning.population import (
     train_versions,
 )
 from benchmarks.learning.recording import record_users
-from splitrank.aggregation.lineage import create_manifest
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.examples import Examples
 from splitrank.model.quality_signal import (
@@ -39,6 +38,7 @@ from splitrank.model.training import compute_log_likelihood
 from splitrank.model.weights import WEIGHT_COUNT, WEIGHT_SPECS, Weights, create_initial_weights
 from splitrank.privacy.randomizer import randomize_comparison
 from splitrank.protocol.versions import BaseTally, VersionKind
+from splitrank.versions.lineage import create_manifest
 
 REPORTS_PER_VERSION = round(BUFFER_SIZE * COMPARISON_FRACTION)
 MAX_DEFECTIVE_VERSION_COUNT = 50

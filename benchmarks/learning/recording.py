@@ -12,7 +12,7 @@ import numpy as np
 
 from benchmarks.feed.sessions import SESSIONS_PER_USER, SYNC_INTERVAL_SECONDS, create_claims
 from benchmarks.feed.shop import Shop
-from splitrank.catalog.index import CandidateIndex
+from splitrank.candidates.index import CandidateIndex
 from splitrank.device.pool import MAX_SLATE_COUNT
 from splitrank.model.examples import Examples, Session, build_examples
 from splitrank.model.features import (

@@ -9,10 +9,10 @@ from typing import Any
 
 import psutil
 
+from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.children import get_pinning_prefix
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.operator import open_operator
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
 

@@ -4,17 +4,17 @@ from random import Random
 
 import numpy as np
 
-from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
-from splitrank.protocol.framing import encode_frame, split_frame
-from splitrank.protocol.groups import DisplayFields, decode_groups, encode_group
-from splitrank.protocol.messages import CatalogChanges, SyncRequest, SyncResponse
-from tests.support.scripted_gateway import (
+from fixtures.scripted_gateway import (
     DICTIONARY,
     ScriptedGateway,
     VirtualClock,
     create_group,
     create_token,
 )
+from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
+from splitrank.protocol.framing import encode_frame, split_frame
+from splitrank.protocol.groups import DisplayFields, decode_groups, encode_group
+from splitrank.protocol.messages import CatalogChanges, SyncRequest, SyncResponse
 
 SPACE_A, SPACE_B = b"A" * 16, b"B" * 16
 TITLES = ["Rain Jacket", "t-shirt XL  2-pack", "Ölzeug «Nord» 🧥", "", "<b>Bold</b> & -x", "a", "\ufeffZ z"]

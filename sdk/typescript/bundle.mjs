@@ -4,7 +4,7 @@ import { readFileSync, readdirSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
 
-const outfile = "../../src/splitrank/simulation/storefront/static/splitrank.js";
+const outfile = "../../src/splitrank/demo/storefront/static/splitrank.js";
 // tests/device/test_typescript.py recomputes this digest to check that the bundle is current.
 const inputs = [
   "package-lock.json",

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import uvloop
 
-from splitrank.aggregation.publisher import run_publisher
 from splitrank.aggregation.service import run_aggregator
 from splitrank.config.node import load_node_config
-from splitrank.store.stores import open_stores
+from splitrank.membership.connections import open_stores
+from splitrank.versions.publisher import run_publisher
 from tests.aggregation.harness import intercept_stores, is_writing
 
 

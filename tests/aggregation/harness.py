@@ -8,24 +8,24 @@ import secrets
 import numpy as np
 from msgspec.structs import replace
 
-from splitrank.aggregation.audit import audit_version
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.clock import CLOCK_KEY, ClusterTime
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.records import read_manifests
-from splitrank.aggregation.releases import publish_initial_version, publish_now
 from splitrank.aggregation.service import run_aggregator
 from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.aggregation.version_records import read_manifests
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.store.membership import MembershipFollower
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
+from splitrank.versions.audit import audit_version
+from splitrank.versions.clock import CLOCK_KEY, ClusterTime
+from splitrank.versions.releases import publish_initial_version, publish_now
 
 FEATURE_SPACE = b"first space tag."
 DAY_SECONDS = 86400

@@ -9,12 +9,12 @@ from pathlib import Path
 import psutil
 import pytest
 
-from splitrank.aggregation.records import read_latest_record, read_manifest
-from splitrank.aggregation.releases import publish_initial_version
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
+from splitrank.aggregation.version_records import read_latest_record, read_manifest
 from splitrank.cluster.deployment import CONFIG_FILE_NAME
+from splitrank.versions.releases import publish_initial_version
 from tests.aggregation.harness import FEATURE_SPACE, Harness, create_upload
-from tests.support.etcd import EtcdCluster
-from tests.support.waiting import wait_until
 
 FAULTS = [(moment, name) for moment in ("before", "after") for name in ("SIGKILL", "SIGSTOP")]
 

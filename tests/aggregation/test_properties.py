@@ -11,7 +11,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from splitrank.aggregation import index as index_module
-from splitrank.aggregation.clock import ClusterTime
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
@@ -21,6 +20,7 @@ from splitrank.aggregation.verdicts import Policy, Quota, Verdict, judge_uploads
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind, UploadRequest
+from splitrank.versions.clock import ClusterTime
 from tests.aggregation.harness import create_table, create_upload
 
 identifiers = st.integers(0, 4).map(lambda number: (number << 61 | number).to_bytes(16, "big"))

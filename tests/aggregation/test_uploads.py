@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.waiting import wait_until
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.releases import roll_back
 from splitrank.aggregation.transport import AppendReply, AppendRequest, read_message, write_message
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.privacy.randomizer import randomize_delta
@@ -19,8 +19,8 @@ from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.versions.releases import roll_back
 from tests.aggregation.harness import DAY_SECONDS, create_table, create_upload
-from tests.support.waiting import wait_until
 
 
 async def test_retries_get_the_original_receipt_across_versions_and_restarts(start_harness):

@@ -7,28 +7,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitrank.aggregation.audit import audit_version
-from splitrank.aggregation.clock import ClockDriver
+from fixtures.waiting import wait_until
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
-from splitrank.aggregation.publisher import publish_if_due, run_publisher
-from splitrank.aggregation.records import (
+from splitrank.aggregation.status import get_shard_statuses
+from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.aggregation.version_records import (
     LATEST_KEY,
     RESTORED_KEY,
     VersionError,
     get_manifest_key,
     read_latest_record,
 )
-from splitrank.aggregation.releases import (
-    publish_feature_space,
-    publish_initial_version,
-    publish_now,
-    publish_restore,
-    publish_weights,
-    roll_back,
-)
-from splitrank.aggregation.status import get_shard_statuses
-from splitrank.aggregation.versions import VersionFollower
 from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
@@ -38,6 +28,17 @@ from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import BaseTally
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
+from splitrank.versions.audit import audit_version
+from splitrank.versions.clock import ClockDriver
+from splitrank.versions.publisher import publish_if_due, run_publisher
+from splitrank.versions.releases import (
+    publish_feature_space,
+    publish_initial_version,
+    publish_now,
+    publish_restore,
+    publish_weights,
+    roll_back,
+)
 from tests.aggregation.harness import (
     DAY_SECONDS,
     FEATURE_SPACE,
@@ -45,7 +46,6 @@ from tests.aggregation.harness import (
     create_device_id,
     create_upload,
 )
-from tests.support.waiting import wait_until
 
 
 async def read_entries(store, prefix):

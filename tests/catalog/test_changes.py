@@ -10,12 +10,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fixtures.catalog import create_item, create_items, open_catalog
+from fixtures.waiting import wait_until
 from splitrank.catalog.grouping import get_display_fields
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.protocol.messages import NO_CATALOG_CHANGES
-from tests.support.catalog import create_item, create_items, open_catalog
-from tests.support.waiting import wait_until
 
 
 def list_evicted(changes):

@@ -3,10 +3,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fixtures.catalog import create_item, create_items
 from splitrank.catalog.encoder import deserialize_encoder, encode_catalog, fit_encoder, serialize_encoder
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, unpack_vectors
-from tests.support.catalog import create_item, create_items
 
 
 def compute_similarities(records):

@@ -4,6 +4,9 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from fixtures.catalog import create_item, create_items, open_catalog
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
 from splitrank.catalog import leases
 from splitrank.catalog.blobs import BlobStore, MissingBlobError
 from splitrank.catalog.head import HEAD_KEY, commit_head, read_head
@@ -16,9 +19,6 @@ from splitrank.protocol.versions import Model
 from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
-from tests.support.catalog import create_item, create_items, open_catalog
-from tests.support.etcd import EtcdCluster
-from tests.support.waiting import wait_until
 
 CONTENT = bytes(range(256)) * 5000
 

@@ -6,6 +6,8 @@ import signal
 
 import pytest
 
+from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
 from splitrank.cluster import key_rotation
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.supervisor import run_node
@@ -15,8 +17,6 @@ from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import OutcomeStatus
-from tests.support.cluster import run_cluster
-from tests.support.waiting import wait_until
 
 
 class FastClock(Clock):

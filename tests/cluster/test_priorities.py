@@ -1,8 +1,8 @@
 import os
 
+from fixtures.waiting import wait_until
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.simulation.harness.resources import get_process_role
-from tests.support.waiting import wait_until
 
 
 async def test_niceness_applies_to_gateways_only(tmp_path):

@@ -8,13 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from splitrank.aggregation.audit import audit_version
+from fixtures.cluster import run_cluster
+from fixtures.scripted_gateway import RecordingObserver
+from fixtures.waiting import wait_until
+from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
 from splitrank.protocol.messages import Outcome, OutcomeStatus
-from splitrank.simulation.storefront.server import STATIC_DIRECTORY
-from tests.support.cluster import run_cluster
-from tests.support.scripted_gateway import RecordingObserver
-from tests.support.waiting import wait_until
+from splitrank.versions.audit import audit_version
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 

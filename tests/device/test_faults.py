@@ -8,13 +8,13 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
+from fixtures.scripted_gateway import GROUP_SIZE, VirtualPhone, create_group
 from splitrank.device import MemoryStorage, SqliteStorage
 from splitrank.device.records import FORMAT_KEY, _FormatRecord
 from splitrank.device.storage import BUDGET_KEY, StorageError
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.groups import decode_groups
 from splitrank.protocol.messages import UPLOADS_PATH, OutcomeStatus
-from tests.support.scripted_gateway import GROUP_SIZE, VirtualPhone, create_group
 
 
 class AppKilledError(Exception):

@@ -2,11 +2,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from fixtures import scripted_gateway
+from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device.pool import MAX_SLATE_COUNT, decode_sync_response
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.groups import compute_server_scores
-from tests.support import scripted_gateway
-from tests.support.scripted_gateway import VirtualPhone
 
 SLATE_SIZE = 300
 

@@ -6,6 +6,7 @@ from random import Random
 import msgspec
 import pytest
 
+from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device import PrivacyLimits
 from splitrank.device.client import QUIET_PERIOD_SECONDS
 from splitrank.device.connection import format_request
@@ -18,7 +19,6 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import decode_frame, encode_frame
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
 from splitrank.protocol.versions import Mechanism
-from tests.support.scripted_gateway import VirtualPhone
 
 
 def look_away(device, random):

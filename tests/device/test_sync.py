@@ -3,12 +3,12 @@ import math
 
 import pytest
 
+from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, create_token
 from splitrank.device import Device, MemoryStorage
 from splitrank.device.exchange import Response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
 from splitrank.protocol.refusals import RefusalCode
-from tests.support.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, create_token
 
 
 def get_gaps(phone):

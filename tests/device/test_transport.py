@@ -7,6 +7,8 @@ import ssl
 
 import pytest
 
+from fixtures.scripted_gateway import GATEWAYS, VirtualPhone
+from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
 from splitrank.device.connection import Connection
@@ -16,8 +18,6 @@ from splitrank.device.transport import Transport, TransportConfig, TransportErro
 from splitrank.gateway.tls import create_gateway_tls_context
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress
 from splitrank.runtime.secrets import SecretFiles
-from tests.support.scripted_gateway import GATEWAYS, VirtualPhone
-from tests.support.waiting import wait_until
 
 BODY = bytes(range(256)) * 200
 OK_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(BODY), BODY)

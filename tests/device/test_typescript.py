@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from fixtures.cluster import create_items, run_cluster
 from sdk.conformance.evaluate import evaluate_case
 from sdk.conformance.generate import VECTORS_PATH
-from splitrank.aggregation.audit import audit_version
-from splitrank.simulation.storefront.server import STATIC_DIRECTORY
-from tests.support.cluster import create_items, run_cluster
+from splitrank.demo.storefront.server import STATIC_DIRECTORY
+from splitrank.versions.audit import audit_version
 
 BUNDLE_PATH = STATIC_DIRECTORY / "splitrank.js"
 SDK_DIRECTORY = Path(__file__).parents[2] / "sdk" / "typescript"

@@ -2,6 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fixtures.scripted_gateway import VirtualPhone, create_refusal, create_token
 from splitrank.device import PrivacyLimits
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
@@ -15,7 +16,6 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
-from tests.support.scripted_gateway import VirtualPhone, create_refusal, create_token
 
 DAY_SECONDS = 86400
 

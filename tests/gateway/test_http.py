@@ -2,10 +2,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fixtures.http_client import format_request
 from splitrank.gateway.http import MAX_HEAD_BYTES, RequestHead, split_request
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import RefusalCode, RefusalError
-from tests.support.http_client import format_request
 
 HTTP_FRAGMENTS = [
     *(b"POST ", b"GET ", b"CONNECT ", b"/v1/sync", b"*", b"?", b" HTTP/1.1", b" HTTP/1.0", b" HTTP/2.0"),

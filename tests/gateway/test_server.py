@@ -10,6 +10,8 @@ from http import HTTPStatus
 
 import pytest
 
+from fixtures.http_client import HttpConnection, format_request
+from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
 from splitrank.gateway.admission import LoadMonitor
@@ -18,8 +20,6 @@ from splitrank.gateway.server import HttpServer, ServerLimits
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
-from tests.support.http_client import HttpConnection, format_request
-from tests.support.waiting import wait_until
 
 OK_HEAD = format_head(HTTPStatus.OK)
 LARGE_BODY = random.Random(0).randbytes(1 << 20)

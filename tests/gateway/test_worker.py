@@ -9,9 +9,11 @@ import msgspec
 import pytest
 import pytest_asyncio
 
+from fixtures.http_client import HttpConnection
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.operator import open_operator
 from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
 from splitrank.protocol.groups import decode_groups
 from splitrank.protocol.messages import (
@@ -34,8 +36,6 @@ from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
-from tests.support.http_client import HttpConnection
-from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

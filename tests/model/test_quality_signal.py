@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitrank.aggregation.lineage import create_manifest
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality, select_reference_version
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.versions import BaseTally, VersionKind
+from splitrank.versions.lineage import create_manifest
 
 
 class Lineage:

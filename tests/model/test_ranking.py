@@ -3,6 +3,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items
 from splitrank.model.features import compute_bias_indexes, compute_features, compute_scores
 from splitrank.model.history import (
     MAX_INTEREST_COUNT,
@@ -24,7 +25,6 @@ from splitrank.model.weights import (
     encode_weights,
 )
 from splitrank.protocol.framing import ProtocolError
-from tests.support.items import create_bounded_weights, create_candidates, create_events, create_items
 
 generators = st.integers(0, 2**32).map(np.random.default_rng)
 

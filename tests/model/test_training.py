@@ -4,12 +4,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from scipy.special import log_softmax
 
+from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items
 from splitrank.model.examples import Session, build_examples, gather_histories
 from splitrank.model.features import compute_features, compute_scores
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.training import compare_models, compute_derivatives, train_session
 from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT, create_initial_weights
-from tests.support.items import create_bounded_weights, create_candidates, create_events, create_items
 
 FEATURE_INDEXES = {spec.name: index for index, spec in enumerate(FEATURE_SPECS)}
 generators = st.integers(0, 2**32).map(np.random.default_rng)

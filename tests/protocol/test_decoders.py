@@ -16,6 +16,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fixtures.scripted_gateway import DICTIONARY, VirtualPhone, create_group, create_refusal
 from splitrank.device import MemoryStorage
 from splitrank.device.connection import _ResponseParser
 from splitrank.device.storage import StorageError
@@ -42,7 +43,6 @@ from splitrank.protocol.receipts import LogPosition, sign_receipt, verify_receip
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, TokenVerifier, issue_token
-from tests.support.scripted_gateway import DICTIONARY, VirtualPhone, create_group, create_refusal
 
 FUZZ_FACTOR = int(os.environ.get("SPLITRANK_FUZZ_FACTOR", "1"))
 SPACE = b"A" * 16

@@ -2,13 +2,13 @@
 
 import pytest
 
+from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device.cache import load_cache
 from splitrank.device.pool import MAX_SLATE_COUNT
 from splitrank.simulation.fleet.app import SimulatedStorage
 from splitrank.simulation.fleet.catalog_view import CatalogNotice, CatalogView
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogKnobs
-from tests.support.scripted_gateway import VirtualPhone
 
 
 @pytest.mark.parametrize("slate_count", [0, 1, MAX_SLATE_COUNT])

@@ -10,15 +10,15 @@ import time
 import psutil
 import pytest
 
-from splitrank.cluster.operator import open_operator
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting
 from splitrank.simulation.server_faults.injector import (
     SERVER_FAULT_KINDS,
     FaultNotExercisedError,
     ServerFaults,
 )
 from splitrank.simulation.workload import TimelineEvent
-from splitrank.store.status import fetch_member_statuses, is_node_voting
-from tests.support.waiting import wait_until
 
 # Exits with 0 once a datagram has arrived, and with 1 after a timeout.
 RECEIVE_DATAGRAM = """

@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.validation import validate_item
+from splitrank.demo.scene import choose_groups
 from splitrank.errors import SplitRankError
-from splitrank.simulation.demo.scene import choose_groups
 from splitrank.simulation.sampling import draw_zipf_index
 from splitrank.simulation.shop.inventory import create_inventory
 from splitrank.simulation.shop.shoppers import PreferenceModel, ShopperSession

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.simulation.demo.scene import DemoPhone, choose_groups
+from splitrank.demo.scene import DemoPhone, choose_groups
 from splitrank.simulation.fleet.plan import create_catalog
 from splitrank.simulation.harness.phases import create_plan
 from splitrank.simulation.workload import MisbehaviourKnobs, load_workload

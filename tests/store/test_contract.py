@@ -6,11 +6,11 @@ import random
 import pytest
 import pytest_asyncio
 
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
+from splitrank.membership.connections import open_stores
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
-from splitrank.store.stores import open_stores
-from tests.support.etcd import EtcdCluster
-from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 ALL_KEYS = ("", "\U0010ffff")

@@ -7,18 +7,18 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.store import StoreConfig
 from splitrank.errors import SplitRankError
+from splitrank.membership.connections import open_stores
+from splitrank.membership.placement import get_client_url, get_group_nodes, get_supervised_groups
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
 from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.placement import get_client_url, get_group_nodes, get_supervised_groups
-from splitrank.store.reports import ReportClient
-from splitrank.store.stores import open_stores
-from splitrank.store.supervision import run_etcd_members
-from tests.support.etcd import EtcdCluster
-from tests.support.waiting import wait_until
 
 
 def create_config(directory, node_count, **store_settings):

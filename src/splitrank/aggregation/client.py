@@ -13,13 +13,13 @@ from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Verdict
 from splitrank.config.node import NodeConfig
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
 from splitrank.protocol.receipts import LogPosition, sign_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import compute_shard
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
-from splitrank.store.membership import MembershipFollower
 
 _MAX_QUEUED_BYTES = 2 * MAX_TABLE_BYTES  # For each shard: about 6,000 codebook uploads.
 _UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an upload was queued.

@@ -18,8 +18,8 @@ from splitrank.aggregation.transport import (
 )
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.framing import ProtocolError
-from splitrank.store.membership import MembershipFollower
 
 logger = logging.getLogger(__name__)
 

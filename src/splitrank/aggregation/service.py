@@ -18,7 +18,7 @@ from splitrank.aggregation.transport import (
     read_message,
     write_message,
 )
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.config.node import NodeConfig
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context

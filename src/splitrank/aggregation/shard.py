@@ -14,9 +14,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation import metrics
-from splitrank.aggregation.folding import check_head
+from splitrank.aggregation.heads import check_head, check_shard_count
 from splitrank.aggregation.index import UploadIndex
-from splitrank.aggregation.lineage import check_shard_count
 from splitrank.aggregation.log import (
     MAX_SEGMENT_BATCH_COUNT,
     Head,
@@ -24,12 +23,12 @@ from splitrank.aggregation.log import (
     ShardLog,
     merge_segments,
 )
-from splitrank.aggregation.records import VersionError, VersionRecord
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.aggregation.verdicts import Judgment, Policy, Quota, Verdict, judge_uploads
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.aggregation.version_records import VersionError, VersionRecord
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import PrivacyParameters

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from splitrank.aggregation.folding import read_heads
-from splitrank.aggregation.records import read_latest_record
+from splitrank.aggregation.heads import read_heads
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.store.stores import Stores
 
 

@@ -7,8 +7,8 @@ from operator import add
 import numpy as np
 
 from splitrank.aggregation.log import BaseSum, ShardLog
-from splitrank.aggregation.records import RecordCache
 from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
+from splitrank.aggregation.version_records import RecordCache
 from splitrank.model.update_rule import DeltaSum, FoldResult, fold_deltas
 from splitrank.model.weights import WEIGHT_COUNT, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads

@@ -29,9 +29,9 @@ from splitrank.cli.common import (
 )
 
 if TYPE_CHECKING:
+    from splitrank.admin.operator import Operator
     from splitrank.catalog.readers.files import CatalogFile
     from splitrank.catalog.writer import CatalogSummary
-    from splitrank.cluster.operator import Operator
 
 app = typer.Typer(
     name="catalog",

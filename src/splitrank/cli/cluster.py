@@ -41,7 +41,7 @@ SettingsOption = Annotated[
 
 
 async def _run_local_cluster(cluster: "LocalCluster", items: "list[CatalogItem] | None") -> None:
-    from splitrank.cluster.operator import open_operator
+    from splitrank.admin.operator import open_operator
 
     async with cluster:
         with show_progress() as report_progress:

@@ -21,7 +21,7 @@ from rich.table import Table
 from splitrank.errors import SplitRankError
 
 if TYPE_CHECKING:
-    from splitrank.cluster.operator import Operator
+    from splitrank.admin.operator import Operator
 
 DEFAULT_CLUSTER_DIRECTORY = Path("splitrank-data")
 DEFAULT_CONFIG_PATH = DEFAULT_CLUSTER_DIRECTORY / "node-1" / "node.toml"
@@ -72,7 +72,7 @@ def show_progress() -> Iterator[Callable[[str, float], None]]:
 
 def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[ResultT]]) -> ResultT:
     """Connect to the cluster of `config_path`, and return the result of `action`."""
-    from splitrank.cluster.operator import open_operator
+    from splitrank.admin.operator import open_operator
     from splitrank.config.node import load_node_config
 
     config = load_node_config(config_path)

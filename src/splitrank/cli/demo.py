@@ -36,15 +36,15 @@ def start_demo(
     Example: splitrank demo --nodes 3 --catalog products_export.csv
     """
     from splitrank.catalog.readers.files import read_catalog
+    from splitrank.demo.narration import run_demo
     from splitrank.runtime.signals import run_until_terminated
-    from splitrank.simulation.demo.narration import run_demo
 
     if node_count == 2:
         raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")
     options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
     shop_items = None if catalog_path is None else read_catalog(catalog_path, options).items
     if is_web:
-        from splitrank.simulation.demo.web import run_web_demo
+        from splitrank.demo.web import run_web_demo
 
         asyncio.run(run_until_terminated(run_web_demo(console, show_progress, node_count, shop_items, port)))
         return

@@ -62,11 +62,11 @@ def evaluate_log(
     Example: splitrank evaluate --catalog catalog.csv --events events.csv.gz --report report.json
     """
     from splitrank.catalog.readers.files import read_catalog
+    from splitrank.evaluation.dataset import build_dataset
+    from splitrank.evaluation.evaluation import evaluate_dataset
+    from splitrank.evaluation.event_log import EventLogOptions, read_taps
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
     from splitrank.protocol.versions import Mechanism
-    from splitrank.simulation.replay.dataset import build_dataset
-    from splitrank.simulation.replay.evaluation import evaluate_dataset
-    from splitrank.simulation.replay.event_log import EventLogOptions, read_taps
 
     privacy = msgspec.structs.replace(
         DEFAULT_PRIVACY,

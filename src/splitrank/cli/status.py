@@ -16,8 +16,8 @@ from splitrank.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from splitrank.cluster.status import ClusterStatus
-    from splitrank.store.membership import Controls
+    from splitrank.admin.status import ClusterStatus
+    from splitrank.membership.heartbeats import Controls
 
 app = typer.Typer()
 

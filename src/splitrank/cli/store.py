@@ -36,8 +36,8 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
 
     Example: splitrank store status
     """
+    from splitrank.cluster.etcd.status import fetch_member_statuses
     from splitrank.config.node import load_node_config
-    from splitrank.store.status import fetch_member_statuses
 
     statuses = asyncio.run(fetch_member_statuses(load_node_config(config)))
     if as_json:
@@ -62,7 +62,7 @@ def back_up_store(
 
     Example: splitrank store backup monday.backup
     """
-    from splitrank.cluster.backup import create_backup
+    from splitrank.admin.backup import create_backup
 
     with show_progress() as report_progress:
         summary = run_operator(config, lambda operator: create_backup(operator, file, report_progress))
@@ -86,8 +86,8 @@ def restore_store(
 
     Example: splitrank store restore monday.backup --version-floor 100000
     """
-    from splitrank.cluster.backup import restore_backup
-    from splitrank.cluster.status import summarize_version
+    from splitrank.admin.backup import restore_backup
+    from splitrank.admin.status import summarize_version
 
     with show_progress() as report_progress:
         manifest = run_operator(
@@ -111,8 +111,8 @@ def recover_store(
 
     Example: splitrank store recover --accept-data-loss
     """
+    from splitrank.cluster.etcd.status import override_waiting_members
     from splitrank.config.node import load_node_config
-    from splitrank.store.status import override_waiting_members
 
     if not accept_data_loss:
         raise SplitRankError("recovery can lose acknowledged uploads and versions; pass --accept-data-loss")

@@ -17,15 +17,15 @@ from splitrank.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from splitrank.aggregation.audit import AuditReport
-    from splitrank.cluster.operator import Operator
+    from splitrank.admin.operator import Operator
     from splitrank.protocol.versions import Manifest
+    from splitrank.versions.audit import AuditReport
 
 app = typer.Typer()
 
 
 def _print_publication(manifest: "Manifest", as_json: bool) -> None:
-    from splitrank.cluster.status import summarize_version
+    from splitrank.admin.status import summarize_version
 
     summary = summarize_version(manifest)
     if as_json:
@@ -49,7 +49,7 @@ def list_versions(
 
     Example: splitrank versions --limit 5
     """
-    from splitrank.cluster.status import read_recent_manifests, summarize_version
+    from splitrank.admin.status import read_recent_manifests, summarize_version
 
     manifests = run_operator(config, lambda operator: read_recent_manifests(operator.stores.control, limit))
     summaries = [summarize_version(manifest) for manifest in manifests]
@@ -104,7 +104,7 @@ def audit_published_version(
 
     Example: splitrank audit 42
     """
-    from splitrank.aggregation.audit import audit_version
+    from splitrank.versions.audit import audit_version
 
     with show_progress() as report_progress:
 

@@ -8,19 +8,19 @@ from collections.abc import Awaitable, Callable
 from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.multiprocess import MultiProcessCollector
 
-from splitrank.aggregation.publisher import run_publisher
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.admin.api import run_admin_listener
+from splitrank.admin.operator import Operator
+from splitrank.admin.reports import ReportBuilder, write_report
+from splitrank.admin.status import read_recent_manifests
+from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.catalog.maintenance import run_catalog_maintenance
-from splitrank.cluster.admin import run_admin_listener
-from splitrank.cluster.operator import Operator
 from splitrank.cluster.probes import is_gateway_ready
-from splitrank.cluster.reports import ReportBuilder, write_report
-from splitrank.cluster.status import read_recent_manifests
 from splitrank.config.node import NodeConfig
+from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
 from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
-from splitrank.store.membership import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
 from splitrank.store.stores import Stores
+from splitrank.versions.publisher import run_publisher
 
 _REPORT_INTERVAL_SECONDS = 2.0
 _MAINTENANCE_INTERVAL_SECONDS = 15.0

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.membership.placement import get_supervised_groups
 from splitrank.runtime.files import write_atomically
-from splitrank.store.placement import get_supervised_groups
 
 CONFIG_FILE_NAME = "node.toml"
 SECRETS_DIRECTORY_NAME = "secrets"

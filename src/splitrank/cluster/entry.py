@@ -15,9 +15,9 @@ import uvloop
 from splitrank.cluster.children import Role
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
+from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.signals import run_until_terminated
-from splitrank.store.stores import open_stores
 
 logger = logging.getLogger(__name__)
 

@@ -3,10 +3,10 @@
 import os
 import socket
 
+from splitrank.cluster.etcd.process import find_etcd
 from splitrank.config.node import PORTS_PER_NODE, NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.store.etcd_process import find_etcd
-from splitrank.store.placement import get_supervised_groups
+from splitrank.membership.placement import get_supervised_groups
 
 
 def check_prerequisites(config: NodeConfig) -> None:

@@ -11,13 +11,13 @@ from pathlib import Path
 from prometheus_client.multiprocess import mark_process_dead
 
 from splitrank.cluster.children import Role, get_metrics_directory, start_child
+from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.prerequisites import check_prerequisites
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
-from splitrank.store.supervision import run_etcd_members
 
 CHILD_STOP_TIMEOUT_SECONDS = 10.0
 _MIN_RESTART_DELAY_SECONDS = 0.1

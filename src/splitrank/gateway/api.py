@@ -7,7 +7,7 @@ import time
 from http import HTTPStatus
 
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.http import RequestHead, Response, format_head, format_refusal

@@ -4,18 +4,18 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from splitrank.catalog.index import CandidateIndex
+from splitrank.candidates.index import CandidateIndex
 from splitrank.config.node import NodeConfig
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
+from splitrank.membership.heartbeats import Controls
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import CatalogChanges, Outcome, OutcomeStatus, SyncRequest, SyncResponse
 from splitrank.protocol.receipts import LogPosition, verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
-from splitrank.store.membership import Controls
 
 _REPLACE_POOL = CatalogChanges(replace_pool=True, evicted_item_numbers=b"", price_changes=())
 _INVALID_RECEIPT = Outcome(OutcomeStatus.INVALID_RECEIPT, 0)

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.versions import VersionFollower
+from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import get_cache_directory
-from splitrank.catalog.replica import CatalogReplica
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
@@ -23,10 +23,10 @@ from splitrank.gateway.api import DeviceApi
 from splitrank.gateway.server import HttpServer, ServerLimits
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
-from splitrank.store.membership import MembershipFollower
 from splitrank.store.stores import Stores
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.

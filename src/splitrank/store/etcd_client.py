@@ -4,16 +4,13 @@ import asyncio
 import os
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from pathlib import Path
 from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
 
-from splitrank.config.node import NodeConfig
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
-from splitrank.store.placement import get_client_url, get_group_nodes
 
 # gRPC reads this at its first channel. Its fork handlers stall and log at each subprocess start, for no gain.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
@@ -159,17 +156,6 @@ class EtcdClient:
     async def close(self) -> None:
         for member in self.members:
             await member.channel.close()
-
-
-def create_group_client(config: NodeConfig, group_index: int) -> EtcdClient:
-    """Prefer this node's own member. Nodes without one spread over the members."""
-    urls = list(config.store.external_endpoints) or [
-        get_client_url(node, group_index) for node in get_group_nodes(config, group_index)
-    ]
-    own_url = get_client_url(config.address, group_index)
-    offset = urls.index(own_url) if own_url in urls else config.nodes.index(config.address) % len(urls)
-    tls_directory = Path(config.store.external_tls_directory or config.secrets_directory)
-    return EtcdClient(urls[offset:] + urls[:offset], SecretFiles(tls_directory))
 
 
 def discard_future(future: asyncio.Future[Any]) -> None:

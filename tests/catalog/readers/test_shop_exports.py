@@ -3,10 +3,10 @@ import json
 import pytest
 from typer.testing import CliRunner
 
+from fixtures.datasets import get_dataset_path
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.cli.main import app
-from tests.support.datasets import get_dataset_path
 
 EARLIER_SHOPIFY_HEADER = (
     "Handle,Title,Body (HTML),Vendor,Product Category,Type,Published,Status,Option1 Value,"

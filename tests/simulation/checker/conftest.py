@@ -1,6 +1,6 @@
 import pytest
 
-from tests.support.recorded_run import record_run
+from fixtures.recorded_run import record_run
 
 
 @pytest.fixture(scope="session")

@@ -4,6 +4,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from fixtures.recorded_run import InMemoryCluster
+from fixtures.scripted_gateway import VirtualClock, create_refusal, create_token
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.refusals import RefusalCode
@@ -24,8 +26,6 @@ from splitrank.simulation.checker.records import (
     Transition,
 )
 from splitrank.simulation.checker.verdict import evaluate_run
-from tests.support.recorded_run import InMemoryCluster
-from tests.support.scripted_gateway import VirtualClock, create_refusal, create_token
 
 OVERLOADED = create_refusal(RefusalCode.OVERLOADED)
 NO_RESPONSE = (0, b"")

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.recorded_run import record_run
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta
 from splitrank.protocol.versions import Mechanism
@@ -13,7 +14,6 @@ from splitrank.simulation.checker.noise import add_noise_sample, check_noise, co
 from splitrank.simulation.checker.records import Train
 from splitrank.simulation.checker.reference_learning import compute_scale
 from splitrank.simulation.checker.summary import NoiseStatistics
-from tests.support.recorded_run import record_run
 
 GAUSSIAN_PRIVACY = replace(DEFAULT_PRIVACY, mechanism=Mechanism.GAUSSIAN)
 

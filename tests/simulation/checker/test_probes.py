@@ -7,6 +7,7 @@ import time
 import aiohttp
 import pytest
 
+from fixtures.cluster import run_cluster
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import CONTENT_TYPE, UPLOADS_PATH, UploadKind, UploadRequest
 from splitrank.protocol.token_format import parse_token
@@ -14,7 +15,6 @@ from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import fetch_manifests, replay_indeterminate_uploads, summarize_part
 from splitrank.simulation.checker.records import Exchange, Registration, RunSettings, Train
 from splitrank.simulation.checker.verdict import evaluate_run
-from tests.support.cluster import run_cluster
 
 DEVICE_COUNT = 12
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.scripted_gateway import create_refusal
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
 from splitrank.protocol.messages import (
@@ -31,7 +32,6 @@ from splitrank.simulation.checker.records import (
     Transition,
 )
 from splitrank.simulation.checker.verdict import CheckStatus
-from tests.support.scripted_gateway import create_refusal
 
 LAST_VERSION = 8
 

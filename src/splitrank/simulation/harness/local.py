@@ -14,8 +14,8 @@ from typing import Any
 import msgspec
 import psutil
 
+from splitrank.admin.operator import ProgressCallback
 from splitrank.catalog.item import CatalogItem
-from splitrank.cluster.operator import ProgressCallback
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.harness import phases

@@ -11,9 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitrank.admin.operator import Operator
 from splitrank.catalog.item import CatalogItem
-from splitrank.cluster.operator import Operator
 from splitrank.config.node import NodeConfig
+from splitrank.membership.connections import open_stores
 from splitrank.model.weights import create_initial_weights
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.plan import create_catalog
@@ -21,7 +22,6 @@ from splitrank.simulation.sampling import create_generator
 from splitrank.simulation.workload import Target, Workload
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
-from splitrank.store.stores import open_stores
 
 ResultT = TypeVar("ResultT")
 

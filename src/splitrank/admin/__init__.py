@@ -1,0 +1,1 @@
+"""Operator actions, the admin API and the dashboard."""

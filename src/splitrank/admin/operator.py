@@ -1,0 +1,134 @@
+"""What an operator can do to a cluster. It acts on the store, so any node's configuration gives access."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.admin.preloading import wait_for_preloading
+from splitrank.admin.status import ClusterStatus, StatusReader
+from splitrank.aggregation.version_records import read_latest_record, require_manifest
+from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.writer import CatalogSummary, CatalogWriter
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.membership.connections import open_stores
+from splitrank.membership.heartbeats import Controls, update_controls
+from splitrank.protocol.tokens import issue_token
+from splitrank.protocol.versions import Manifest
+from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.stores import Stores
+from splitrank.versions import releases
+
+ProgressCallback = Callable[[str, float], None]
+
+_PRELOAD_TIMEOUT_SECONDS = 10.0
+_PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
+_ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
+
+
+class Operator:
+    def __init__(self, config: NodeConfig, stores: Stores) -> None:
+        self.config = config
+        self.stores = stores
+        self.catalog = CatalogWriter(stores.control, get_cache_directory(config))
+
+    async def import_catalog(
+        self, items: list[CatalogItem], report_progress: ProgressCallback | None = None
+    ) -> CatalogSummary:
+        """Make `items` the whole catalog. The first import also publishes version 1."""
+        summary = await self.catalog.import_items(items, report_progress)
+        await releases.publish_initial_version(self.config, self.stores, summary.feature_spaces[0])
+        return summary
+
+    async def apply_catalog_changes(
+        self, upserts: Sequence[CatalogItem] = (), removed_item_ids: Sequence[str] = ()
+    ) -> int:
+        """Return the catalog revision that holds the changes."""
+        return await self.catalog.apply_changes(list(upserts), list(removed_item_ids))
+
+    async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
+        """Build a new feature space and publish a version in it once the nodes have loaded it."""
+        feature_space = await self.catalog.reencode(report_progress)
+        summary = await self.catalog.get_summary()
+        assert summary is not None
+        if report_progress:
+            report_progress("Waiting for the nodes to load the feature space", 0.0)
+        timeout_seconds = _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
+        await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
+        await self.publish()  # Counts the buffered uploads, which the new space would make stale.
+        if not await self._has_feature_space(feature_space):
+            raise SplitRankError(f"feature space {feature_space.hex()} was superseded by another re-encoding")
+        return await releases.publish_feature_space(self.config, self.stores, feature_space)
+
+    async def get_latest_version(self) -> int:
+        """Return 0 before the first import."""
+        record = await read_latest_record(self.stores.control)
+        return 0 if record is None else record.version
+
+    async def publish(self) -> Manifest:
+        return await releases.publish_now(self.config, self.stores)
+
+    async def publish_weights(self, weights: NDArray[np.floating]) -> Manifest:
+        return await releases.publish_weights(self.config, self.stores, weights)
+
+    async def roll_back(self, version: int) -> Manifest:
+        feature_space = (await require_manifest(self.stores.control, version)).model.feature_space
+        latest = await require_manifest(self.stores.control, await self.get_latest_version())
+        if feature_space != latest.model.feature_space:
+            if await self._has_feature_space(feature_space):
+                await wait_for_preloading(
+                    self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
+                )
+            # Otherwise, maintenance that has yet to see the rollback could drop this space.
+            await self.catalog.record_served_space(feature_space)
+        if not await self._has_feature_space(feature_space):
+            raise SplitRankError(
+                f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "
+                "keeps; choose a version in the current or the previous space from `splitrank versions`"
+            )
+        return await releases.roll_back(self.config, self.stores, version)
+
+    async def _has_feature_space(self, feature_space: bytes) -> bool:
+        summary = await self.catalog.get_summary()
+        return summary is not None and feature_space in summary.feature_spaces
+
+    async def set_controls(self, **changes: bool) -> Controls:
+        return await update_controls(self.stores.control, **changes)
+
+    async def get_status(self) -> ClusterStatus:
+        return await StatusReader(self.config, self.stores, self.catalog).read_status()
+
+    def issue_token(self, device: str, *, region: str = "", recent_orders: Sequence[str] = ()) -> str:
+        """Reads the key file on each call. For many tokens, call `protocol.tokens.issue_token`."""
+        token_keys = load_token_keys(SecretFiles(self.config.secrets_directory).token_keys)
+        return issue_token(token_keys, device, region=region, recent_orders=recent_orders)
+
+
+async def _wait_for_store(stores: Stores, timeout: float) -> None:
+    deadline = asyncio.get_running_loop().time() + timeout
+    while True:
+        try:
+            await read_latest_record(stores.control)
+            return
+        except StoreUnavailableError as error:
+            if asyncio.get_running_loop().time() > deadline:
+                raise StoreUnavailableError(
+                    f"{error}; start a majority of the nodes, or read in their logs what they wait for"
+                ) from error
+            await asyncio.sleep(0.2)
+
+
+@contextlib.asynccontextmanager
+async def open_operator(config: NodeConfig, *, timeout: float = 120.0) -> AsyncIterator[Operator]:
+    """Yield an operator once the store answers, which must happen within `timeout` seconds."""
+    stores = await open_stores(config)
+    try:
+        await _wait_for_store(stores, timeout)
+        yield Operator(config, stores)
+    finally:
+        await stores.close()

@@ -1,0 +1,141 @@
+"""A process's view of the published versions, and the outcome of a receipt."""
+
+import asyncio
+import contextlib
+import logging
+from bisect import bisect_left
+
+from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.version_records import (
+    LATEST_KEY,
+    PAGE_LENGTH,
+    RecordCache,
+    VersionRecord,
+    read_manifest,
+    require_manifest,
+)
+from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import Outcome, OutcomeStatus
+from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.versions import Manifest
+from splitrank.store.stores import Stores
+
+logger = logging.getLogger(__name__)
+
+_WATCH_TIMEOUT_SECONDS = 2.0
+_RETRY_DELAY_SECONDS = 0.25
+_PRELOADED_VERSION_COUNT = 2048  # A week at the default cadence.
+_MAX_PAGE_LOAD_COUNT = 4
+_PENDING = Outcome(OutcomeStatus.PENDING, 0)
+_LOST = Outcome(OutcomeStatus.LOST, 0)
+
+
+class VersionFollower:
+    """`latest` never decreases, and stays available while the store is down."""
+
+    def __init__(self, stores: Stores) -> None:
+        self.latest: Manifest | None = None
+        self.latest_record: VersionRecord | None = None
+        self.records = RecordCache(stores.control)
+        self._store = stores.control
+        self._changed = asyncio.Event()
+        self._page_loads: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def latest_version(self) -> int:
+        return 0 if self.latest_record is None else self.latest_record.version
+
+    async def run(self) -> None:
+        is_failing = False
+        try:
+            while True:
+                try:
+                    known_value = None if self.latest_record is None else encode_message(self.latest_record)
+                    value = await self._store.wait_for_change(LATEST_KEY, known_value, _WATCH_TIMEOUT_SECONDS)
+                    if not await self._adopt_latest(value) and value != known_value:
+                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                    is_failing = False
+                except SplitRankError as error:
+                    if not is_failing:
+                        logger.warning("cannot follow versions after %d: %s", self.latest_version, error)
+                    is_failing = True
+                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        finally:
+            for task in self._page_loads.values():
+                task.cancel()
+
+    async def refresh(self) -> bool:
+        """Catch up with every version published before this call, and return whether there is one."""
+        value = await self._store.get_value(LATEST_KEY)
+        await self._adopt_latest(value)
+        return value is not None
+
+    async def _adopt_latest(self, value: bytes | None) -> bool:
+        record = None if value is None else decode_message(value, VersionRecord)
+        if record is None or record.version <= self.latest_version:
+            return False
+        manifest = await require_manifest(self._store, record.version)
+        first_version = max(self.latest_version, record.version - _PRELOADED_VERSION_COUNT)
+        records = self.records
+        if self.latest_record and self.latest_record.epoch != record.epoch:
+            records = RecordCache(self._store)  # The old one may hold versions that the restore lost.
+        for page_index in range(first_version // PAGE_LENGTH, record.version // PAGE_LENGTH + 1):
+            await records.load_page(page_index * PAGE_LENGTH)
+        if record.version > self.latest_version:
+            self.latest, self.latest_record, self.records = manifest, record, records
+            self._changed.set()
+            self._changed = asyncio.Event()
+        return True
+
+    async def wait_for_version(self, version: int) -> Manifest:
+        """Return `latest` once it is at least `version`."""
+        while self.latest is None or self.latest.model.version < version:
+            await self._changed.wait()
+        return self.latest
+
+    async def get_manifest(self, version: int) -> Manifest | None:
+        """Return None only if a linearizable read finds `version` unpublished."""
+        if version == self.latest_version:
+            return self.latest
+        return await read_manifest(self._store, version)
+
+    def _find_outcome(self, position: LogPosition) -> Outcome | int:
+        """Return the outcome, or a version whose page must be loaded first."""
+        version = position.base_version + 1
+        while version <= self.latest_version:
+            if (page := self.records.get_cached_page(version)) is None:
+                return version
+            if position.shard >= len(page[-1].log_ends):
+                return Outcome(OutcomeStatus.INVALID_RECEIPT, 0)
+            if page[-1].log_ends[position.shard] >= position.batch_sequence:
+                record = page[
+                    bisect_left(page, position.batch_sequence, key=lambda r: r.log_ends[position.shard])
+                ]
+                if record.range_epoch != position.epoch:
+                    return _LOST
+                is_stale = position.base_version < record.min_base_version
+                return Outcome(OutcomeStatus.STALE if is_stale else OutcomeStatus.COUNTED, record.version)
+            if page[-1].epoch > position.epoch:
+                return _LOST
+            version = page[-1].version + 1
+        return _PENDING
+
+    def get_outcome(self, position: LogPosition) -> Outcome:
+        """Answer from memory. For versions that are not cached, answer `pending` and start to load them."""
+        result = self._find_outcome(position)
+        if isinstance(result, Outcome):
+            return result
+        page_index = result // PAGE_LENGTH
+        if page_index not in self._page_loads and len(self._page_loads) < _MAX_PAGE_LOAD_COUNT:
+            self._page_loads[page_index] = asyncio.create_task(self._load_page_in_background(page_index))
+        return _PENDING
+
+    async def _load_page_in_background(self, page_index: int) -> None:
+        with contextlib.suppress(SplitRankError):  # The device asks again with its next sync.
+            await self.records.load_page(page_index * PAGE_LENGTH)
+        del self._page_loads[page_index]
+
+    async def fetch_outcome(self, position: LogPosition) -> Outcome:
+        while not isinstance(result := self._find_outcome(position), Outcome):
+            await self.records.load_page(result)
+        return result

@@ -1,0 +1,1 @@
+"""Supervision of a node's etcd members."""

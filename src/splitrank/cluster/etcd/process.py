@@ -1,0 +1,204 @@
+"""One member's etcd process and its files."""
+
+import asyncio
+import os
+import platform
+import shutil
+import sys
+import tempfile
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+from aetcd import rpc
+
+from splitrank.cluster.etcd.decision_table import GroupMember
+from splitrank.cluster.etcd.raft_log import RaftLog, commit_whole_log, list_segments, read_raft_log
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.membership.placement import get_client_url, get_peer_url
+from splitrank.runtime.files import sync_directory, write_atomically
+from splitrank.runtime.processes import stop_process
+from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.etcd import WRITE_BARRIER_KEY
+from splitrank.store.etcd_client import EtcdClient
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.records import STORE_FORMAT_VERSION
+
+_STOP_TIMEOUT_SECONDS = 3.0
+_MAX_THREAD_COUNT = 2  # More only adds idle spinning; see journal/store-etcd-client.md.
+_MIN_FREE_BYTES = 160 << 20  # etcd preallocates two WAL segments of 64 MB.
+# Without it, etcd 3.4 refuses to run on ARM.
+_ARCHITECTURE_OPT_IN = (
+    {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() in ("aarch64", "arm64") else {}
+)
+_TUNING_FLAGS = {
+    "pre-vote": "true",
+    "heartbeat-interval": 100,
+    "election-timeout": 1000,
+    "snapshot-count": 2000,  # Bounds the entries kept in memory.
+    "max-wals": 2,
+    "strict-reconfig-check": "false",  # The supervisor changes membership only after a committed write.
+    "logger": "zap",
+    "log-level": "error",
+}
+
+
+class _MembersFile(msgspec.Struct):
+    format_version: int
+    members: tuple[GroupMember, ...]
+
+
+def find_etcd() -> str:
+    path = shutil.which("etcd")
+    if path is None:
+        raise SplitRankError(
+            "etcd is not on PATH; install it (`apt install etcd-server`, or `etcd` from conda-forge), "
+            "or run a single node, which uses SQLite"
+        )
+    return path
+
+
+class EtcdProcess:
+    def __init__(self, config: NodeConfig, group_index: int) -> None:
+        self._config = config
+        self._group_index = group_index
+        self._process: asyncio.subprocess.Process | None = None
+        self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
+        self.directory = config.data_directory / "store" / f"group-{group_index}"
+        self._members_path = self.directory / "members.json"
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None and self._process.returncode is None
+
+    def has_free_space(self) -> bool:
+        return shutil.disk_usage(self._config.data_directory).free >= _MIN_FREE_BYTES
+
+    async def read_log(self) -> RaftLog | None:
+        """The scan can take seconds, so it outlives a caller's timeout and its result is cached."""
+        stamp = [(path, path.stat().st_ctime_ns) for path in list_segments(self.directory)]
+        if self._log_task is None or self._log_task[0] != stamp:
+            self._log_task = stamp, asyncio.ensure_future(asyncio.to_thread(read_raft_log, self.directory))
+        return await asyncio.shield(self._log_task[1])
+
+    def load_members(self) -> tuple[GroupMember, ...]:
+        try:
+            content = msgspec.json.decode(self._members_path.read_bytes(), type=_MembersFile)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return ()
+        if content.format_version != STORE_FORMAT_VERSION:
+            raise SplitRankError(
+                f"{self._members_path} has format {content.format_version}; upgrade SplitRank"
+            )
+        return content.members
+
+    def save_members(self, members: tuple[GroupMember, ...]) -> None:
+        write_atomically(self._members_path, msgspec.json.encode(_MembersFile(STORE_FORMAT_VERSION, members)))
+
+    def erase_log(self, members: tuple[GroupMember, ...]) -> None:
+        """Record `members`, then erase etcd's files. A crash leaves all of those files or none.
+
+        Without the record, this node would look like a lost disk, and forget who may hold later writes.
+        """
+        self._create_directory()
+        self.save_members(members)
+        erased_directory = self.directory.with_suffix(".erased")
+        shutil.rmtree(erased_directory, ignore_errors=True)
+        if (self.directory / "member").exists():
+            (self.directory / "member").rename(erased_directory)
+            sync_directory(self.directory)
+            shutil.rmtree(erased_directory)
+
+    def _create_directory(self) -> None:
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for directory in self.directory.parents[:3]:
+            sync_directory(directory)
+
+    async def start(self, peer_urls: Mapping[str, str], new_group_token: str = "") -> None:
+        """Start serving. etcd reads the arguments only if it has no log."""
+        address, listen_host = self._config.address, self._config.listen_host
+        files = SecretFiles(self._config.secrets_directory)
+        tls_flags = {
+            "cert-file": files.node_certificate,
+            "key-file": files.node_key,
+            "trusted-ca-file": files.ca_certificate,
+            "client-cert-auth": "true",
+        }
+        await self._spawn(
+            {
+                **tls_flags,
+                **{f"peer-{name}": value for name, value in tls_flags.items()},
+                "listen-client-urls": f"https://{listen_host}:{address.get_etcd_client_port(self._group_index)}",
+                "listen-peer-urls": f"https://{listen_host}:{address.get_etcd_peer_port(self._group_index)}",
+                "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+                "initial-cluster-state": "new" if new_group_token else "existing",
+                "initial-cluster-token": new_group_token,
+            }
+        )
+
+    async def reseed_group(self) -> None:
+        """Make this stopped member its group's only one, and set the write barrier over a private socket.
+
+        Until others have joined, a write would be acknowledged with a single copy.
+        """
+        name = self._config.name
+        if log := await self.read_log():
+            await asyncio.to_thread(commit_whole_log, self.directory, log.position[1])
+        with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
+            flags = {
+                # etcd takes a socket's name from the URL's host and port, relative to its directory.
+                "listen-client-urls": "unix://client:0",
+                "listen-peer-urls": "unix://peer:0",
+                "initial-cluster": f"{name}={get_peer_url(self._config.address, self._group_index)}",
+                "force-new-cluster": "true",
+            }
+            await self._spawn(flags, working_directory=socket_directory)
+            client = EtcdClient([f"unix://{socket_directory}/client:0"], SecretFiles(Path()))
+            barrier = rpc.PutRequest(key=WRITE_BARRIER_KEY)
+            try:
+                while True:
+                    try:
+                        _, response = await client.call_any_member(lambda member: member.kv.Put(barrier))
+                        break
+                    except StoreUnavailableError:
+                        if not self.is_running:
+                            raise
+                self.save_members((GroupMember(name, response.header.member_id, is_voter=True),))
+            finally:
+                await client.close()
+                await self.stop()
+
+    async def _spawn(self, flags: Mapping[str, object], working_directory: str | None = None) -> None:
+        self._create_directory()
+        flags = {
+            **_TUNING_FLAGS,
+            **flags,
+            "name": self._config.name,
+            "data-dir": self.directory.resolve(),
+            "quota-backend-bytes": self._config.store.quota_bytes,
+            "advertise-client-urls": get_client_url(self._config.address, self._group_index),
+            "initial-advertise-peer-urls": get_peer_url(self._config.address, self._group_index),
+        }
+        # An orphaned member would run on while the next supervisor takes it for stopped.
+        prefix: Sequence[str] = ("setpriv", "--pdeathsig=KILL") if sys.platform == "linux" else ()
+        environment = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+        thread_count = min(len(get_available_cores()), _MAX_THREAD_COUNT)
+        self._process = await asyncio.create_subprocess_exec(
+            *prefix,
+            find_etcd(),
+            *(f"--{name}={value}" for name, value in flags.items()),
+            stdin=asyncio.subprocess.DEVNULL,
+            cwd=working_directory,
+            env={"GOMAXPROCS": str(thread_count), **environment, **_ARCHITECTURE_OPT_IN, "NO_PROXY": "*"},
+        )
+
+    async def wait_for_exit(self) -> None:
+        if self._process is not None:
+            await self._process.wait()
+
+    async def stop(self) -> None:
+        """On SIGTERM, a leader hands over its role before it exits."""
+        if self._process is not None:
+            await stop_process(self._process, _STOP_TIMEOUT_SECONDS)

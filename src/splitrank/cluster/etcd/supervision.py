@@ -1,0 +1,319 @@
+"""Runs this node's etcd members, and starts each only when the decision table allows it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from splitrank.cluster.etcd.decision_table import (
+    Action,
+    Decision,
+    GroupMember,
+    MemberReport,
+    decide_with_quorum,
+    decide_without_quorum,
+    get_quorum_size,
+)
+from splitrank.cluster.etcd.group import EtcdGroup
+from splitrank.cluster.etcd.process import EtcdProcess, find_etcd
+from splitrank.cluster.etcd.reports import ReportClient, serve_reports
+from splitrank.config.node import NodeConfig
+from splitrank.membership.placement import get_supervised_groups
+from splitrank.store.etcd_client import RpcError, discard_future
+from splitrank.store.interface import StoreUnavailableError
+
+_RETRY_INTERVAL_SECONDS = 0.1
+_MONITOR_INTERVAL_SECONDS = 0.5
+_ABSENCE_INTERVAL_SECONDS = 1.0
+_COMPACTION_INTERVAL_SECONDS = 60.0
+_INTEGRITY_RETRY_SECONDS = 10.0
+_ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
+_OVERRIDE_SECONDS = 15.0
+_DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
+_DAMAGED_RETRY_SECONDS = 10.0
+_TRANSIENT_ERRORS = (StoreUnavailableError, RpcError, OSError)
+
+logger = logging.getLogger(__name__)
+
+
+def _describe_error(error: Exception) -> str:
+    return str(error.details() if isinstance(error, RpcError) else error)
+
+
+def _has_leader(reports: dict[str, MemberReport | None]) -> bool:
+    return any(report and report.has_leader for report in reports.values())
+
+
+def _get_group_token(reports: dict[str, MemberReport | None]) -> str:
+    return next(report.group_token for report in reports.values() if report)
+
+
+class _MemberSupervisor:
+    def __init__(self, config: NodeConfig, group_index: int, report_client: ReportClient) -> None:
+        self._config = config
+        self._group_index = group_index
+        self._report_client = report_client
+        self._process = EtcdProcess(config, group_index)
+        self._group = EtcdGroup(config, group_index)
+        self._members = self._process.load_members()  # Always equal to what the disk holds.
+        self._state = "starting"
+        self._is_admitted = self._has_leader = self._is_leader = False
+        self._exit_count = self._member_id = 0
+        self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
+        self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
+        self._absence_counts: Counter[int] = Counter()
+
+    def _set_state(self, state: str, level: int = logging.INFO) -> None:
+        if state != self._state:
+            logger.log(level, "store group %d: %s", self._group_index, state)
+        self._state = state
+
+    async def create_report(self, accept_data_loss: bool = False) -> MemberReport:
+        if accept_data_loss and not self._has_leader:
+            self._override_deadline = time.monotonic() + _OVERRIDE_SECONDS
+        has_leader = self._has_leader
+        return MemberReport(
+            log=None if has_leader else await self._process.read_log(),
+            is_running=self._is_admitted,
+            has_leader=has_leader,
+            members=self._members,
+            is_damaged=self._exit_count >= _DAMAGED_EXIT_COUNT,
+            has_free_space=self._is_admitted or self._process.has_free_space(),
+            group_token=self._group_token,
+            state=self._state,
+        )
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                try:
+                    if await self._start_if_safe():
+                        await self._monitor_until_exit()
+                except _TRANSIENT_ERRORS as error:
+                    self._set_state(f"waiting: {_describe_error(error)}", logging.WARNING)
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        finally:
+            await self._process.stop()
+            await self._group.store.close()
+
+    async def _fetch_reports(self) -> dict[str, MemberReport | None]:
+        reports = await self._report_client.fetch_reports(self._group_index)
+        return {**reports, self._config.name: await self.create_report()}
+
+    def _decide_without_quorum(self, reports: dict[str, MemberReport | None]) -> Decision:
+        accept_data_loss = time.monotonic() < self._override_deadline
+        return decide_without_quorum(self._config.name, reports, accept_data_loss=accept_data_loss)
+
+    async def _commit_probe(self) -> bool:
+        """Return False as soon as the others have lost their leader, rather than after the timeout."""
+        probe = asyncio.create_task(self._group.commit_probe())
+        try:
+            while not (await asyncio.wait([probe], timeout=_MONITOR_INTERVAL_SECONDS))[0]:
+                if not _has_leader(await self._fetch_reports()):
+                    return False
+            await probe
+            return True
+        finally:
+            discard_future(probe)
+
+    async def _start_if_safe(self) -> bool:
+        name, peer_urls = self._config.name, self._group.peer_urls
+        if self._exit_count >= _DAMAGED_EXIT_COUNT and time.monotonic() > self._retry_time:
+            self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
+        reports = await self._fetch_reports()
+        members: tuple[GroupMember, ...] = ()
+        if _has_leader(reports):
+            if not await self._commit_probe():
+                return False
+            members = await self._group.list_members()
+            action, reason = decide_with_quorum(name, await self.create_report(), members)
+        else:
+            action, reason = self._decide_without_quorum(reports)
+        if action is Action.WAIT:
+            self._set_state(f"waiting: {reason}", logging.WARNING)
+            return False
+        self._set_state(f"{action}: {reason}")
+        self._bootstrap_token = _get_group_token(reports) if action is Action.BOOTSTRAP else ""
+        if action in (Action.BOOTSTRAP, Action.REBUILD):
+            for member in members:
+                if member.name == name:
+                    await self._group.remove_member(member.member_id)
+            other_members = tuple(member for member in members if member.name != name)
+            await asyncio.to_thread(self._process.erase_log, other_members)
+            self._members, self._exit_count = other_members, 0
+        if action is Action.REBUILD:
+            peer_urls = await self._group.add_learner(name)
+        elif action is Action.RESEED:
+            self._override_deadline = 0.0
+            await self._process.reseed_group()
+            self._members = self._process.load_members()
+        await self._process.start(peer_urls, self._bootstrap_token)
+        return True
+
+    async def _monitor_until_exit(self) -> None:
+        self._is_admitted, self._leader_time = True, time.monotonic()
+        self._absence_counts.clear()
+        check_interval = self._config.store.integrity_check_interval_seconds
+        tasks = [
+            asyncio.create_task(duty)
+            for duty in (
+                self._process.wait_for_exit(),
+                self._repeat_duty(self._poll_status, _RETRY_INTERVAL_SECONDS),
+                self._repeat_duty(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
+                self._repeat_duty(self._follow_membership, _RETRY_INTERVAL_SECONDS),
+                self._repeat_duty(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
+                self._repeat_duty(self._compact_history, _COMPACTION_INTERVAL_SECONDS),
+                self._repeat_duty(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
+            )
+        ]
+        try:
+            finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if tasks[0] in finished:
+                self._exit_count += 1
+                self._set_state("etcd exited", logging.ERROR)
+            finished.pop().result()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await self._process.stop()
+            self._is_admitted = self._has_leader = self._is_leader = False
+            self._retry_time = time.monotonic() + _DAMAGED_RETRY_SECONDS
+
+    async def _repeat_duty(self, duty: Callable[[], Awaitable[float | None]], first_delay: float) -> None:
+        """Call `duty` after the delay that it last returned, until it returns None to stop the member."""
+        delay: float | None = first_delay
+        while delay is not None:
+            await asyncio.sleep(delay)
+            try:
+                delay = await duty()
+            except _TRANSIENT_ERRORS as error:
+                logger.debug("store group %d: %s", self._group_index, _describe_error(error))
+                delay = max(first_delay, _MONITOR_INTERVAL_SECONDS)
+
+    async def _poll_status(self) -> float | None:
+        try:
+            status = await self._group.local_member.get_status()
+        except RpcError:
+            self._has_leader = self._is_leader = False
+        else:
+            self._member_id = status.header.member_id
+            # A learner has no election timeout, so it names its last leader even when that one is gone.
+            is_outdated = status.isLearner and time.monotonic() - self._listed_time > _ELECTION_SECONDS
+            self._has_leader = bool(status.leader) and not is_outdated
+            self._is_leader = status.leader == self._member_id
+        if self._has_leader:
+            self._leader_time, self._override_deadline = time.monotonic(), 0.0
+            self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
+            return _MONITOR_INTERVAL_SECONDS
+        if self._state in ("leader", "follower", "learner"):
+            self._set_state("running without a quorum", logging.WARNING)
+        return _RETRY_INTERVAL_SECONDS
+
+    async def _stop_if_stuck(self) -> float | None:
+        """A running member that can never have a leader again goes back to the decision table."""
+        if time.monotonic() - self._leader_time < _ELECTION_SECONDS:
+            return _MONITOR_INTERVAL_SECONDS
+        reports = await self._fetch_reports()
+        if _has_leader(reports):
+            # A member of the running group would be listed under its own identifier.
+            log, members = await self._process.read_log(), await self._group.list_members()
+            is_stuck = log is not None and all(member.member_id != log.member_id for member in members)
+        else:
+            action = self._decide_without_quorum(reports).action
+            is_token_outdated = action is Action.BOOTSTRAP and self._bootstrap_token != _get_group_token(
+                reports
+            )
+            is_stuck = action in (Action.RESEED, Action.STOP) or is_token_outdated
+        return None if is_stuck else _MONITOR_INTERVAL_SECONDS
+
+    async def _follow_membership(self) -> float | None:
+        members = await self._group.list_members()
+        own_entry = next((member for member in members if member.name == self._config.name), None)
+        if own_entry is None or own_entry.member_id != self._member_id:
+            return _RETRY_INTERVAL_SECONDS
+        self._listed_time = time.monotonic()
+        if members != self._members:
+            await asyncio.to_thread(self._process.save_members, members)
+            self._members = members
+        voter_names = [member.name for member in members if member.is_voter]
+        if not own_entry.is_voter:
+            reports = await self._report_client.fetch_reports(self._group_index)
+            recorded_count = sum(
+                own_entry in report.members for name in voter_names if (report := reports.get(name))
+            )
+            if self._has_leader and recorded_count >= get_quorum_size(len(voter_names)):
+                await self._group.promote_learner(own_entry.member_id)
+                return 0.0
+        is_replicated = len(voter_names) >= get_quorum_size(len(self._group.peer_urls))
+        if self._is_leader and self._group.has_write_barrier and is_replicated:
+            await self._group.remove_write_barrier()
+        return 2 * _MONITOR_INTERVAL_SECONDS if len(voter_names) == len(members) else _RETRY_INTERVAL_SECONDS
+
+    async def _remove_absent_member(self) -> float:
+        """Without this, the loss of one machine would make every later restart wait for that machine."""
+        if not self._is_leader:
+            self._absence_counts.clear()
+            return _ABSENCE_INTERVAL_SECONDS
+        start_time = time.monotonic()
+        reports = await self._report_client.fetch_reports(self._group_index)
+        voter_count = sum(member.is_voter for member in self._members)
+        for member in self._members:
+            if (report := reports.get(member.name)) and report.is_running:
+                self._absence_counts[member.member_id] = 0
+                continue
+            # Capped, so that a pause of this process does not count against the member.
+            elapsed_seconds = min(time.monotonic() - start_time, 2 * _ABSENCE_INTERVAL_SECONDS)
+            self._absence_counts[member.member_id] += 1 + round(elapsed_seconds / _ABSENCE_INTERVAL_SECONDS)
+            absent_seconds = self._absence_counts[member.member_id] * _ABSENCE_INTERVAL_SECONDS
+            keeps_quorum_size = get_quorum_size(voter_count - 1) == get_quorum_size(len(reports))
+            is_removable = member.name != self._config.name and (keeps_quorum_size or not member.is_voter)
+            if is_removable and absent_seconds >= self._config.store.absent_member_timeout_seconds:
+                if await self._group.list_members() == self._members:
+                    logger.warning(
+                        "store group %d: removing the absent member %s", self._group_index, member.name
+                    )
+                    await self._group.remove_member(member.member_id)
+                break
+        return _ABSENCE_INTERVAL_SECONDS
+
+    async def _compact_history(self) -> float:
+        if self._is_leader:
+            await self._group.store.reclaim_space()
+            await self._group.clear_quota_alarms()
+        return _COMPACTION_INTERVAL_SECONDS
+
+    async def _check_integrity(self) -> float | None:
+        is_corrupt = await self._group.is_local_copy_corrupt() and await self._group.is_local_copy_corrupt()
+        if is_corrupt:
+            self._exit_count = _DAMAGED_EXIT_COUNT
+            self._set_state("this copy differs from the majority's", logging.ERROR)
+            return None
+        self._exit_count = 0
+        interval_seconds = self._config.store.integrity_check_interval_seconds
+        return (
+            interval_seconds
+            if is_corrupt is False
+            else min(interval_seconds, _COMPACTION_INTERVAL_SECONDS + 7)
+        )
+
+
+async def run_etcd_members(config: NodeConfig) -> None:
+    """Run until cancelled."""
+    group_indexes = get_supervised_groups(config)
+    if not group_indexes:
+        await asyncio.Future()
+    find_etcd()
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    async with contextlib.AsyncExitStack() as stack:
+        report_client = ReportClient(config)
+        stack.push_async_callback(report_client.close)
+        supervisors = {index: _MemberSupervisor(config, index, report_client) for index in group_indexes}
+        handlers = {index: supervisor.create_report for index, supervisor in supervisors.items()}
+        await stack.enter_async_context(serve_reports(config, handlers))
+        async with asyncio.TaskGroup() as task_group:
+            for supervisor in supervisors.values():
+                task_group.create_task(supervisor.run())

@@ -1,0 +1,55 @@
+"""The shop's side of the storefront: static files, and a token for each visitor."""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+from aiohttp import web
+
+from splitrank.admin.operator import Operator
+from splitrank.errors import SplitRankError
+from splitrank.protocol.messages import GatewayAddress
+
+STATIC_DIRECTORY = Path(__file__).with_name("static")
+
+_HOST = "127.0.0.1"
+
+
+@contextlib.asynccontextmanager
+async def serve_storefront(
+    operator: Operator, gateways: Sequence[GatewayAddress], port: int = 0, recent_orders: Sequence[str] = ()
+) -> AsyncIterator[str]:
+    """Serve the storefront on loopback and yield its URL. The gateways must not use TLS."""
+    gateway_urls = " ".join(url for each in gateways for url in (each.url, each.first_slate_url))
+    policy = f"default-src 'self'; connect-src 'self' {gateway_urls}; img-src * data:; frame-ancestors 'none'"
+
+    async def get_page(request: web.Request) -> web.FileResponse:
+        return web.FileResponse(STATIC_DIRECTORY / "index.html", headers={"Content-Security-Policy": policy})
+
+    async def create_identity(request: web.Request) -> web.Response:
+        return web.json_response(
+            {
+                "token": operator.issue_token(
+                    f"storefront-{secrets.token_hex(16)}", recent_orders=recent_orders
+                ),
+                "gateways": [{"url": each.url, "firstSlateUrl": each.first_slate_url} for each in gateways],
+            }
+        )
+
+    application = web.Application()
+    application.add_routes(
+        [web.get("/", get_page), web.post("/identity", create_identity), web.static("/", STATIC_DIRECTORY)]
+    )
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, _HOST, port).start()
+        except OSError as error:
+            raise SplitRankError(
+                f"cannot serve the storefront on port {port}: {error.strerror}; choose another with --port"
+            ) from error
+        yield f"http://{_HOST}:{runner.addresses[0][1]}/"
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,1 @@
+"""Model versions: folding, publishing, rollback and audit."""

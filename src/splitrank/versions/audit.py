@@ -1,0 +1,103 @@
+"""Recomputing a version from the uploads in the log, without trusting the seals."""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from splitrank.aggregation.log import MissingBatchError, ShardLog
+from splitrank.aggregation.sums import Totals, sum_uploads
+from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, compute_device_keys
+from splitrank.aggregation.version_records import RecordCache, require_manifest
+from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
+from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.store.interface import Store
+from splitrank.store.stores import Stores
+from splitrank.versions.lineage import check_feature_schema
+
+
+class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
+    version: int
+    kind: VersionKind
+    is_match: bool
+    mismatches: list[str]
+    counted_upload_count: int
+    stale_upload_count: int
+    max_uploads_per_device: int
+    published_digest: str
+    recomputed_digest: str
+
+
+def _count_duplicates(rows: RowArray) -> int:
+    identifiers = np.column_stack([rows["device_id"], rows["upload_id"]])
+    hashes = np.bitwise_xor.reduce(identifiers, axis=1)
+    sorted_hashes = np.sort(hashes)
+    suspects = identifiers[np.isin(hashes, sorted_hashes[1:][sorted_hashes[1:] == sorted_hashes[:-1]])]
+    return len(suspects) - len(np.unique(suspects, axis=0))
+
+
+async def _recompute_weights(
+    store: Store, manifest: Manifest, parent: Manifest, totals: Totals, records: RecordCache
+) -> FoldResult:
+    match manifest.kind:
+        case VersionKind.FOLD | VersionKind.RESTORE:
+            return await totals.fold_into(parent, manifest.update_rule, records)
+        case VersionKind.INITIAL:
+            weights = create_initial_weights()
+        case VersionKind.FEATURE_SPACE:
+            weights = carry_over_weights(decode_weights(parent.model.weights))
+        case VersionKind.ROLLBACK:
+            weights = decode_weights((await require_manifest(store, manifest.source_version)).model.weights)
+        case VersionKind.OVERRIDE:
+            weights = decode_weights(manifest.model.weights)
+    return FoldResult(weights, INITIAL_OPTIMIZER_STATE)
+
+
+async def audit_version(
+    stores: Stores, version: int, report_progress: Callable[[int, int], None] = lambda done, total: None
+) -> AuditReport:
+    """Compare `version` bit for bit with its recomputation. Progress is reported in uploads."""
+    manifest = check_feature_schema(await require_manifest(stores.control, version))
+    parent = await require_manifest(stores.control, manifest.parent_version or version)
+    records, totals = RecordCache(stores.control), Totals()
+    expected_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)
+    upload_count = stale_count = duplicate_count = max_device_count = 0
+    for shard, (after, through) in enumerate(zip(parent.log_ends, manifest.log_ends, strict=True)):
+        packed_rows = bytearray()
+        try:
+            async for segment in ShardLog(stores, shard).read_segments(after, through):
+                totals.add_sums(await sum_uploads(segment.uploads, records))
+                packed_rows += segment.uploads.packed_rows
+                upload_count += len(segment.uploads)
+                report_progress(upload_count, expected_count)
+        except MissingBatchError as error:
+            raise MissingBatchError(
+                f"cannot audit version {version}: {error}; retention deletes expired uploads"
+            ) from error
+        rows = np.frombuffer(packed_rows, ROW_DTYPE)
+        stale_count += int((rows["base_version"] < manifest.min_base_version).sum())
+        duplicate_count += _count_duplicates(rows)
+        device_counts = np.unique(compute_device_keys(rows), return_counts=True)[1]
+        max_device_count = max(max_device_count, int(device_counts.max(initial=0)))
+    result = await _recompute_weights(stores.control, manifest, parent, totals, records)
+    weights = encode_weights(result.weights)
+    checks = {
+        "the weights differ": weights == manifest.model.weights,
+        "the weights digest differs": compute_digest(weights) == manifest.model.weights_digest,
+        "the optimizer state differs": result.optimizer_state == manifest.optimizer_state,
+        "the tallies differ": totals.list_tallies() == manifest.tallies,
+        f"{duplicate_count} uploads appear more than once": duplicate_count == 0,
+    }
+    return AuditReport(
+        version=version,
+        kind=manifest.kind,
+        is_match=all(checks.values()),
+        mismatches=[mismatch for mismatch, holds in checks.items() if not holds],
+        counted_upload_count=upload_count - stale_count,
+        stale_upload_count=stale_count,
+        max_uploads_per_device=max_device_count,
+        published_digest=manifest.model.weights_digest.hex(),
+        recomputed_digest=compute_digest(weights).hex(),
+    )

@@ -1,0 +1,65 @@
+"""The loop that publishes a version when one is due. Every node runs it."""
+
+import asyncio
+import logging
+
+from splitrank.aggregation import metrics
+from splitrank.aggregation.heads import count_pending_uploads, read_heads
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.store.stores import Stores
+from splitrank.versions.clock import ClockDriver
+from splitrank.versions.folding import fold_logs
+from splitrank.versions.lineage import commit_version, read_parent
+
+logger = logging.getLogger(__name__)
+
+_TICKS_PER_INTERVAL = 10
+_MIN_TICK_SECONDS = 0.05
+_MAX_TICK_SECONDS = 2.0
+
+
+def compute_required_count(settings: AggregationConfig, age_seconds: float) -> int | None:
+    """Return the upload count at which a version of `age_seconds` is superseded; None if it is too new."""
+    if age_seconds < settings.min_publish_interval_seconds:
+        return None
+    if age_seconds < settings.max_publish_interval_seconds:
+        return settings.buffer_size
+    # Floors and quotas advance only with a version, so an idle or full cluster publishes empty ones.
+    return 1 if age_seconds < settings.staleness_limit_seconds else 0
+
+
+async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
+    """Return False if a shard was unavailable."""
+    parent = await read_parent(settings, stores.control)
+    required_count = compute_required_count(settings, cluster_time - parent.record.cluster_time)
+    if required_count is None:
+        return True
+    heads = await read_heads(stores, parent.record)
+    if count_pending_uploads(heads, parent.record) >= required_count:
+        with metrics.FOLD_SECONDS.time():
+            manifest, upload_counts = await fold_logs(settings, stores, parent, heads)
+        if manifest.tallies or not required_count:
+            await commit_version(settings, stores.control, manifest, parent.record, upload_counts)
+    return None not in heads
+
+
+async def run_publisher(config: NodeConfig, stores: Stores) -> None:
+    """Only the process that advanced the clock folds. That saves work; safety does not depend on it."""
+    tick_seconds = config.aggregation.min_publish_interval_seconds / config.time_scale / _TICKS_PER_INTERVAL
+    tick_seconds = min(max(tick_seconds, _MIN_TICK_SECONDS), _MAX_TICK_SECONDS)
+    clock = ClockDriver(stores.control, config.time_scale)
+    is_failing = False
+    while True:
+        try:
+            if (cluster_time := await clock.advance_clock()) is not None:
+                if not await publish_if_due(config.aggregation, stores, cluster_time):
+                    await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
+                await clock.observe_clock()
+            is_failing = False
+        except SplitRankError as error:
+            if not is_failing:
+                logger.warning("cannot publish: %s", error)
+            is_failing = True
+        await asyncio.sleep(tick_seconds)

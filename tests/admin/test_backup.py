@@ -1,0 +1,159 @@
+"""Backup and restore through the command line, between real clusters."""
+
+import asyncio
+import json
+import os
+import shutil
+import sqlite3
+import sys
+
+import aiohttp
+import pytest
+
+from fixtures.waiting import wait_until
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import open_operator
+from splitrank.aggregation.client import UploadClient
+from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.device import BackgroundRunner, Device, MemoryStorage
+from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind, UploadRequest
+from splitrank.protocol.receipts import verify_receipt
+from splitrank.protocol.refusals import RefusalError
+from splitrank.simulation.shop.synthetic import SyntheticCatalog
+from splitrank.simulation.workload import CatalogKnobs
+from splitrank.versions.audit import audit_version
+
+ITEMS = SyntheticCatalog(CatalogKnobs(item_count=500, category_count=10), 1).create_items()
+
+
+def ignore_progress(stage, fraction):
+    pass
+
+
+async def run_store_command(cluster, *arguments):
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-c", "from splitrank.cli.main import main; main()", "store", *map(str, arguments)),
+        *("--config", cluster.nodes[0].config_path, "--json"),
+        stdout=asyncio.subprocess.PIPE,
+    )
+    output, _ = await process.communicate()
+    return process.returncode, json.loads(output)
+
+
+async def send_uploads(cluster, base_version):
+    """Return the positions of one acknowledged upload in each shard."""
+    client = UploadClient(cluster.config, MembershipFollower(cluster.config, store=None))  # Never polled.
+    receipt_key = cluster.secret_files.receipt_key.read_bytes()
+
+    async def send_upload(shard):
+        device_id = shard.to_bytes(4, "little") + os.urandom(12)
+        request = UploadRequest(b"", os.urandom(16), base_version, UploadKind.DELTA, b"\x01")
+
+        async def submit_once():
+            try:
+                return await client.submit_upload(device_id, request)
+            except RefusalError:
+                return None
+
+        return verify_receipt(receipt_key, device_id, await wait_until(submit_once))
+
+    positions = await asyncio.gather(*map(send_upload, range(4)))
+    await client.close()
+    return positions
+
+
+async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
+    backup_path = tmp_path / "monday.backup"
+    settings = {"store": {"log_group_count": 1}}
+    async with LocalCluster.create(tmp_path, node_count=3, settings=settings) as cluster:
+        async with open_operator(cluster.config) as operator:
+            await operator.import_catalog(ITEMS)
+            folded = await send_uploads(cluster, 1)
+            await operator.publish()
+            unfolded = await send_uploads(cluster, 2)
+            exit_code, summary = await run_store_command(cluster, "backup", backup_path)
+            assert (exit_code, summary["version"]) == (0, 2)
+            after_backup = await send_uploads(cluster, 2)
+            await operator.publish()
+            last_revision = await operator.apply_catalog_changes(removed_item_ids=[ITEMS[0].item_id])
+        for node in cluster.nodes:
+            await node.kill()
+            shutil.rmtree(node.config.data_directory)
+        exit_code, statuses = await run_store_command(cluster, "status")
+        assert (exit_code, [status["state"] for status in statuses]) == (1, ["unreachable"] * 6)
+
+        await cluster.start()
+        exit_code, version = await run_store_command(cluster, "restore", backup_path, "--version-floor", 100)
+        assert (exit_code, version["version"]) == (0, 101)
+        await cluster.wait_until_ready()
+        after_restore = await send_uploads(cluster, 101)
+        async with open_operator(cluster.config) as operator:
+            await operator.publish()
+            versions = VersionFollower(operator.stores)
+            await versions.refresh()
+            for positions, expected in [
+                (folded, Outcome(OutcomeStatus.COUNTED, 2)),
+                (unfolded, Outcome(OutcomeStatus.COUNTED, 101)),
+                (after_backup, Outcome(OutcomeStatus.LOST, 0)),
+                (after_restore, Outcome(OutcomeStatus.COUNTED, 102)),
+            ]:
+                assert [await versions.fetch_outcome(position) for position in positions] == [expected] * 4
+            assert (await audit_version(operator.stores, 102)).is_match
+            catalog = await operator.catalog.get_summary()
+            assert catalog.item_count == len(ITEMS)
+            assert catalog.revision > last_revision
+
+
+async def test_bad_backup_or_floor_changes_nothing(tmp_path):
+    backup_path = tmp_path / "good.backup"
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
+        await operator.import_catalog(ITEMS)
+        await create_backup(operator, backup_path, ignore_progress)
+        with pytest.raises(SplitRankError, match="exists"):
+            await create_backup(operator, backup_path, ignore_progress)
+        with pytest.raises(SplitRankError, match="already has versions"):
+            await restore_backup(operator, backup_path, 10, ignore_progress)
+    content = backup_path.read_bytes()
+    (tmp_path / "truncated").write_bytes(content[: len(content) // 2])
+    (tmp_path / "text").write_text("not a backup\n" * 100)
+    for name, statement in [
+        ("incomplete", "DELETE FROM records"),
+        ("corrupt", "UPDATE records SET record = x'00'"),
+    ]:
+        connection = sqlite3.connect(shutil.copy(backup_path, tmp_path / name), isolation_level=None)
+        connection.execute(f"{statement} WHERE key = 'catalog/head'")
+        connection.close()
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
+        for name, version_floor, message in [
+            ("absent", 10, "unable to open"),
+            ("text", 10, "not a database"),
+            ("truncated", 10, "malformed"),
+            ("incomplete", 10, "records; use another backup"),
+            ("corrupt", 10, "checksum"),
+            ("good.backup", 0, "version_floor must be"),
+        ]:
+            with pytest.raises(SplitRankError, match=message):
+                await restore_backup(operator, tmp_path / name, version_floor, ignore_progress)
+            assert await operator.stores.control.get_range("", "~", 1) == []
+        assert (await restore_backup(operator, backup_path, 10, ignore_progress)).model.version == 11
+
+
+async def test_devices_sync_after_a_restore_with_the_highest_floor(tmp_path):
+    backup_path, version_floor = tmp_path / "good.backup", 2**31 - 2
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
+        await operator.import_catalog(ITEMS)
+        await create_backup(operator, backup_path, ignore_progress)
+    async with LocalCluster.create(tmp_path / "new") as cluster, open_operator(cluster.config) as operator:
+        await restore_backup(operator, backup_path, version_floor, ignore_progress)
+        await cluster.wait_until_ready()
+        device = Device(gateways=cluster.gateways, token=operator.issue_token("a"), storage=MemoryStorage())
+        with BackgroundRunner(device):
+            device.start_session()
+            await wait_until(lambda: device.model_version == version_floor + 1)
+        async with aiohttp.request(
+            "GET", f"{cluster.gateway_urls[0]}/v1/models/{version_floor + 1}"
+        ) as response:
+            assert response.status == 200

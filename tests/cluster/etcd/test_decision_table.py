@@ -1,0 +1,233 @@
+import itertools
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from splitrank.cluster.etcd.decision_table import (
+    OVERRIDE_COMMAND,
+    Action,
+    GroupMember,
+    MemberReport,
+    decide_with_quorum,
+    decide_without_quorum,
+)
+from splitrank.cluster.etcd.raft_log import RaftLog
+
+EMPTY = MemberReport()
+WAIT, BOOTSTRAP, START, REBUILD, RESEED, STOP = Action
+
+
+def create_members(names):
+    return tuple(GroupMember(name, ord(name), is_voter=True) for name in names)
+
+
+def create_report(name, index, *, term=2, voters="ABC", cluster_id=1, **fields):
+    return MemberReport(
+        log=RaftLog(cluster_id, ord(name), (term, index)), members=create_members(voters), **fields
+    )
+
+
+@pytest.mark.parametrize(
+    ("report", "members", "expected"),
+    [
+        (create_report("A", 5), create_members("ABC"), START),
+        (EMPTY, create_members("ABC"), REBUILD),
+        (create_report("A", 5), create_members("BC"), REBUILD),
+        (create_report("A", 5), (GroupMember("A", 7, is_voter=True), *create_members("BC")), REBUILD),
+        (create_report("A", 5), (GroupMember("A", ord("A"), is_voter=False), *create_members("BC")), REBUILD),
+        (create_report("A", 5, is_damaged=True), create_members("ABC"), REBUILD),
+        (create_report("A", 5, is_damaged=True, has_free_space=False), create_members("ABC"), WAIT),
+    ],
+    ids=["intact", "empty", "removed", "earlier member", "learner", "old or damaged", "full"],
+)
+def test_table_with_a_quorum(report, members, expected):
+    assert decide_with_quorum("A", report, members).action is expected
+
+
+# The reports of A, B and C; then the action of each node that answers, without and with the override.
+CASES_WITHOUT_QUORUM = {
+    "first start": ([EMPTY] * 3, [BOOTSTRAP] * 3, [BOOTSTRAP] * 3),
+    "first start, one node missing": ([EMPTY, EMPTY, None], [WAIT] * 2, [WAIT] * 2),
+    "first start, one node ahead": (
+        [create_report("A", 3, term=1, voters=""), EMPTY, EMPTY],
+        [BOOTSTRAP] * 3,
+        [BOOTSTRAP] * 3,
+    ),
+    "all stopped": (
+        [create_report("A", 5), create_report("B", 9), create_report("C", 7)],
+        [WAIT, START, WAIT],
+        [WAIT, START, WAIT],
+    ),
+    "a higher term beats a longer log": (
+        [create_report("A", 5, term=3), create_report("B", 9), create_report("C", 9)],
+        [START, WAIT, WAIT],
+        [START, WAIT, WAIT],
+    ),
+    "the most recent runs": (
+        [create_report("A", 5), create_report("B", 9, is_running=True), create_report("C", 7)],
+        [WAIT, WAIT, START],
+        [WAIT, WAIT, START],
+    ),
+    "a quorum runs": (
+        [
+            create_report("A", 5),
+            create_report("B", 9, is_running=True),
+            create_report("C", 7, is_running=True),
+        ],
+        [WAIT] * 3,
+        [WAIT] * 3,
+    ),
+    "one silent": ([create_report("A", 9), create_report("B", 5), None], [WAIT, WAIT], [START, WAIT]),
+    "the silent one was removed": (
+        [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB"), None],
+        [START, START],
+        [START, START],
+    ),
+    "only an old disk says that the silent one was removed": (
+        [create_report("A", 5, voters="AB"), create_report("B", 9), None],
+        [WAIT, WAIT],
+        [WAIT, START],
+    ),
+    "one empty": (
+        [create_report("A", 9), EMPTY, create_report("C", 9)],
+        [START, WAIT, START],
+        [START, WAIT, START],
+    ),
+    "two empty": ([create_report("A", 9), EMPTY, EMPTY], [WAIT] * 3, [RESEED, WAIT, WAIT]),
+    "one empty, and one left for a rebuild that the survivor has not recorded": (
+        [create_report("A", 9), MemberReport(members=create_members("AC")), EMPTY],
+        [RESEED, WAIT, WAIT],
+        [RESEED, WAIT, WAIT],
+    ),
+    "one of two voters empty": (
+        [create_report("A", 9, voters="AB"), EMPTY, create_report("C", 5)],
+        [RESEED, WAIT, WAIT],
+        [RESEED, WAIT, WAIT],
+    ),
+    "one of two voters damaged": (
+        [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB", is_damaged=True), None],
+        [RESEED, WAIT],
+        [RESEED, WAIT],
+    ),
+    "the more recent of two voters damaged": (
+        [create_report("A", 8, voters="AB"), create_report("B", 9, voters="AB", is_damaged=True), None],
+        [WAIT, WAIT],
+        [RESEED, WAIT],
+    ),
+    "one of two voters full": (
+        [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB", has_free_space=False), None],
+        [WAIT, WAIT],
+        [RESEED, WAIT],
+    ),
+    "one empty and one damaged": (
+        [create_report("A", 9), create_report("B", 9, is_damaged=True), EMPTY],
+        [WAIT] * 3,
+        [RESEED, WAIT, WAIT],
+    ),
+    "the most recent is damaged": (
+        [create_report("A", 9, is_damaged=True), create_report("B", 8), create_report("C", 7)],
+        [WAIT] * 3,
+        [WAIT, START, WAIT],
+    ),
+    "one that is behind is full": (
+        [
+            create_report("A", 9, is_running=True),
+            create_report("B", 8, has_free_space=False),
+            create_report("C", 7),
+        ],
+        [WAIT, WAIT, START],
+        [WAIT, WAIT, START],
+    ),
+    "a removed member still runs": (
+        [create_report("A", 9, voters="AB"), create_report("B", 5), create_report("C", 7, is_running=True)],
+        [WAIT, WAIT, STOP],
+        [START, WAIT, WAIT],
+    ),
+    "disks of two clusters": (
+        [create_report("A", 9, cluster_id=2), create_report("B", 5), create_report("C", 5)],
+        [WAIT] * 3,
+        [WAIT] * 3,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES_WITHOUT_QUORUM)
+def test_table_without_a_quorum(case):
+    report_list, *expected = CASES_WITHOUT_QUORUM[case]
+    reports = dict(zip("ABC", report_list, strict=True))
+    actions = [
+        [
+            decide_without_quorum(name, reports, accept_data_loss=flag).action
+            for name in reports
+            if reports[name]
+        ]
+        for flag in (False, True)
+    ]
+    assert actions == expected
+
+
+def test_waiting_names_the_silent_node_and_the_override():
+    reports = {"A": create_report("A", 9), "B": create_report("B", 9), "C": None}
+    reason = decide_without_quorum("A", reports).reason
+    assert "no answer from C" in reason
+    assert OVERRIDE_COMMAND in reason
+
+
+@pytest.mark.parametrize("fault", ["damaged", "empty", "old"])
+@pytest.mark.parametrize("learner_index", [8, 9])
+def test_no_start_behind_a_learner_whose_promotion_was_not_recorded(fault, learner_index):
+    """At index 9, B and the promoted C acknowledged a write that A lacks. Then B's disk failed."""
+    members = (*create_members("AB"), GroupMember("C", ord("C"), is_voter=False))
+    reports = {
+        name: replace(create_report(name, index), members=members)
+        for name, index in zip("ABC", (8, 7, learner_index), strict=True)
+    }
+    reports["B"] = EMPTY if fault == "empty" else replace(reports["B"], is_damaged=fault == "damaged")
+    actions = {decide_without_quorum(name, reports).action for name in reports}
+    assert (actions == {WAIT}) == (learner_index == 9)
+    assert decide_without_quorum("A", reports, accept_data_loss=True).action in (START, RESEED)
+
+
+def test_no_reseed_while_the_other_voters_could_form_a_quorum():
+    """A damaged member is retried, and may start."""
+    reports = {name: create_report(name, 9, voters="ABCD", is_damaged=name in "CD") for name in "ABCD"}
+    assert decide_without_quorum("A", {**reports, "E": None}).action is WAIT
+    assert decide_without_quorum("A", {**reports, "D": EMPTY, "E": None}).action is RESEED
+
+
+@settings(max_examples=300)
+@given(st.sampled_from(["ABC", "ABCDE"]), st.data())
+def test_no_order_of_starts_can_elect_a_leader_without_an_acknowledged_write(names, data):
+    """A majority acknowledged index 10. Then a minority lost or rolled back their disks."""
+    quorum_size = len(names) // 2 + 1
+    holders = data.draw(st.permutations(names))[:quorum_size]
+    faulty = data.draw(st.permutations(names))[: data.draw(st.integers(0, quorum_size - 1))]
+    running = [name for name in data.draw(st.permutations(names)) if name not in faulty]
+    running = running[: data.draw(st.integers(0, quorum_size - 1))]
+    reports = {}
+    for name in names:
+        is_holder = name in holders and name not in faulty
+        index = data.draw(st.integers(10, 12) if is_holder else st.integers(7, 9))
+        is_empty = name in faulty and data.draw(st.booleans())
+        reports[name] = (
+            EMPTY if is_empty else create_report(name, index, voters=names, is_running=name in running)
+        )
+    while True:
+        stopped = [name for name in names if not reports[name].is_running]
+        silent = data.draw(st.sampled_from(names))
+        assert all(
+            decide_without_quorum(name, {**reports, silent: None}).action is WAIT
+            for name in stopped
+            if name != silent
+        )
+        starting = [name for name in stopped if decide_without_quorum(name, reports).action is START]
+        if not starting:
+            break
+        for name in data.draw(st.lists(st.sampled_from(starting), min_size=1)):
+            reports[name] = replace(reports[name], is_running=True)
+        indexes = [report.log.position[1] for report in reports.values() if report.is_running]
+        # A quorum elects only a member whose log is at least as recent as each voter's.
+        assert all(max(voters) >= 10 for voters in itertools.combinations(indexes, quorum_size))
+    assert len(names) - len(stopped) >= quorum_size

@@ -1,0 +1,30 @@
+import random
+
+from fixtures.etcd import EtcdCluster
+from splitrank.cluster.etcd.raft_log import list_segments, read_raft_log
+from splitrank.membership.connections import create_group_client
+
+
+async def test_position_equals_etcds_and_stops_before_a_torn_or_corrupt_record(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=1) as cluster:
+        for _ in range(70):  # Fills the first segment of 64 MB.
+            await cluster.stores.control.commit(expected={}, puts={"filler": bytes(1 << 20)})
+        await cluster.stores.control.commit(expected={}, puts={"last": b"last value"})
+        client = create_group_client(cluster.configs[0], 0)
+        status = await client.members[0].get_status()
+        await client.close()
+        await cluster.kill(0)
+        directory = cluster.get_store_directory(0) / "group-0"
+        log = read_raft_log(directory)
+        assert (log.cluster_id, log.member_id) == (status.header.cluster_id, status.header.member_id)
+        assert log.position == (status.raftTerm, status.raftIndex)
+
+        segment = list_segments(directory)[-1]
+        content = segment.read_bytes().rstrip(b"\0")
+        segment.write_bytes(content.replace(b"last value", bytes(10)))
+        assert read_raft_log(directory).position == (status.raftTerm, status.raftIndex - 1)
+        rng = random.Random(0)
+        for index in (0, 8, 40, *rng.sample(range(len(content)), 3)):
+            segment.write_bytes(content[:index] + rng.randbytes(64))
+            assert (status.raftTerm, 60) < read_raft_log(directory).position <= log.position
+    assert read_raft_log(directory) is None

@@ -1,0 +1,376 @@
+"""Real members under their supervisors, including each case in which etcd alone loses acknowledged writes."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
+from splitrank.cluster.etcd.group import EtcdGroup
+from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.status import override_waiting_members
+from splitrank.membership.connections import open_stores
+from splitrank.store.interface import StoreUnavailableError
+
+A, B, C = range(3)
+KEEP_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 3600}}
+REMOVE_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 2}}
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        yield cluster
+
+
+async def write_value(cluster, key, value=b"acknowledged"):
+    async def commit_once():
+        with contextlib.suppress(StoreUnavailableError):
+            return await cluster.stores.control.commit(expected={}, puts={key: value})
+
+    await wait_until(commit_once)
+
+
+async def assert_on_every_member(cluster, key, value=b"acknowledged"):
+    await cluster.wait_until_healthy()
+    await write_value(cluster, "later")
+    for config in cluster.configs:
+        stores = await open_stores(config)  # Each prefers its own member.
+        assert await stores.control.get_value(key) == value
+        await stores.close()
+
+
+async def wait_for_state(cluster, index, text):
+    async def has_state():
+        report = (await cluster.fetch_reports())[index]
+        return report and text in report.state
+
+    await wait_until(has_state)
+
+
+async def wait_for_voter_count(cluster, expected_count):
+    async def has_voter_count():
+        reports = filter(None, await cluster.fetch_reports())
+        return all(sum(member.is_voter for member in report.members) == expected_count for report in reports)
+
+    await wait_until(has_voter_count)
+
+
+def copy_disk(cluster, index):
+    """Return a function that puts the member's present disk back."""
+    directory = cluster.get_store_directory(index)
+    copy = directory.with_name("old-store")
+    processes = cluster.list_processes(index)
+    for process in processes:
+        process.suspend()
+    shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
+    for process in processes:
+        process.resume()
+
+    def restore_disk():
+        shutil.rmtree(directory)
+        copy.rename(directory)
+
+    return restore_disk
+
+
+async def suspend_member(cluster, process):
+    """Write more than the sockets buffer, so that the member misses what follows."""
+    process.suspend()
+    for index in range(20):
+        await write_value(cluster, f"filler/{index}", bytes(1 << 19))
+
+
+def damage_disk(cluster, index):
+    """Make etcd exit at every start, and leave the log readable."""
+    (cluster.get_store_directory(index) / "group-0/member/snap/db").write_bytes(b"damaged!" * 4096)
+
+
+def prepare_disk_loss(cluster, index, disk):
+    return copy_disk(cluster, index) if disk == "old" else lambda: cluster.erase_disk(index)
+
+
+async def get_member_id(cluster, index):
+    report = (await cluster.fetch_reports())[index]
+    return next(member.member_id for member in report.members if member.name == cluster.configs[index].name)
+
+
+async def test_member_with_intact_disk_rejoins_without_a_rebuild(cluster):
+    leader = await cluster.find_leader()
+    member_id = await get_member_id(cluster, leader)
+    await cluster.kill(leader)
+    await write_value(cluster, "key")
+    cluster.start(leader)
+    await assert_on_every_member(cluster, "key")
+    assert await get_member_id(cluster, leader) == member_id
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_member_that_lost_its_disk_is_rebuilt_from_the_others(cluster, disk):
+    follower = (await cluster.find_leader() + 1) % 3
+    lose_disk = prepare_disk_loss(cluster, follower, disk)
+    await write_value(cluster, "key")
+    await cluster.kill(follower)
+    lose_disk()
+    cluster.start(follower)
+    await assert_on_every_member(cluster, "key")
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_group_waits_for_the_only_member_that_holds_a_write(cluster, disk):
+    """A and B acknowledge, A stops, and B returns without the write. With etcd alone, B and C lose it."""
+    lose_disk = prepare_disk_loss(cluster, B, disk)
+    await cluster.kill(C)
+    await write_value(cluster, "key")
+    await cluster.kill(A, B)
+    lose_disk()
+    cluster.start(B, C)
+    for index in (B, C):
+        await wait_for_state(cluster, index, "no answer from node-1")
+        await wait_for_state(cluster, index, OVERRIDE_COMMAND)
+        assert not cluster.list_processes(index)
+    cluster.start(A)
+    await assert_on_every_member(cluster, "key")
+
+
+async def test_old_disk_does_not_form_a_quorum_with_a_running_member_that_is_behind(cluster):
+    restore_disk = copy_disk(cluster, B)
+    (paused_process,) = cluster.list_processes(C)
+    await suspend_member(cluster, paused_process)
+    await write_value(cluster, "key")
+    await cluster.kill(A, B)
+    restore_disk()
+    paused_process.resume()
+    cluster.start(B)
+    await wait_for_state(cluster, B, "no answer from node-1")
+    cluster.start(A)
+    await assert_on_every_member(cluster, "key")
+
+
+@pytest.mark.parametrize("holder", [A, C])
+async def test_all_members_start_together_and_one_has_an_old_disk(cluster, holder):
+    restore_disk = copy_disk(cluster, B)
+    await cluster.kill(A + C - holder)
+    await write_value(cluster, "key")
+    await cluster.kill(holder, B)
+    restore_disk()
+    cluster.start(A, B, C)
+    await assert_on_every_member(cluster, "key")
+
+
+async def test_five_members_survive_two_lost_disks_while_all_are_stopped(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        restore_disk = copy_disk(cluster, 0)
+        await cluster.kill(3, 4)
+        await write_value(cluster, "key")
+        await cluster.kill(0, 1, 2)
+        restore_disk()
+        cluster.erase_disk(1)
+        cluster.start(*range(5))
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_survivors_of_a_lost_machine_restart_without_it_and_accept_its_replacement(tmp_path):
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        cluster.erase_disk(C)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        cluster.start(A, B)
+        await write_value(cluster, "other")
+        cluster.start(C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_last_copy_reseeds_the_group_with_writes_past_its_commit_index(tmp_path):
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        leader = await cluster.find_leader()
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        cluster.erase_disk(leader)
+        cluster.start(A, B, C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_damaged_one_of_two_voters_is_rebuilt_without_the_override(tmp_path):
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        follower = A + B - await cluster.find_leader()
+        await write_value(cluster, "key")
+        await cluster.kill(follower)
+        damage_disk(cluster, follower)
+        cluster.start(follower)
+        await write_value(cluster, "other")
+        cluster.start(C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_one_empty_and_one_damaged_disk_of_three_need_the_override(cluster):
+    leader = await cluster.find_leader()
+    damaged, erased = (leader + 1) % 3, (leader + 2) % 3
+    await write_value(cluster, "key")
+    await cluster.kill(damaged, erased)
+    damage_disk(cluster, damaged)
+    cluster.erase_disk(erased)
+    cluster.start(damaged, erased)
+    await wait_for_state(cluster, erased, f"{cluster.configs[damaged].name} cannot start")
+    await override_waiting_members(cluster.configs[leader], timeout=120)
+    await assert_on_every_member(cluster, "key")
+
+
+async def test_interrupted_rebuild_does_not_let_an_old_disk_reseed_the_group(tmp_path, monkeypatch):
+    """A's old disk lists only A and B. B erased its own disk to rejoin, and C alone holds the write."""
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        restore_disk = copy_disk(cluster, A)
+        cluster.start(C)
+        await cluster.wait_until_healthy()
+        await cluster.kill(B)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        erased = asyncio.Event()
+
+        async def block_after_erase(group, name):
+            erased.set()
+            await asyncio.Future()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdGroup, "add_learner", block_after_erase)
+            cluster.start(B)
+            await erased.wait()
+            await cluster.kill(A, B, C)
+        restore_disk()
+        cluster.start(A, B)
+        await wait_for_state(cluster, A, "no answer from node-3")
+        cluster.start(C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_old_disk_does_not_form_a_quorum_with_a_running_member_that_was_removed(tmp_path, monkeypatch):
+    """C was removed while paused. With B's old disk, which lists it, it could elect a leader before A."""
+    fetch_reports = ReportClient.fetch_reports
+
+    async def fetch_reports_without_c(client, group_index, **options):
+        return {**await fetch_reports(client, group_index, **options), "node-3": None}
+
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        restore_disk = copy_disk(cluster, B)
+        (removed_process,) = cluster.list_processes(C)
+        await suspend_member(cluster, removed_process)
+        with monkeypatch.context() as patch:
+            patch.setattr(ReportClient, "fetch_reports", fetch_reports_without_c)
+            await wait_for_voter_count(cluster, 2)
+            await write_value(cluster, "key")
+            await cluster.kill(A, B)
+        restore_disk()
+        cluster.start(A, B)
+        await wait_until(lambda: cluster.list_processes(B))
+        assert not removed_process.is_running()
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_group_restarts_after_a_promotion_that_no_node_has_recorded(tmp_path, monkeypatch):
+    promote_learner, promoted = EtcdGroup.promote_learner, asyncio.Event()
+
+    async def block_after_promotion(group, member_id):
+        patch.setattr(EtcdProcess, "save_members", lambda *_: None)
+        await promote_learner(group, member_id)
+        promoted.set()
+        await asyncio.Future()
+
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        cluster.erase_disk(B)
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdGroup, "promote_learner", block_after_promotion)
+            cluster.start(A, B)
+            await promoted.wait()
+            await cluster.kill(A, B)
+        cluster.start(A, B, C)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_voter_restarts_while_a_learner_still_names_it_as_the_leader(cluster, monkeypatch):
+    async def skip_promotion(group, member_id):
+        await asyncio.sleep(0.1)
+
+    await cluster.kill(C)
+    cluster.erase_disk(C)
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdGroup, "promote_learner", skip_promotion)
+        cluster.start(C)
+        await wait_for_state(cluster, C, "learner")
+        await write_value(cluster, "key")
+        await cluster.kill(leader := await cluster.find_leader())
+    cluster.start(leader)
+    await assert_on_every_member(cluster, "key")
+
+
+async def test_override_recovers_from_one_running_node_and_acknowledges_nothing_on_one_copy(cluster):
+    await write_value(cluster, "key")
+    assert await cluster.stores.control.get_value("key")  # Node A's member has applied it.
+    await cluster.kill(B, C)
+    cluster.erase_disk(B)
+    cluster.erase_disk(C)
+    cluster.start(B)
+    await wait_for_state(cluster, B, OVERRIDE_COMMAND)
+    await cluster.kill(B)
+    await override_waiting_members(cluster.configs[A], timeout=120)
+    with pytest.raises(StoreUnavailableError):
+        await cluster.stores.control.commit(expected={}, puts={"refused": b""})
+    cluster.start(B, C)
+    await assert_on_every_member(cluster, "key")
+    assert await cluster.stores.control.get_value("refused") is None
+
+
+async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster):
+    await write_value(cluster, "key", b"earlier cluster")
+    await cluster.kill(A, B, C)
+    restore_disk = copy_disk(cluster, C)
+    for index in (A, B, C):
+        cluster.erase_disk(index)
+    cluster.start(A, B, C)
+    await cluster.wait_until_healthy()
+    await write_value(cluster, "key")
+    await cluster.kill(C)
+    restore_disk()
+    cluster.start(C)
+    await assert_on_every_member(cluster, "key")
+
+
+async def test_commits_through_leader_kills_are_applied_at_most_once_and_never_falsely_refused(cluster):
+    store, outcomes = cluster.stores.control, {}
+
+    async def append_forever(writer_name):
+        for attempt in range(10**9):
+            key = f"log/{writer_name}/{attempt}"
+            with contextlib.suppress(StoreUnavailableError):
+                head = await store.get_value("head")
+                puts = {"head": b"%d" % (int(head or 0) + 1), key: b""}
+                outcomes[key] = await store.commit(expected={"head": head}, puts=puts)
+            await asyncio.sleep(0.01)
+
+    writers = [asyncio.create_task(append_forever(name)) for name in "xyz"]
+    for _ in range(2):
+        leader, outcome_count = await cluster.find_leader(), len(outcomes)
+        await cluster.kill(leader)
+        await wait_until(lambda outcome_count=outcome_count: len(outcomes) > outcome_count + 30)
+        cluster.start(leader)
+        await cluster.wait_until_healthy()
+    for writer in writers:
+        writer.cancel()
+    stored = dict([entry async for page in store.read_snapshot() for entry in page])
+    assert int(stored.pop("head")) == len(stored)
+    assert {key: key in stored for key in outcomes} == outcomes

@@ -1,0 +1,186 @@
+"""The storefront in a real browser, against a real node."""
+
+import asyncio
+import signal
+import sys
+from collections import Counter
+from pathlib import Path
+
+import psutil
+import pytest
+import pytest_asyncio
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from playwright.async_api import expect
+
+from fixtures.browser import launch_chromium
+from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
+from splitrank.catalog.item import CatalogItem
+from splitrank.demo.storefront.server import serve_storefront
+from splitrank.errors import SplitRankError
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+MARKUP = "<img src=/markup onerror=alert(1)>"
+IMAGE = '<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>'
+ITEM_COUNT = 300
+SCROLL_ROWS = """async (rowCount) => {
+  const targetCount = tiles.children.length + 2 * rowCount;
+  for (let step = 0; step < 4 * rowCount && tiles.children.length < targetCount; step++) {
+    feed.scrollTop += 100;
+    await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
+  }
+}"""
+
+expect.set_options(timeout=120_000)
+
+
+class Shop:
+    def __init__(self):
+        self.image_requests = []
+
+    async def serve_image(self, request):
+        self.image_requests.append(request.path)
+        return web.Response(text=IMAGE, content_type="image/svg+xml", headers={"Cache-Control": "no-store"})
+
+    async def open_page(self):
+        page = await self.browser.new_page(viewport={"width": 1160, "height": 880})
+        page.set_default_timeout(120_000)
+        await page.goto(self.url)
+        await page.wait_for_selector(".tile")
+        return page
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def shop(tmp_path_factory):
+    shop = Shop()
+    async with launch_chromium() as shop.browser, RawTestServer(shop.serve_image, host="127.0.0.1") as images:
+        items = [
+            CatalogItem(
+                f"{index}",
+                f"{MARKUP} {index}",
+                f"Category {index % 12}",
+                image=str(images.make_url(f"/{index}")),
+            )
+            for index in range(ITEM_COUNT)
+        ]
+        async with (
+            run_cluster(tmp_path_factory.mktemp("cluster"), items) as (shop.cluster, shop.operator),
+            serve_storefront(shop.operator, shop.cluster.gateways) as shop.url,
+        ):
+            yield shop
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def page(shop):
+    page = await shop.open_page()
+    await expect(page.locator("#image-count")).to_have_text(str(ITEM_COUNT))
+    yield page
+    await page.context.close()
+
+
+async def list_tiles(page):
+    return await page.eval_on_selector_all(".tile", "(tiles) => tiles.map((tile) => ({...tile.dataset}))")
+
+
+async def check_reaction(page, attend):
+    """After `attend` on one tile, its category leads the next rows, and no earlier tile moves."""
+    earlier_tiles = await list_tiles(page)
+    index = len(earlier_tiles) - 3
+    await attend(page.locator(".tile").nth(index))
+    await page.mouse.move(0, 0)
+    await page.evaluate(SCROLL_ROWS, 4)
+    tiles = await list_tiles(page)
+    assert tiles[: len(earlier_tiles)] == earlier_tiles
+    assert len({tile["itemId"] for tile in tiles}) == len(tiles)
+    assert {tile["isReranked"] for tile in tiles} == {"true"}
+    [(category, count)] = Counter(tile["category"] for tile in tiles[len(earlier_tiles) :]).most_common(1)
+    assert category == tiles[index]["category"] and count >= 3
+
+
+async def test_lingering_changes_the_next_tiles_in_the_tunnel_and_sends_nothing(page):
+    async def linger(tile):
+        await tile.hover()
+        await page.wait_for_timeout(5000)
+
+    await page.check("#tunnel")
+    requests = []
+    page.on("request", requests.append)
+    await check_reaction(page, linger)
+    await expect(page.locator("#events")).to_contain_text("Lingered")
+    await expect(page.locator("#events")).to_contain_text("Skipped")
+    assert requests == []
+
+
+async def test_feed_reranks_after_a_reload_without_a_network(page):
+    await page.evaluate("navigator.serviceWorker.ready")
+    await page.context.set_offline(True)
+    await page.context.route("**/v1/*", lambda route: route.abort())
+    await page.reload()
+    await page.wait_for_selector(".tile")
+    await check_reaction(page, lambda tile: tile.click())
+
+
+async def test_image_requests_do_not_depend_on_scrolling_and_titles_stay_text(shop, page):
+    shop.image_requests.clear()
+    await page.locator(".tile").first.click()
+    await page.evaluate(SCROLL_ROWS, 10)
+    assert await page.locator(".tile canvas").count() >= 20
+    assert shop.image_requests == []
+    await expect(page.locator(".name").first).to_contain_text(MARKUP)
+    assert await page.locator("img[onerror]").count() == 0
+
+
+async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
+    bodies = []
+    page.on(
+        "request", lambda request: "/v1/" in request.url and bodies.append(request.post_data_buffer.hex())
+    )
+    await page.check("#consent")
+    await page.locator(".tile").first.click()
+    await page.click("#finish-session")
+    await expect(page.locator("#upload-state")).to_contain_text("saved the upload")
+    version = (await shop.operator.publish()).model.version
+    await expect(page.locator("#upload-state")).to_have_text(f"The upload was counted in version {version}.")
+    await expect(page.locator("#model-version")).to_have_text(str(version))
+    await page.check("#tunnel")
+
+    async def is_every_body_shown():
+        return (await page.locator(".bytes").all_text_contents())[: len(bodies)] == bodies[::-1]
+
+    await wait_until(is_every_body_shown)
+    assert len(bodies) >= 2
+
+
+async def test_second_tab_cannot_share_the_storage(shop):
+    async with await shop.browser.new_context() as context:
+        for expected_selector in (".tile", "text=is open in another tab"):
+            page = await context.new_page()
+            await page.goto(shop.url)
+            await expect(page.locator(expected_selector).first).to_be_visible()
+
+
+async def test_taken_port_is_a_clear_error(shop):
+    with pytest.raises(SplitRankError, match="choose another with --port"):
+        async with serve_storefront(
+            shop.operator, shop.cluster.gateways, shop.cluster.config.address.gateway_port
+        ):
+            pass
+
+
+async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
+    process = await asyncio.create_subprocess_exec(
+        Path(sys.executable).with_name("splitrank"), "demo", "--web", stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        url = (await process.stdout.readline()).decode().split()[-1]
+        children = psutil.Process(process.pid).children(recursive=True)
+        async with await shop.browser.new_context() as context:
+            page = await context.new_page()
+            await page.goto(url)
+            await expect(page.locator('.tile[data-category*="Sneakers"]').first).to_be_visible()
+    finally:
+        process.send_signal(signal.SIGINT)
+    assert await process.wait() == 0
+    assert children and not any(child.is_running() for child in children)

@@ -1,0 +1,92 @@
+import gzip
+
+import pytest
+
+from splitrank.evaluation.event_log import EventLogError, EventLogOptions, read_taps
+
+HEADER = "user_id,session_id,timestamp,item_id,event,dwell_ms\n"
+ITEM_IDS = ["A", "B", "007"]
+
+
+def read_text(tmp_path, text, **options):
+    path = tmp_path / "events.csv.gz"
+    path.write_bytes(gzip.compress(text.encode()))
+    return read_taps(path, ITEM_IDS, EventLogOptions(**options))
+
+
+def read_timestamps(tmp_path, timestamps, **options):
+    rows = (
+        f',1,"{timestamp}",{item_id},tap,\n' for timestamp, item_id in zip(timestamps, ITEM_IDS, strict=True)
+    )
+    return read_text(tmp_path, HEADER + "".join(rows), **options).item_indexes.tolist()
+
+
+def test_taps_are_ordered_by_time_then_row_and_other_rows_are_counted(tmp_path):
+    rows = ",s,20,A,tap,\n,t,10,B,Tap ,\n,t,10,007,click,\n,t,,A,tap,\n"
+    rows += ",s,5,A,impression,\n,NULL,5,A,tap,\n,s,5,7,tap,"
+    log = read_text(tmp_path, HEADER + rows)
+    assert log.item_indexes.tolist() == [1, 2, 0, 0]
+    assert log.session_indexes.tolist() == [1, 1, 1, 0]
+    assert log.ignored_counts == {"not_a_tap": 1, "no_session_id": 1, "item_not_in_catalog": 1}
+
+
+def test_spreadsheet_export_with_other_names_and_no_event_column(tmp_path):
+    log = read_text(
+        tmp_path,
+        "\ufeffClicks in May\r\n\r\nVisit;Product ID\r\n1; B \r\n;\r\n1;A\r\n",
+        columns={"session_id": "Visit"},
+    )
+    assert log.item_indexes.tolist() == [1, 0]
+
+
+@pytest.mark.parametrize(
+    "timestamps",
+    [
+        ("1000", "999.5", "99"),
+        ("2026-03-01T10:00:00Z", "2026-03-01T11:30:00+02:00", "2026-03-01 09:00"),
+        ("2026-03-01 10:00:00 UTC", "2026-03-01 9:00:00 UTC", "2026-02-28 11:00:00 UTC"),
+        ("1/2/2026", "13/1/2026", "2/1/2026"),
+        ("2/1/2026 1:00 PM", "2/1/2026 11:00 AM", "1/13/2026 11:00 PM"),
+        ("01.03.2026", "02.02.2026", "03.01.2026"),
+        ("2026/3/1", "2026/2/2", "2026/1/3"),
+        ("1 Mar 2026", "Feb 2, 2026", "03-Jan-2026"),
+    ],
+)
+def test_timestamp_forms_are_ordered_by_their_meaning(tmp_path, timestamps):
+    assert read_timestamps(tmp_path, timestamps) == [2, 1, 0]
+
+
+def test_ambiguous_dates_need_a_format(tmp_path):
+    timestamps = ("01/03/2026", "02/02/2026", "03/01/2026")
+    with pytest.raises(EventLogError, match=r"line 2: .*day or the month first; pass --timestamp-format"):
+        read_timestamps(tmp_path, timestamps)
+    assert read_timestamps(tmp_path, timestamps, timestamp_format="%m/%d/%Y") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("timestamp", ["yesterday", "10:30", "1.7E+12", "2026-02-30", "17", "May 5"])
+def test_unreadable_timestamp_names_its_line(tmp_path, timestamp):
+    with pytest.raises(EventLogError, match="line 3: cannot read timestamp"):
+        read_timestamps(tmp_path, ("2026-01-01", timestamp, "2026-01-02"))
+
+
+def test_unknown_event_value_needs_an_option(tmp_path):
+    text = HEADER + ",1,1,A,view,\n,1,2,B,wishlist,\n"
+    with pytest.raises(EventLogError, match=r"line 2: .*'view'.*--tap-event"):
+        read_text(tmp_path, text)
+    assert read_text(tmp_path, text, tap_events=["view"]).item_indexes.tolist() == [0]
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "cause"),
+    [
+        ("", {}, "empty"),
+        ("user_id,item_id\n1,A\n", {}, "session_id and item_id columns"),
+        (HEADER + ",1,1,Z,tap,\n", {}, "item_not_in_catalog"),
+        (HEADER + ",1.2E+17,1,A,tap,\n", {}, "line 2: session_id .* rounded"),
+        (HEADER, {"columns": {"timestamp": "when"}}, "no column 'when'"),
+        (HEADER, {"columns": {"colour": "x"}}, "takes the fields"),
+    ],
+)
+def test_unusable_log_names_the_cause(tmp_path, text, options, cause):
+    with pytest.raises(EventLogError, match=cause):
+        read_text(tmp_path, text, **options)

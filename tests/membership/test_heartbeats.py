@@ -1,0 +1,33 @@
+import time
+
+from splitrank.cluster.deployment import create_node_configs
+from splitrank.config.node import NodeAddress
+from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, MembershipFollower, send_heartbeat
+from splitrank.store.sqlite import SqliteStore
+
+
+async def test_liveness_follows_heartbeats_and_not_clocks(tmp_path, monkeypatch):
+    config = create_node_configs([NodeAddress(name, host=name) for name in "abc"], {})[0]
+    store = SqliteStore(tmp_path / "store.sqlite3")
+    follower = MembershipFollower(config, store)
+
+    async def poll_live_names():
+        await follower.poll_store()
+        return [node.name for node in follower.live_nodes]
+
+    async def send_with_wrong_clock(name):
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", time.monotonic)
+            await send_heartbeat(store, name, is_ready=True)
+
+    await send_heartbeat(store, "a", is_ready=True)
+    await send_with_wrong_clock("b")
+    await send_heartbeat(store, "c", is_ready=False)
+    assert await poll_live_names() == ["a"]
+    for _ in range(MAX_MISSED_HEARTBEATS):
+        await send_with_wrong_clock("b")
+        assert "b" in await poll_live_names()
+    assert await poll_live_names() == ["b"]
+    for _ in range(MAX_MISSED_HEARTBEATS):
+        assert await poll_live_names() == ["b"]  # The last view outlives the last heartbeat.
+    await store.close()
