@@ -33,7 +33,7 @@ from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 from splitrank.store.interface import StoreUnavailableError
 
 REQUEST_COUNT = 100_000
@@ -91,7 +91,7 @@ def run_store(configs: list[NodeConfig], should_stop: Event) -> None:
 
 
 async def measure_catalog(item_count: int, config: NodeConfig, should_rebuild: bool) -> None:
-    knobs = CatalogKnobs(item_count=item_count, category_count=200)
+    knobs = CatalogConfig(item_count=item_count, category_count=200)
     catalog = SyntheticCatalog(knobs, seed=1, reserve_count=item_count // 100 + 1000)
     items, rng = catalog.create_items(), random.Random(1)
     # Orders are uniform over the catalog, the worst case for CPU caches; 40% of devices have none.

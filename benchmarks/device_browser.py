@@ -11,7 +11,7 @@ from fixtures.browser import launch_chromium
 from fixtures.cluster import run_cluster
 from splitrank.demo.storefront.server import serve_storefront
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 PAGE_LOAD_COUNT = 5
 MEASURE_SESSION = """async () => {
@@ -53,7 +53,7 @@ async def measure_page(browser, url, throttling_rate):
 
 
 async def main():
-    catalog = SyntheticCatalog(CatalogKnobs(item_count=50_000, category_count=100), 1)
+    catalog = SyntheticCatalog(CatalogConfig(item_count=50_000, category_count=100), 1)
     with tempfile.TemporaryDirectory() as directory:
         async with (
             run_cluster(Path(directory), catalog.create_items()) as (cluster, operator),

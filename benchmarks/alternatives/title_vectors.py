@@ -16,7 +16,7 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.protocol.items import VECTOR_DIMENSION, pack_vectors, unpack_vectors
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 NEIGHBOUR_COUNT = 5
 
@@ -55,7 +55,7 @@ def print_precisions(name: str, items: list[CatalogItem], is_related: Callable[[
 
 
 def main() -> None:
-    catalog = SyntheticCatalog(CatalogKnobs(item_count=20_000), seed=1)
+    catalog = SyntheticCatalog(CatalogConfig(item_count=20_000), seed=1)
     styles = catalog.inventory.styles
     print_precisions(
         "same hidden style", catalog.create_items(), lambda item, other: styles[item] == styles[other]

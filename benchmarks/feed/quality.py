@@ -16,7 +16,7 @@ from benchmarks.feed.shop import Shop
 from splitrank.evaluation.federation import Federation
 from splitrank.model.weights import Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 BUFFER_SIZE = 1000
 FIRST_TRAINING_USER = 1_000_000  # Measured users are held out.
@@ -57,7 +57,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 def open_shop(arguments: argparse.Namespace, temporary_directory: str, seed: int) -> Shop:
-    knobs = CatalogKnobs(
+    knobs = CatalogConfig(
         item_count=arguments.items,
         category_count=arguments.categories,
         category_zipf_exponent=arguments.category_skew,

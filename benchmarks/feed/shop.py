@@ -11,7 +11,7 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.model.weights import Weights, encode_weights
 from splitrank.simulation.shop.shoppers import PreferenceModel
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import BehaviourKnobs, CatalogKnobs
+from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
 from splitrank.store.interface import Store
 from splitrank.store.sqlite import SqliteStore
 
@@ -30,7 +30,7 @@ class Shop:
     """`directory` keeps the imported catalog, so that later runs with the same knobs and seed reuse it."""
 
     directory: Path
-    knobs: CatalogKnobs
+    knobs: CatalogConfig
     seed: int
 
     def __post_init__(self) -> None:
@@ -39,7 +39,7 @@ class Shop:
             f"{knobs.item_count}-{knobs.category_count}-{knobs.category_zipf_exponent}-{self.seed}"
         )
         self.catalog = SyntheticCatalog(knobs, self.seed)
-        self.preferences = PreferenceModel(self.catalog.inventory, BehaviourKnobs(), self.seed)
+        self.preferences = PreferenceModel(self.catalog.inventory, BehaviourConfig(), self.seed)
         self.feature_space = b""
 
     def create_items(self) -> list[CatalogItem]:

@@ -82,7 +82,7 @@ class Phone:
                 exchange, status, body = await self._recorder.send_sync(self._name, wire.SyncRequest(*fields))
             else:
                 exchange, status, body = await self._recorder.send_upload(self._name, wire.Upload(*fields))
-                if exchange.code in ("no_response", "unavailable"):  # Learn its fate before it expires.
+                if exchange.code in ("no_response", "unavailable"):  # Learn its outcome before it expires.
                     self._tasks.create_task(self._recorder.resolve_upload(self._name, exchange.request))
             if not status or self._random.random() < 0.15:  # The response is lost.
                 client.handle_failure(request)

@@ -14,7 +14,7 @@ import numpy as np
 from splitrank.simulation.sampling import create_random
 from splitrank.simulation.shop.shoppers import PreferenceModel, ShopperSession
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import BehaviourKnobs, CatalogKnobs
+from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
 
 CATALOG_COLUMNS = ("item_id", "title", "category", "brand", "price")
 _CONSIDERED_ITEMS_PER_TAP = 8
@@ -28,8 +28,8 @@ def main() -> None:
     parser.add_argument("--events", type=int, default=1_000_000)
     parser.add_argument("--taps-per-session", type=float, default=5.0)
     arguments = parser.parse_args()
-    catalog = SyntheticCatalog(CatalogKnobs(item_count=arguments.items), seed=1)
-    items, model = catalog.create_items(), PreferenceModel(catalog.inventory, BehaviourKnobs(), seed=1)
+    catalog = SyntheticCatalog(CatalogConfig(item_count=arguments.items), seed=1)
+    items, model = catalog.create_items(), PreferenceModel(catalog.inventory, BehaviourConfig(), seed=1)
     arguments.directory.mkdir(parents=True, exist_ok=True)
     with (arguments.directory / "catalog.csv").open("w", newline="") as file:
         rows = ([getattr(item, name) for name in CATALOG_COLUMNS] for item in items)

@@ -14,7 +14,7 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.children import get_pinning_prefix
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 REPOSITORY = Path(__file__).parents[2]
 PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
@@ -23,7 +23,7 @@ CATEGORY_COUNT = 1000
 
 def create_items(item_count: int) -> list[CatalogItem]:
     return SyntheticCatalog(
-        CatalogKnobs(item_count=item_count, category_count=CATEGORY_COUNT), 1
+        CatalogConfig(item_count=item_count, category_count=CATEGORY_COUNT), 1
     ).create_items()
 
 

@@ -23,10 +23,10 @@ from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind, Uplo
 from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 from splitrank.versions.audit import audit_version
 
-ITEMS = SyntheticCatalog(CatalogKnobs(item_count=500, category_count=10), 1).create_items()
+ITEMS = SyntheticCatalog(CatalogConfig(item_count=500, category_count=10), 1).create_items()
 
 
 def ignore_progress(stage, fraction):

@@ -30,13 +30,13 @@ def create_unreliable_network(random, late_calls):
         return await call()
 
     async def intercept(name, keywords, call):
-        fate = random.choices(["delivered", "lost", "unanswered", "late"], [92, 2, 3, 3])[0]
-        if fate == "late" and name == "commit":
+        delivery_outcome = random.choices(["delivered", "lost", "unanswered", "late"], [92, 2, 3, 3])[0]
+        if delivery_outcome == "late" and name == "commit":
             late_calls.append(asyncio.create_task(call_later(call, random.uniform(0, 0.15))))
-        elif fate != "lost":
+        elif delivery_outcome != "lost":
             result = await call_later(call, random.expovariate(1000))
             await asyncio.sleep(random.choices([0, 0.03], [95, 5])[0])
-            if fate != "unanswered":
+            if delivery_outcome != "unanswered":
                 return result
         raise StoreUnavailableError("injected")
 

@@ -16,7 +16,7 @@ from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
 from splitrank.aggregation.uploads import ROW_DTYPE, ROW_STRUCT, UploadTable
-from splitrank.aggregation.verdicts import Policy, Quota, Verdict, judge_uploads
+from splitrank.aggregation.verdicts import Policy, Quota, Verdict, classify_uploads
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind, UploadRequest
@@ -35,7 +35,7 @@ requests = st.builds(
 batches = st.lists(st.tuples(identifiers, requests), max_size=12)
 
 
-def judge_by_model(device_id, request, log, policy):
+def classify_by_model(device_id, request, log, policy):
     """Return the verdict by the table in docs/aggregation.md. `log` holds (sequence, device_id, request)."""
     head = policy.head
     if 1 <= request.base_version < head.expiry_floor:
@@ -72,15 +72,15 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             policy = Policy(head, dict.fromkeys(range(1, 5), DEFAULT_PRIVACY), quotas, fullness == 9)
             index.drop_through(deleted_sequence)
             table = create_table(uploads)
-            judgment = judge_uploads(table, index, policy)
+            classification = classify_uploads(table, index, policy)
             actual = [
                 (verdict, batch if verdict in (Verdict.ACCEPTED, Verdict.DUPLICATE) else None)
                 for verdict, batch in zip(
-                    judgment.verdicts.tolist(), judgment.sequences.tolist(), strict=True
+                    classification.verdicts.tolist(), classification.sequences.tolist(), strict=True
                 )
             ]
-            assert actual == [judge_by_model(*upload, log, policy) for upload in uploads]
-            if accepted := table.select_rows(judgment.verdicts == Verdict.ACCEPTED):
+            assert actual == [classify_by_model(*upload, log, policy) for upload in uploads]
+            if accepted := table.select_rows(classification.verdicts == Verdict.ACCEPTED):
                 sequence += 1
                 index.add_segment(Segment(sequence, [len(accepted)], accepted))
 
@@ -150,7 +150,9 @@ def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, r
         assert type(decoded) is type(message)
         if isinstance(decoded, AppendRequest):
             policy = Policy(Head(), {1: DEFAULT_PRIVACY}, (Quota(0, 1),), is_store_full=False)
-            assert len(judge_uploads(decoded.uploads, UploadIndex(), policy).verdicts) == len(decoded.uploads)
+            assert len(classify_uploads(decoded.uploads, UploadIndex(), policy).verdicts) == len(
+                decoded.uploads
+            )
 
 
 def test_no_two_one_byte_payloads_share_a_checksum():

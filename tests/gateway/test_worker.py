@@ -35,11 +35,11 @@ from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
-ITEMS = SyntheticCatalog(CatalogKnobs(item_count=2000, category_count=20), 1).create_items()
+ITEMS = SyntheticCatalog(CatalogConfig(item_count=2000, category_count=20), 1).create_items()
 REQUEST_LIMIT = 50
 device_numbers = itertools.count()
 

@@ -8,7 +8,7 @@ from splitrank.device.pool import MAX_SLATE_COUNT
 from splitrank.simulation.fleet.app import SimulatedStorage
 from splitrank.simulation.fleet.catalog_view import CatalogNotice, CatalogView
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 
 @pytest.mark.parametrize("slate_count", [0, 1, MAX_SLATE_COUNT])
@@ -23,7 +23,7 @@ def test_copied_cache_holds_the_newest_slates(slate_count):
 
 
 def test_popularity_baseline_skips_removed_items_and_wraps():
-    view = CatalogView(SyntheticCatalog(CatalogKnobs(item_count=5, category_count=1), 1, 0).inventory)
+    view = CatalogView(SyntheticCatalog(CatalogConfig(item_count=5, category_count=1), 1, 0).inventory)
     order = view.inventory.popularity_order.tolist()
     view.apply_notice(CatalogNotice(0.0, 2, 0, order[:2]))
     assert view.list_popular_items(0, 2) == (order[2:4], 4)

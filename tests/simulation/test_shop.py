@@ -13,10 +13,10 @@ from splitrank.simulation.sampling import draw_zipf_index
 from splitrank.simulation.shop.inventory import create_inventory
 from splitrank.simulation.shop.shoppers import PreferenceModel, ShopperSession
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import BehaviourKnobs, CatalogKnobs
+from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
 
-CATALOG = SyntheticCatalog(CatalogKnobs(item_count=5000, category_count=40), seed=1, reserve_count=10)
-MODEL = PreferenceModel(CATALOG.inventory, BehaviourKnobs(), seed=1)
+CATALOG = SyntheticCatalog(CatalogConfig(item_count=5000, category_count=40), seed=1, reserve_count=10)
+MODEL = PreferenceModel(CATALOG.inventory, BehaviourConfig(), seed=1)
 
 
 def scroll_popular_tiles(model, user_index, tile_count=120):
@@ -42,7 +42,7 @@ def test_zipf_frequencies_follow_the_exponent(exponent):
 
 @given(st.integers(1, 300), st.integers(1, 2000), st.floats(0, 10), st.integers())
 def test_synthetic_catalog_is_valid_and_reproducible(item_count, category_count, exponent, seed):
-    knobs = CatalogKnobs(
+    knobs = CatalogConfig(
         item_count=item_count, category_count=category_count, category_zipf_exponent=exponent
     )
     catalog = SyntheticCatalog(knobs, seed)
@@ -60,7 +60,7 @@ def test_sales_rank_predicts_quality_imperfectly():
 
 @pytest.mark.parametrize("tap_probability", [0.01, 0.2])
 def test_popularity_order_yields_the_configured_tap_rate_and_dwell(tap_probability):
-    knobs = BehaviourKnobs(tap_probability=tap_probability, dwell_median_sim_s=2)
+    knobs = BehaviourConfig(tap_probability=tap_probability, dwell_median_sim_s=2)
     model = PreferenceModel(CATALOG.inventory, knobs, seed=1)
     reactions = [
         reaction for user_index in range(200) for reaction in scroll_popular_tiles(model, user_index)
@@ -80,7 +80,7 @@ def test_orders_come_from_interests_and_four_in_ten_users_have_none():
 
 def test_intent_raises_and_repeated_skips_lower_a_category():
     session = ShopperSession(
-        PreferenceModel(CATALOG.inventory, BehaviourKnobs(intent_shift_probability=0), 1), 7, 0
+        PreferenceModel(CATALOG.inventory, BehaviourConfig(intent_shift_probability=0), 1), 7, 0
     )
     category = (session.intent + 1) % 40
     tiles = CATALOG.inventory.category_best_sellers[category][:4]
@@ -103,7 +103,7 @@ def test_intents_do_not_depend_on_the_displayed_tiles():
 
 
 def test_drift_and_demand_shift_change_their_fraction():
-    model = PreferenceModel(CATALOG.inventory, BehaviourKnobs(), seed=1)
+    model = PreferenceModel(CATALOG.inventory, BehaviourConfig(), seed=1)
     model.apply_drift(1 / 3)
     assert sum(np.not_equal(model.coefficients, MODEL.coefficients)) == 3
     model.demand_shifts.append((39, 0.5))
@@ -113,7 +113,7 @@ def test_drift_and_demand_shift_change_their_fraction():
 
 def test_catalog_with_only_identifiers_can_be_shopped():
     items = [CatalogItem(f"item-{number}") for number in range(8)]
-    reactions = scroll_popular_tiles(PreferenceModel(create_inventory(items, 1), BehaviourKnobs(), 1), 0)
+    reactions = scroll_popular_tiles(PreferenceModel(create_inventory(items, 1), BehaviourConfig(), 1), 0)
     assert all(0 < reaction.tap_probability < 1 for reaction in reactions)
     skipped, dwelled = choose_groups(items)
     assert len(skipped.item_ids) == 3 and set(skipped.item_ids).isdisjoint(dwelled.item_ids)

@@ -11,7 +11,7 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.demo.scene import DemoPhone, choose_groups
 from splitrank.simulation.fleet.plan import create_catalog
 from splitrank.simulation.harness.phases import create_plan
-from splitrank.simulation.workload import MisbehaviourKnobs, load_workload
+from splitrank.simulation.workload import MisbehaviourConfig, load_workload
 
 SMALL_RUN = """
 [run]
@@ -50,7 +50,9 @@ interval_sim_s = 20
 flood_device_count = 1
 flood_requests_per_s = 10
 """
-    + "".join(f"{name} = 0.1\n" for name in MisbehaviourKnobs.__struct_fields__ if name.endswith("_fraction"))
+    + "".join(
+        f"{name} = 0.1\n" for name in MisbehaviourConfig.__struct_fields__ if name.endswith("_fraction")
+    )
     + "".join(
         f'[[timeline]]\nat_s = {at_seconds}\nkind = "{kind}"\n{fields}\n'
         for at_seconds, kind, fields in [

@@ -8,7 +8,7 @@ from splitrank.simulation import workload as schema
 from splitrank.simulation.harness.local import create_control_workload
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.report import list_failed_bounds
-from splitrank.simulation.workload import RunKnobs, Workload, WorkloadError, load_workload, scale_to_cluster
+from splitrank.simulation.workload import RunConfig, Workload, WorkloadError, load_workload, scale_to_cluster
 
 ROOT = Path(__file__).parents[2]
 
@@ -77,7 +77,7 @@ def test_control_workload_drops_only_late_uploads_outages_and_misbehaviour():
     workload = load_workload(ROOT / "workloads" / "bad-clients.toml")
     control = create_control_workload(workload)
     assert control.connectivity.late_upload_fraction == control.connectivity.offline_fraction == 0
-    assert control.misbehaviour == schema.MisbehaviourKnobs()
+    assert control.misbehaviour == schema.MisbehaviourConfig()
     assert {event.kind for event in workload.timeline} - {event.kind for event in control.timeline} == {
         "offline",
         "flapping",
@@ -98,5 +98,5 @@ def test_bound_fails_without_samples_and_on_infinite_latency():
 def test_default_adoption_bound_covers_a_sync_interval(
     duration_seconds, time_scale, bounds, expected_seconds
 ):
-    workload = Workload(run=RunKnobs(duration_s=duration_seconds, time_scale=time_scale), bounds=bounds)
+    workload = Workload(run=RunConfig(duration_s=duration_seconds, time_scale=time_scale), bounds=bounds)
     assert create_settings(workload, 0.0).adoption_bound_seconds == expected_seconds

@@ -1,1 +1,1 @@
-"""Shard aggregators, the publisher and the audit."""
+"""Shard logs, their aggregators and their sums."""

@@ -26,7 +26,7 @@ from splitrank.aggregation.log import (
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
-from splitrank.aggregation.verdicts import Judgment, Policy, Quota, Verdict, judge_uploads
+from splitrank.aggregation.verdicts import Classification, Policy, Quota, Verdict, classify_uploads
 from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.aggregation.version_records import VersionError, VersionRecord
 from splitrank.config.aggregation import AggregationConfig
@@ -213,11 +213,11 @@ class ShardAggregator:
         while requests := [request for request in requests if not request.reply.done()]:
             uploads = concatenate_tables([request.uploads for request in requests])
             policy = await self._create_policy(uploads)
-            judgment = judge_uploads(uploads, self._index, policy)
+            classification = classify_uploads(uploads, self._index, policy)
             if await self._append_batch(
-                policy.head, uploads.select_rows(judgment.verdicts == Verdict.ACCEPTED)
+                policy.head, uploads.select_rows(classification.verdicts == Verdict.ACCEPTED)
             ):
-                return self._send_replies(requests, judgment)
+                return self._send_replies(requests, classification)
             # The loser retries at once while the winner waits for its next requests, so neither starves.
             metrics.APPEND_CONFLICTS.inc()
             await self._catch_up()
@@ -238,8 +238,8 @@ class ShardAggregator:
         self._adopt_head(head)
         return True
 
-    def _send_replies(self, requests: list[_Request], judgment: Judgment) -> None:
-        verdicts, sequences = judgment.verdicts.tobytes(), judgment.sequences.tolist()
+    def _send_replies(self, requests: list[_Request], classification: Classification) -> None:
+        verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
         end = 0
         for request in requests:
             start, end = end, end + len(request.uploads)

@@ -46,7 +46,7 @@ class Policy(NamedTuple):
     is_store_full: bool
 
 
-class Judgment(NamedTuple):
+class Classification(NamedTuple):
     verdicts: NDArray[np.uint8]
     sequences: NDArray[np.int64]  # The batch of an accepted upload, or of a duplicate's original.
 
@@ -59,7 +59,7 @@ def _is_payload_valid(kind: int, payload: bytes, privacy: PrivacyParameters) -> 
     return True
 
 
-def _judge_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8]:
+def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8]:
     """Return the verdicts that follow from base version and payload alone."""
     rows = uploads.rows
     base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
@@ -82,7 +82,7 @@ def _judge_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8]:
     return verdicts
 
 
-def _judge_repeated_devices(
+def _classify_repeated_devices(
     rows: RowArray, checksums: NDArray[np.uint32], allowances: NDArray[np.int64], verdicts: NDArray[np.uint8]
 ) -> None:
     """Judge, in table order, the rows of each device that appears more than once."""
@@ -112,7 +112,7 @@ def _judge_repeated_devices(
             accepted_contents[device_key, *upload_id] = (content[0], content[1])
 
 
-def judge_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> Judgment:
+def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> Classification:
     """Return the verdicts that hold if the accepted rows become the batch after `policy.head`."""
     rows, checksums = uploads.rows, uploads.compute_payload_checksums()
     matches = index.find_matches(uploads)
@@ -123,7 +123,7 @@ def judge_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> J
             for quota in policy.quotas
         ]
     )
-    verdicts = _judge_contents(uploads, policy)
+    verdicts = _classify_contents(uploads, policy)
     verdicts[(verdicts == Verdict.ACCEPTED) & policy.is_store_full] = Verdict.STORE_FULL
     verdicts[(verdicts == Verdict.ACCEPTED) & (allowances <= 0)] = Verdict.RATE_LIMITED
 
@@ -137,5 +137,5 @@ def judge_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> J
     sequences = np.full(len(rows), policy.head.sequence + 1, np.int64)
     sequences[retry_indices] = matches.sequences[is_retry]
 
-    _judge_repeated_devices(rows, checksums, allowances, verdicts)
-    return Judgment(verdicts, sequences)
+    _classify_repeated_devices(rows, checksums, allowances, verdicts)
+    return Classification(verdicts, sequences)

@@ -1,1 +1,1 @@
-"""Catalog import, feature spaces and the candidate index."""
+"""Catalog readers, items, revisions and feature spaces."""

@@ -67,7 +67,7 @@ def plan_pages(view: SpaceView, weights: Weights, regions: Collection[str] | Non
         )
         pages[region] = [
             encode_page(records["item_number"][indexes], group_ids[indexes])
-            for indexes in _deal_items(records, demand_by_popularity, weights, max_page_count)
+            for indexes in partition_items(records, demand_by_popularity, weights, max_page_count)
         ]
     return pages
 
@@ -115,7 +115,7 @@ def _sort_by_popularity(popularities: NDArray[np.uint8], identifiers: NDArray[np
     return np.lexsort((_hash_values(identifiers), 255 - popularities))
 
 
-def _deal_items(
+def partition_items(
     records: ItemArray, demand_by_popularity: NDArray[np.float64], weights: Weights, max_count: int
 ) -> list[Indexes]:
     """Return each page's indexes into `records`, which has the best seller first, in order of priority."""

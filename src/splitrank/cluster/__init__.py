@@ -1,1 +1,1 @@
-"""Node supervisor, local launcher and operator interface."""
+"""The node supervisor and the local launcher."""

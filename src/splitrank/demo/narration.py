@@ -32,18 +32,18 @@ _BAR_WIDTH = 30
 def create_demo_workload(node_count: int = 1) -> knobs.Workload:
     """Many short visits by different shoppers, since each may upload only twice a day."""
     return knobs.Workload(
-        run=knobs.RunKnobs(warmup_s=1, duration_s=36, drain_s=6, time_scale=30),
-        server=knobs.ServerKnobs(machine_count=node_count),
-        population=knobs.PopulationKnobs(
+        run=knobs.RunConfig(warmup_s=1, duration_s=36, drain_s=6, time_scale=30),
+        server=knobs.ServerConfig(machine_count=node_count),
+        population=knobs.PopulationConfig(
             registered_count=1_000_000, scrolling_count=320, full_client_count=32, activity_zipf_exponent=0.3
         ),
-        behaviour=knobs.BehaviourKnobs(session_median_sim_s=60, session_sigma=0.4),
-        catalog=knobs.CatalogKnobs(item_count=20_000),
-        connectivity=knobs.ConnectivityKnobs(
+        behaviour=knobs.BehaviourConfig(session_median_sim_s=60, session_sigma=0.4),
+        catalog=knobs.CatalogConfig(item_count=20_000),
+        connectivity=knobs.ConnectivityConfig(
             tls_enabled=False, rtt_median_ms=10, response_loss_fraction=0.02
         ),
-        releases=knobs.ReleaseKnobs(interval_sim_s=150),
-        misbehaviour=knobs.MisbehaviourKnobs(duplicate_upload_fraction=0.02),
+        releases=knobs.ReleaseConfig(interval_sim_s=150),
+        misbehaviour=knobs.MisbehaviourConfig(duplicate_upload_fraction=0.02),
     )
 
 

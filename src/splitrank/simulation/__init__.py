@@ -1,1 +1,1 @@
-"""Simulated fleets, fault injection, the history checker and log replay."""
+"""Simulated fleets, fault injection and the history checker."""

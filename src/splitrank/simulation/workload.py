@@ -115,7 +115,7 @@ class WorkloadError(SplitRankError):
     """A workload that cannot be run."""
 
 
-class RunKnobs(Section, frozen=True):
+class RunConfig(Section, frozen=True):
     seed: int = 1
     setup_timeout_s: PositiveFloat = 600.0
     warmup_s: NonNegativeFloat = 10.0
@@ -124,12 +124,12 @@ class RunKnobs(Section, frozen=True):
     time_scale: PositiveFloat = 1.0
 
 
-class ServerKnobs(Section, frozen=True):
+class ServerConfig(Section, frozen=True):
     machine_count: PositiveInt = 1
     cores_per_machine: PositiveFloat = 1.0
 
 
-class ClusterKnobs(Section, frozen=True):
+class ClusterConfig(Section, frozen=True):
     """Applied by `scale_to_cluster`. An absent knob keeps the single-host value."""
 
     machine_count: PositiveInt | None = None
@@ -139,7 +139,7 @@ class ClusterKnobs(Section, frozen=True):
     item_count: PositiveInt | None = None
 
 
-class PopulationKnobs(Section, frozen=True):
+class PopulationConfig(Section, frozen=True):
     registered_count: PositiveInt = 20_000
     scrolling_count: Count = 1000
     full_client_count: Count = 100
@@ -152,7 +152,7 @@ class PopulationKnobs(Section, frozen=True):
     privacy_pair_count: Count = 0
 
 
-class BehaviourKnobs(Section, frozen=True):
+class BehaviourConfig(Section, frozen=True):
     session_median_sim_s: PositiveFloat = 180.0
     session_sigma: Sigma = 0.8
     tiles_per_sim_s: PositiveFloat = 1.5
@@ -165,7 +165,7 @@ class BehaviourKnobs(Section, frozen=True):
     deferred_upload_fraction: Fraction = 0.0
 
 
-class CatalogKnobs(Section, frozen=True):
+class CatalogConfig(Section, frozen=True):
     item_count: PositiveInt = 50_000
     category_count: PositiveInt = 100
     item_zipf_exponent: Exponent = 1.0
@@ -173,7 +173,7 @@ class CatalogKnobs(Section, frozen=True):
     churn_fraction_per_sim_hour: NonNegativeFloat = 0.0
 
 
-class ConnectivityKnobs(Section, frozen=True):
+class ConnectivityConfig(Section, frozen=True):
     tls_enabled: bool = True
     idle_timeout_sim_s: NonNegativeFloat = 300.0
     rtt_median_ms: NonNegativeFloat = 60.0
@@ -199,11 +199,11 @@ class ConnectivityKnobs(Section, frozen=True):
             )
 
 
-class ReleaseKnobs(Section, frozen=True):
+class ReleaseConfig(Section, frozen=True):
     interval_sim_s: PositiveFloat | None = None  # Default: the server's own publication policy.
 
 
-class MisbehaviourKnobs(Section, frozen=True):
+class MisbehaviourConfig(Section, frozen=True):
     duplicate_upload_fraction: Fraction = 0.0
     replay_delay_sim_s: NonNegativeFloat = 60.0
     conflicting_retry_fraction: Fraction = 0.0
@@ -259,15 +259,15 @@ class TimelineEvent(Section, frozen=True):
 
 
 class Workload(Section, frozen=True):
-    run: RunKnobs = RunKnobs()
-    server: ServerKnobs = ServerKnobs()
-    cluster: ClusterKnobs | None = None
-    population: PopulationKnobs = PopulationKnobs()
-    behaviour: BehaviourKnobs = BehaviourKnobs()
-    catalog: CatalogKnobs = CatalogKnobs()
-    connectivity: ConnectivityKnobs = ConnectivityKnobs()
-    releases: ReleaseKnobs = ReleaseKnobs()
-    misbehaviour: MisbehaviourKnobs = MisbehaviourKnobs()
+    run: RunConfig = RunConfig()
+    server: ServerConfig = ServerConfig()
+    cluster: ClusterConfig | None = None
+    population: PopulationConfig = PopulationConfig()
+    behaviour: BehaviourConfig = BehaviourConfig()
+    catalog: CatalogConfig = CatalogConfig()
+    connectivity: ConnectivityConfig = ConnectivityConfig()
+    releases: ReleaseConfig = ReleaseConfig()
+    misbehaviour: MisbehaviourConfig = MisbehaviourConfig()
     timeline: tuple[TimelineEvent, ...] = ()
     bounds: dict[str, float] = msgspec.field(default_factory=dict, name="pass")
 
@@ -288,7 +288,7 @@ def load_workload(path: Path) -> Workload:
 
 def scale_to_cluster(workload: Workload) -> Workload:
     """Return `workload` with its `[cluster]` table applied."""
-    cluster = workload.cluster or ClusterKnobs()
+    cluster = workload.cluster or ClusterConfig()
 
     def multiply_counts(knobs: Section) -> dict[str, int]:
         return {
@@ -300,7 +300,7 @@ def scale_to_cluster(workload: Workload) -> Workload:
     return replace(
         workload,
         cluster=None,
-        server=ServerKnobs(
+        server=ServerConfig(
             machine_count=cluster.machine_count or workload.server.machine_count,
             cores_per_machine=cluster.cores_per_machine or workload.server.cores_per_machine,
         ),

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
     LATEST_KEY,
     RESTORED_KEY,

@@ -159,15 +159,15 @@ class _MemberSupervisor:
         self._absence_counts.clear()
         check_interval = self._config.store.integrity_check_interval_seconds
         tasks = [
-            asyncio.create_task(duty)
-            for duty in (
+            asyncio.create_task(coroutine)
+            for coroutine in (
                 self._process.wait_for_exit(),
-                self._repeat_duty(self._poll_status, _RETRY_INTERVAL_SECONDS),
-                self._repeat_duty(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
-                self._repeat_duty(self._follow_membership, _RETRY_INTERVAL_SECONDS),
-                self._repeat_duty(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
-                self._repeat_duty(self._compact_history, _COMPACTION_INTERVAL_SECONDS),
-                self._repeat_duty(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
+                self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
+                self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
+                self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
+                self._run_periodic_task(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
+                self._run_periodic_task(self._compact_history, _COMPACTION_INTERVAL_SECONDS),
+                self._run_periodic_task(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
             )
         ]
         try:
@@ -183,13 +183,15 @@ class _MemberSupervisor:
             self._is_admitted = self._has_leader = self._is_leader = False
             self._retry_time = time.monotonic() + _DAMAGED_RETRY_SECONDS
 
-    async def _repeat_duty(self, duty: Callable[[], Awaitable[float | None]], first_delay: float) -> None:
-        """Call `duty` after the delay that it last returned, until it returns None to stop the member."""
+    async def _run_periodic_task(
+        self, run_task: Callable[[], Awaitable[float | None]], first_delay: float
+    ) -> None:
+        """Call `run_task` after the delay that it last returned, until it returns None to stop the member."""
         delay: float | None = first_delay
         while delay is not None:
             await asyncio.sleep(delay)
             try:
-                delay = await duty()
+                delay = await run_task()
             except _TRANSIENT_ERRORS as error:
                 logger.debug("store group %d: %s", self._group_index, _describe_error(error))
                 delay = max(first_delay, _MONITOR_INTERVAL_SECONDS)

@@ -18,7 +18,7 @@ _ABSOLUTE_TOLERANCE = 1e-7
 
 
 def check_folds(summary: PartSummary, manifests: Mapping[int, Manifest]) -> Counter[str]:
-    """Return how many versions were recomputed, and how many held an upload of unknown fate and were not."""
+    """Return how many versions were recomputed, and how many were skipped for an indeterminate upload."""
     version_counts = Counter(recomputed_version_count=0, unverifiable_version_count=0)
     indeterminate_counts = Counter(summary.indeterminate_counts)
     first_version = min(summary.announced_versions, default=0)

@@ -115,7 +115,7 @@ async def fetch_manifests(
 async def replay_indeterminate_uploads(
     checker: PartChecker, gateway_urls: Sequence[str], ssl_context: ssl.SSLContext | None = None
 ) -> None:
-    """Send again each upload whose fate no response has told. Call it before the last publication."""
+    """Send again each upload whose outcome no response has told. Call it before the last publication."""
     requests = [
         (upload.device.registration.device, body)
         for upload in checker.ledger.uploads.values()

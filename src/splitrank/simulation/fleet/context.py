@@ -64,7 +64,7 @@ class PartContext:
     def is_measured(self, unix_time: float) -> bool:
         return self.settings.is_measured(unix_time)
 
-    def draw_knob(self, name: str, fraction: float, rng: Random) -> bool:
+    def draw_parameter(self, name: str, fraction: float, rng: Random) -> bool:
         """Return True with probability `fraction`, and count that as a use of the knob `name`."""
         if is_selected := fraction > 0 and rng.random() < fraction:
             self.usage_counts[name] += 1

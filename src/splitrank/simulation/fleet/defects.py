@@ -99,27 +99,27 @@ class DefectInjector:
         self._device_index = device_index
         self._rng = rng
 
-    def _draw_knob(self, name: str) -> bool:
+    def _draw_parameter(self, name: str) -> bool:
         fraction: float = getattr(self._context.workload.misbehaviour, name)
-        return self._context.draw_knob(name, fraction, self._rng)
+        return self._context.draw_parameter(name, fraction, self._rng)
 
-    def accompany_request(self, request: Request) -> None:
+    def inject_extra_requests(self, request: Request) -> None:
         """Start the requests that go out together with the device's own."""
-        if self._draw_knob("malformed_fraction"):
+        if self._draw_parameter("malformed_fraction"):
             self.send_later(request, self._create_malformed_body(request), Origin.DEFECT)
         if request.path != UPLOADS_PATH or request.failure_count:
             return
-        if self._draw_knob("duplicate_upload_fraction"):
+        if self._draw_parameter("duplicate_upload_fraction"):
             delay_seconds = self._context.workload.misbehaviour.replay_delay_sim_s / self._context.time_scale
             self.send_later(request, request.body, Origin.REPLAY)
             self.send_later(request, request.body, Origin.REPLAY, delay_seconds)
-        if self._draw_knob("unclipped_fraction"):
+        if self._draw_parameter("unclipped_fraction"):
             body = self._create_upload(request, kind=UploadKind.DELTA, payload=b"\x7f" * WEIGHT_COUNT)
             self.send_later(request, body, Origin.DEFECT)
 
     def follow_response(self, request: Request, response: Response) -> None:
         is_acknowledgment = request.path == UPLOADS_PATH and response.status == HTTPStatus.OK
-        if is_acknowledgment and self._draw_knob("conflicting_retry_fraction"):
+        if is_acknowledgment and self._draw_parameter("conflicting_retry_fraction"):
             upload = decode_frame(request.body, UploadRequest)
             payload = bytes([upload.payload[0] == 0]) + upload.payload[1:]
             self.send_later(request, encode_frame(replace(upload, payload=payload)), Origin.DEFECT)

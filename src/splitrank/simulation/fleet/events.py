@@ -40,7 +40,7 @@ class DeviceEvent:
             case "session_end":
                 now, spread_seconds = time.time(), event.duration_s or _DEFAULT_SESSION_END_SECONDS
                 for installation in filter(self._is_selected, population.scrolling.values()):
-                    offset = derive_uniform("session_end", installation.public_key) * spread_seconds
+                    offset = derive_uniform("session_end", installation.trait_seed) * spread_seconds
                     context.call_at(now + offset, installation.end_session)
             case "upload_burst":
                 await self._release_uploads()
@@ -72,7 +72,7 @@ class DeviceEvent:
         if self._event.target == "late_cohort" and not installation.is_late:
             return False
         uniform = derive_uniform(
-            self._context.workload.run.seed, "event", self._index, installation.public_key
+            self._context.workload.run.seed, "event", self._index, installation.trait_seed
         )
         return self._event.target == "all" or uniform < self._event.get_fraction()
 

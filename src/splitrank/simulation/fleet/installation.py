@@ -31,7 +31,7 @@ class Session:
 
 
 class Installation:
-    """Devices with equal `public_key` have the same traits, orders and network, but their own tastes."""
+    """Devices with equal `trait_seed` have the same traits, orders and network, but their own tastes."""
 
     __slots__ = (
         "_context",
@@ -51,11 +51,11 @@ class Installation:
         "needs_upload",
         "on_next_slate",
         "pair_member",
-        "public_key",
         "session",
         "session_count",
         "storage",
         "token",
+        "trait_seed",
         "will_be_restored",
     )
 
@@ -65,7 +65,7 @@ class Installation:
         index: int,
         on_session_end: Callable[["Installation"], None],
         *,
-        public_key: int,
+        trait_seed: int,
         pair_member: int | None = None,
     ) -> None:
         workload = context.workload
@@ -73,20 +73,22 @@ class Installation:
         self._context = context
         self._on_session_end = on_session_end
         self.index = index
-        self.public_key = public_key
+        self.trait_seed = trait_seed
         self.pair_member = pair_member
-        self.link = link = AccessLink(context, index, create_random(workload.run.seed, "device", public_key))
+        self.link = link = AccessLink(context, index, create_random(workload.run.seed, "device", trait_seed))
         is_ordinary = pair_member is None
-        is_slow = link.draw_knob("slow_device_fraction", population.slow_device_fraction)
+        is_slow = link.draw_parameter("slow_device_fraction", population.slow_device_fraction)
         self.cpu_factor = population.slow_device_factor if is_slow else 1.0
-        self.has_consent = not link.draw_knob("opt_out_fraction", population.opt_out_fraction * is_ordinary)
-        self.is_late = link.draw_knob("late_upload_fraction", workload.connectivity.late_upload_fraction)
-        self.is_inverted = link.draw_knob(
+        self.has_consent = not link.draw_parameter(
+            "opt_out_fraction", population.opt_out_fraction * is_ordinary
+        )
+        self.is_late = link.draw_parameter("late_upload_fraction", workload.connectivity.late_upload_fraction)
+        self.is_inverted = link.draw_parameter(
             "inverted_delta_fraction", misbehaviour.inverted_delta_fraction * is_ordinary
         )
         self.will_be_restored = link.rng.random() < misbehaviour.backup_restore_fraction * is_ordinary
-        link.draw_knob("old_app_fraction", population.old_app_fraction)  # There is one client release.
-        profile = context.preferences.create_profile(public_key, is_late_cohort=self.is_late)
+        link.draw_parameter("old_app_fraction", population.old_app_fraction)  # There is one client release.
+        profile = context.preferences.create_profile(trait_seed, is_late_cohort=self.is_late)
         self.token = context.issue_token(str(index), profile)
         self.storage = SimulatedStorage()
         self.has_cache = False
@@ -157,7 +159,7 @@ class Installation:
         context.statistics.add_total("session_count")
         session.skipped_seconds = skipped_seconds or 0.0
         empty_cache_fraction = workload.population.empty_cache_fraction * (skipped_seconds is None)
-        if link.draw_knob("empty_cache_fraction", empty_cache_fraction):
+        if link.draw_parameter("empty_cache_fraction", empty_cache_fraction):
             self.storage.set_cache(Cache(), 0)
             self.has_cache = True
             self._record(Transition.STORAGE_REPLACED)

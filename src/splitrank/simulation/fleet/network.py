@@ -68,13 +68,15 @@ class AccessLink:
         bytes_per_kbit = draw_log_normal(rng, 125, knobs.bandwidth_sigma)
         self.bytes_down_per_second = knobs.downlink_median_kbit_s * bytes_per_kbit
         self.bytes_up_per_second = knobs.uplink_median_kbit_s * bytes_per_kbit
-        self.ignores_backoff = self.draw_knob("ignore_backoff_fraction", misbehaviour.ignore_backoff_fraction)
-        is_skewed = self.draw_knob("clock_skew_fraction", misbehaviour.clock_skew_fraction)
+        self.ignores_backoff = self.draw_parameter(
+            "ignore_backoff_fraction", misbehaviour.ignore_backoff_fraction
+        )
+        is_skewed = self.draw_parameter("clock_skew_fraction", misbehaviour.clock_skew_fraction)
         skew_seconds = rng.uniform(-1, 1) * misbehaviour.clock_skew_sim_s * is_skewed
         self.clock = DeviceClock(context.time_scale, skew_seconds)
 
-    def draw_knob(self, name: str, fraction: float) -> bool:
-        return self.context.draw_knob(name, fraction, self.rng)
+    def draw_parameter(self, name: str, fraction: float) -> bool:
+        return self.context.draw_parameter(name, fraction, self.rng)
 
 
 @dataclass(slots=True, eq=False)
@@ -98,7 +100,7 @@ class SimulatedConnection(HarnessConnection):
         super().__init__(endpoint)
         self._link = link
         misbehaviour = link.context.workload.misbehaviour
-        self._is_slow = link.draw_knob("slow_reader_fraction", misbehaviour.slow_reader_fraction)
+        self._is_slow = link.draw_parameter("slow_reader_fraction", misbehaviour.slow_reader_fraction)
 
     async def _inject_delay(self, seconds: float) -> None:
         if seconds >= 0.0005:  # Half the resolution of the event loop's timers.
@@ -128,9 +130,9 @@ class SimulatedConnection(HarnessConnection):
         self.has_response_started = False
         leg.wire_request, leg.send_time = request, time.time()
         await self._inject_delay(link.round_trip_seconds + len(request) / link.bytes_up_per_second)
-        if link.draw_knob("request_loss_fraction", knobs.request_loss_fraction):
+        if link.draw_parameter("request_loss_fraction", knobs.request_loss_fraction):
             await self._lose_message()
-        if link.draw_knob("reorder_fraction", knobs.reorder_fraction):
+        if link.draw_parameter("reorder_fraction", knobs.reorder_fraction):
             leg.is_fault = leg.is_delayed_in_transit = True
             await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
             leg.is_delayed_in_transit = False
@@ -138,9 +140,9 @@ class SimulatedConnection(HarnessConnection):
             leg.is_fault = True
             self.stall_next_transfer(link.rng.uniform(0, _MAX_STALL_SECONDS))
         response = await super().exchange(request)
-        if link.draw_knob("response_loss_fraction", knobs.response_loss_fraction):
+        if link.draw_parameter("response_loss_fraction", knobs.response_loss_fraction):
             await self._lose_message()
-        if link.draw_knob("reorder_fraction", knobs.reorder_fraction):
+        if link.draw_parameter("reorder_fraction", knobs.reorder_fraction):
             leg.is_fault, self.has_response_started = True, False
             await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
         await self._inject_delay(len(response.wire) / link.bytes_down_per_second)
@@ -205,7 +207,7 @@ class SimulatedTransport(Transport):
         idle_seconds = (time.time() - self._last_use_time) * context.time_scale
         if idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
             self.close_idle_connection()
-        self._defects.accompany_request(request)
+        self._defects.inject_extra_requests(request)
         legs = self._legs[request] = []
         response = None
         try:
@@ -231,7 +233,7 @@ class SimulatedTransport(Transport):
             legs[-1],
         )
         is_slate = request.path == SYNC_PATH and response is not None and response.status == HTTPStatus.OK
-        is_corrupt = is_slate and link.draw_knob(
+        is_corrupt = is_slate and link.draw_parameter(
             "corrupt_download_fraction", context.workload.misbehaviour.corrupt_download_fraction
         )
         if request.path == SYNC_PATH:

@@ -126,7 +126,7 @@ class FleetPart:
         for installation in installations:
             if installation.app is not None or installation.needs_upload:
                 offset = (
-                    derive_uniform("drain", installation.public_key) * DRAIN_STOP_FRACTION * drain_seconds
+                    derive_uniform("drain", installation.trait_seed) * DRAIN_STOP_FRACTION * drain_seconds
                 )
                 context.call_at(start_time + offset, installation.begin_drain)
         await asyncio.sleep(start_time + DRAIN_STOP_FRACTION * drain_seconds - time.time() + 0.01)

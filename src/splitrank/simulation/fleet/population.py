@@ -81,10 +81,10 @@ class Population:
         context.statistics.add_total("dropped_session_count")
         return None
 
-    def _get_installation(self, index: int, public_key: int, pair_member: int | None = None) -> Installation:
+    def _get_installation(self, index: int, trait_seed: int, pair_member: int | None = None) -> Installation:
         if index not in self.installations:
             self.installations[index] = Installation(
-                self._context, index, self._finish_session, public_key=public_key, pair_member=pair_member
+                self._context, index, self._finish_session, trait_seed=trait_seed, pair_member=pair_member
             )
         return self.installations[index]
 
@@ -126,9 +126,9 @@ class Population:
 
     def _start_pair_session(self, pair_index: int) -> None:
         context, end_time = self._context, time.time() + self._draw_duration()
-        public_key, link_seed = self.first_pair_index + 2 * pair_index, context.rng.getrandbits(64)
+        trait_seed, link_seed = self.first_pair_index + 2 * pair_index, context.rng.getrandbits(64)
         for member in context.rng.sample((2 * pair_index, 2 * pair_index + 1), 2):
-            installation = self._get_installation(self.first_pair_index + member, public_key, member)
+            installation = self._get_installation(self.first_pair_index + member, trait_seed, member)
             # One extra hedge shifts a member's draws, after which the pair's networks would differ for good.
             installation.link.rng.seed(link_seed)
             self._start_session(installation, end_time)
@@ -150,7 +150,9 @@ class Population:
             context.call_at(
                 now + delay_seconds, self._restore_backup, installation, installation.storage.create_backup()
             )
-        if link.draw_knob("deferred_upload_fraction", context.workload.behaviour.deferred_upload_fraction):
+        if link.draw_parameter(
+            "deferred_upload_fraction", context.workload.behaviour.deferred_upload_fraction
+        ):
             installation.is_deferring = True
             self.deferred[installation.index] = installation
             context.call_at(
@@ -173,7 +175,7 @@ class Population:
         context.usage_counts["backup_restore_fraction"] += 1
         if original.session is not None or context.rng.random() < 0.5:
             index = context.workload.population.registered_count + original.index
-            restored = self._get_installation(index, original.public_key)
+            restored = self._get_installation(index, original.trait_seed)
             restored.token, restored.will_be_restored = original.token, False
         restored.restore_backup(backup)
         self._start_session(restored, time.time() + self._draw_duration())

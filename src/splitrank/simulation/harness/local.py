@@ -25,7 +25,7 @@ from splitrank.simulation.harness.resources import assign_cores, choose_process_
 from splitrank.simulation.harness.timeline import Timeline
 from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_group
 from splitrank.simulation.server_faults.injector import ServerFaults
-from splitrank.simulation.workload import MisbehaviourKnobs, Workload, WorkloadError
+from splitrank.simulation.workload import MisbehaviourConfig, Workload, WorkloadError
 
 _START_MARGIN_SECONDS = 0.5
 
@@ -212,7 +212,7 @@ def create_control_workload(workload: Workload) -> Workload:
         connectivity=msgspec.structs.replace(
             workload.connectivity, late_upload_fraction=0.0, offline_fraction=0.0
         ),
-        misbehaviour=MisbehaviourKnobs(),
+        misbehaviour=MisbehaviourConfig(),
         timeline=tuple(event for event in workload.timeline if event.kind not in ("offline", "flapping")),
     )
 

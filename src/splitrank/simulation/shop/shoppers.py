@@ -17,7 +17,7 @@ from scipy.special import expit
 from splitrank.simulation.sampling import create_generator, create_random, draw_rounded, draw_zipf_index
 from splitrank.simulation.shop.inventory import STYLE_COUNT, Inventory
 from splitrank.simulation.shop.vocabulary import REGIONS
-from splitrank.simulation.workload import BehaviourKnobs
+from splitrank.simulation.workload import BehaviourConfig
 
 VIEWPORT_TILE_COUNT = 4
 NO_ORDER_FRACTION = 0.4
@@ -62,7 +62,7 @@ class PreferenceModel:
     """The population. Any user is derived from the seed and an index, so none is stored."""
 
     def __init__(
-        self, inventory: Inventory, knobs: BehaviourKnobs, seed: int, late_interest_skew: float = 0.0
+        self, inventory: Inventory, knobs: BehaviourConfig, seed: int, late_interest_skew: float = 0.0
     ) -> None:
         self.inventory = inventory
         self.knobs = knobs

@@ -14,7 +14,7 @@ from splitrank.simulation.shop.inventory import (
     Inventory,
     draw_hidden_styles,
 )
-from splitrank.simulation.workload import CatalogKnobs
+from splitrank.simulation.workload import CatalogConfig
 
 _FIRST_ITEM_ID = 10_000_000
 _ITEMS_PER_BRAND = 200
@@ -58,7 +58,7 @@ def _compute_zipf_probabilities(count: int, exponent: float) -> NDArray[np.float
 class SyntheticCatalog:
     """`knobs.item_count` listed items, followed by `reserve_count` items without a sales rank."""
 
-    def __init__(self, knobs: CatalogKnobs, seed: int, reserve_count: int = 0) -> None:
+    def __init__(self, knobs: CatalogConfig, seed: int, reserve_count: int = 0) -> None:
         generator = create_generator(seed, "catalog")
         listed_count, total_count = knobs.item_count, knobs.item_count + reserve_count
         category_count = min(knobs.category_count, listed_count)
