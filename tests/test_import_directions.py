@@ -19,7 +19,7 @@ ALLOWED_IMPORTS = {
     "device": PURE,
     "config": PURE,
     "runtime": PURE | {"config"},
-    "store": {"errors", "protocol", "runtime"},
+    "store": {"errors", "protocol", "config", "runtime"},
     "membership": SERVER_BASE,
     "catalog": SERVER_BASE,
     "candidates": SERVER_BASE | {"catalog"},
