@@ -1,23 +1,26 @@
 import json
+from random import Random
 
 import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from benchmarks.learning.population import create_federation
 from fixtures.datasets import get_dataset_path
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.cli.main import app
+from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import SLATE_SIZE, build_dataset, split_sessions
 from splitrank.evaluation.evaluation import train_federated
 from splitrank.evaluation.event_log import EventLogOptions, TapLog, read_taps
+from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.scoring import (
     compute_item_similarities,
     compute_ndcg,
     evaluate_rankers,
     list_targets,
 )
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 
 
 def create_log(session_indexes, item_indexes):
@@ -112,7 +115,7 @@ def test_real_sessions_give_the_published_baselines_and_federated_training_beats
     items = read_catalog(get_dataset_path("uci_clothing/catalog.csv")).items
     path = get_dataset_path("uci_clothing/events.csv.gz")
     dataset = build_dataset(items, read_taps(path, [item.item_id for item in items], EventLogOptions()))
-    federation = create_federation(seed=0)
+    federation = Federation(DEFAULT_PRIVACY, AggregationConfig().buffer_size, Random(0))
     train_federated(dataset, federation, 0, lambda _: None)
     *baselines, federated = evaluate_rankers(
         dataset,

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from msgspec.structs import replace
 
-from benchmarks.learning.privacy_audit import (
+from fixtures.privacy_audit import (
     create_comparison_observer,
     create_delta_observer,
     estimate_epsilon,
