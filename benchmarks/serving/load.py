@@ -17,10 +17,10 @@ import msgspec
 import uvloop
 
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
-from splitrank.device.client import MAX_BACKGROUND_FAILURE_COUNT
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request
 from splitrank.device.gateways import GatewayList
+from splitrank.device.retry import MAX_BACKGROUND_FAILURE_COUNT
 from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, SYNC_JITTER_FRACTION, Schedule
 from splitrank.device.transport import Transport, TransportError, create_tls_context
 from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame

@@ -8,10 +8,10 @@ import pytest
 
 from fixtures.scripted_gateway import VirtualPhone
 from splitrank.device import PrivacyLimits
-from splitrank.device.client import QUIET_PERIOD_SECONDS
 from splitrank.device.connection import format_request
 from splitrank.device.exchange import Response
 from splitrank.device.gateways import parse_endpoint
+from splitrank.device.retry import QUIET_PERIOD_SECONDS
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights

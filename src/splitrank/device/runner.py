@@ -55,8 +55,8 @@ class ClientRunner:
         while request := client.poll_request():
             self._tasks[request] = self._loop.create_task(self._send(request))
         now, due_time = client.clock.get_monotonic_time(), client.get_due_time()
-        if now < client.quiet_until:  # Closing the connection now would reveal how long training took.
-            due_time = client.quiet_until
+        if now < client.policy.quiet_until:  # Closing the connection now would reveal how long training took.
+            due_time = client.policy.quiet_until
         if due_time < math.inf:
             delay_seconds = (due_time - now) / client.clock.time_scale
             self._timer = self._loop.call_later(max(delay_seconds, 0.001), self._poll)

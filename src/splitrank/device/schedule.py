@@ -42,11 +42,11 @@ class Schedule:
         self.due_time = max(self.due_time, now)
         return self.due_time == now
 
-    def record_success(self, interval_seconds: float | None) -> None:
-        """Schedule the next request a jittered `interval_seconds` of device time from now, or at once."""
+    def record_success(self, interval_seconds: float | None, start_time: float | None = None) -> None:
+        """Schedule the next request a jittered `interval_seconds` after `start_time` (default: now)."""
         self.in_flight = None
         self.failure_count = 0
-        self.due_time = self._clock.get_monotonic_time()
+        self.due_time = self._clock.get_monotonic_time() if start_time is None else start_time
         if interval_seconds is not None:
             mean_seconds = min(max(interval_seconds, MIN_SYNC_INTERVAL_SECONDS), MAX_SYNC_INTERVAL_SECONDS)
             self.due_time += mean_seconds * self._random.uniform(

@@ -1,0 +1,199 @@
+"""When and where a device sends each request. It performs no I/O and reads no message body."""
+
+import math
+from collections.abc import Iterable, Sequence
+from random import Random
+
+from splitrank.device.clock import Clock
+from splitrank.device.exchange import Request
+from splitrank.device.gateways import GatewayList
+from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, MAX_UPLOAD_POSTPONEMENT_SECONDS, Schedule
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
+from splitrank.protocol.refusals import Refusal, RefusalCode
+
+# Wall seconds from the start of training or installing to the next request, so that no send time reveals how
+# long that work took.
+QUIET_PERIOD_SECONDS = 0.25
+MAX_BACKGROUND_FAILURE_COUNT = 6  # After this many, a request waits for the next sync or opportunity.
+
+_MAX_BACKOFF_SECONDS = 16.0
+_MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
+
+
+class RetryPolicy:
+    """The timers, backoff and gateway order of one device, for the SDK and for load generators.
+
+    Call `start_sync` or `start_upload` at its due time, and end the request with one `record_*` call.
+    """
+
+    __slots__ = (
+        "_clock",
+        "_is_sync_requested",
+        "_is_upload_window_open",
+        "_overload_hold",
+        "_syncs",
+        "_uploads",
+        "gateways",
+        "is_in_session",
+        "quiet_until",
+    )
+
+    def __init__(self, gateways: Sequence[GatewayAddress | str], clock: Clock, random_source: Random) -> None:
+        self.gateways = GatewayList(gateways, random_source)
+        self.is_in_session = False
+        self.quiet_until = -math.inf  # Until this time, the device causes no packet.
+        self._clock = clock
+        self._syncs = Schedule(clock, random_source)
+        self._uploads = Schedule(clock, random_source)
+        self._overload_hold = Schedule(clock, random_source)  # Of uploads; a sync ends it.
+        self._is_sync_requested = False
+        self._is_upload_window_open = False
+
+    def start_session(self) -> None:
+        self.is_in_session = True
+        if self._syncs.advance_to_now():
+            self._syncs.failure_count = 0
+            self.gateways.reset_order()
+
+    def end_session(self) -> None:
+        """Stop the sync timer, and start the quiet period that covers training."""
+        self.is_in_session = False
+        self.quiet_until = self._get_quiet_period_end(self._clock.get_monotonic_time())
+
+    def request_sync(self) -> None:
+        self._is_sync_requested = True
+        if not self._syncs.advance_to_now() and not self._syncs.failure_count:
+            self._syncs.due_time = self._clock.get_monotonic_time()
+
+    def open_upload_window(self, *, has_upload: bool) -> None:
+        """Allow uploads until the queue is empty, or until too many attempts have failed."""
+        self._is_upload_window_open = has_upload
+        self._uploads.advance_to_now()
+
+    def resume_uploads(self) -> None:
+        """End a pause that the caller imposed, so that `Request.due_time` leaves the pause out."""
+        self._uploads.advance_to_now()
+
+    def shorten_backoff(self) -> None:
+        for schedule in (self._syncs, self._uploads, self._overload_hold):
+            schedule.shorten_backoff()
+
+    def get_sync_due_time(self) -> float:
+        """Return the monotonic time of the next sync; infinity if none is planned."""
+        if self._syncs.in_flight or not (self.is_in_session or self._is_sync_requested):
+            return math.inf
+        return max(self._syncs.due_time, self.quiet_until)
+
+    def get_upload_due_time(self) -> float:
+        """Return the monotonic time from which a queued upload may be sent; infinity if none may."""
+        if (
+            self._uploads.in_flight
+            or (self._syncs.in_flight and not self.is_in_session)  # It may yet find an overload.
+            or not self._is_upload_window_open
+        ):
+            return math.inf
+        return max(self._uploads.due_time, self._overload_hold.due_time, self.quiet_until)
+
+    def start_sync(self, body: bytes, *, is_first_slate: bool) -> Request:
+        return self._start_request(SYNC_PATH, body, self.get_sync_due_time(), is_first_slate=is_first_slate)
+
+    def start_upload(self, body: bytes) -> Request:
+        return self._start_request(UPLOADS_PATH, body, self.get_upload_due_time(), is_first_slate=False)
+
+    def is_in_flight(self, request: Request) -> bool:
+        return request is self._get_schedule(request.path).in_flight
+
+    def cancel_request(self, path: str) -> None:
+        self._get_schedule(path).in_flight = None
+
+    def record_sync_success(
+        self,
+        gateway: GatewayAddress,
+        *,
+        listed_gateways: Iterable[GatewayAddress],
+        interval_seconds: float,
+        arrival_time: float,
+        has_upload: bool,
+    ) -> None:
+        """`arrival_time` is the monotonic time before the response of `gateway` was installed."""
+        # A response that arrives during training is handled after it, so the quiet periods add up.
+        start_time = max(arrival_time, self.quiet_until)
+        upload_time = self._get_quiet_period_end(start_time)
+        self.gateways.set_listed(listed_gateways, gateway)
+        self._syncs.record_success(interval_seconds, start_time)
+        self._is_sync_requested = False
+        if self._overload_hold.due_time > start_time or not self.is_in_session:
+            self._overload_hold.due_time = upload_time  # This sync releases the uploads that waited for it.
+        if not self._is_upload_window_open:
+            self._uploads.due_time = max(self._uploads.due_time, upload_time)
+            self.open_upload_window(has_upload=has_upload)
+
+    def record_upload_completion(self, *, has_upload: bool) -> None:
+        """The upload was acknowledged or permanently refused. `has_upload`: another one is queued."""
+        self._uploads.record_success(None)
+        self.open_upload_window(has_upload=has_upload)
+
+    def record_failure(self, request: Request, *, is_overload: bool = False) -> None:
+        """No response arrived. With `is_overload`, the retry and any upload are postponed."""
+        self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
+        if is_overload:
+            # Before TLS a gateway cannot tell an upload from a sync, so the device sheds uploads first.
+            self._overload_hold.postpone_request(MAX_UPLOAD_POSTPONEMENT_SECONDS)
+            if request.path == SYNC_PATH and not request.is_first_slate:
+                self._syncs.postpone_request(MAX_SYNC_POSTPONEMENT_SECONDS)
+
+    def record_refusal(self, request: Request, gateway: GatewayAddress, refusal: Refusal | None) -> None:
+        """`gateway` refused for now. `refusal` is None for an error page that no gateway wrote."""
+        if refusal is None:
+            self._schedule_retry(request, gateway, 0.0)
+        elif refusal.code == RefusalCode.RETRY_ELSEWHERE:
+            self._schedule_retry(request, gateway, None)
+        else:
+            # Uploads are shed first, so a refused one says nothing about this gateway's slates.
+            is_gateway_busy = request.path == SYNC_PATH or refusal.code == RefusalCode.UNAVAILABLE
+            self._schedule_retry(request, gateway if is_gateway_busy else None, refusal.retry_after_ms / 1000)
+
+    def record_invalid_response(self, request: Request, gateway: GatewayAddress) -> None:
+        self._schedule_retry(request, gateway, None)
+
+    def record_storage_failure(self, request: Request) -> None:
+        self._schedule_retry(request, None, _MAX_BACKOFF_SECONDS)
+
+    def _get_schedule(self, path: str) -> Schedule:
+        return self._syncs if path == SYNC_PATH else self._uploads
+
+    def _get_quiet_period_end(self, start_time: float) -> float:
+        return start_time + QUIET_PERIOD_SECONDS * self._clock.time_scale
+
+    def _start_request(self, path: str, body: bytes, due_time: float, *, is_first_slate: bool) -> Request:
+        schedule = self._get_schedule(path)
+        earliest_time = max(schedule.due_time, self.quiet_until)
+        schedule.in_flight = Request(
+            path=path,
+            body=body,
+            gateways=self.gateways.ordered,
+            is_first_slate=is_first_slate,
+            due_time=due_time,
+            failure_count=schedule.failure_count,
+            is_after_backoff=schedule.is_after_backoff,
+            held_seconds=due_time - earliest_time,
+        )
+        return schedule.in_flight
+
+    def _schedule_retry(
+        self, request: Request, failed_gateway: GatewayAddress | None, retry_after_seconds: float | None
+    ) -> None:
+        schedule = self._get_schedule(request.path)
+        schedule.record_failure(
+            max_backoff_seconds=_MAX_FIRST_SLATE_BACKOFF_SECONDS
+            if request.is_first_slate
+            else _MAX_BACKOFF_SECONDS,
+            retry_after_seconds=retry_after_seconds,
+        )
+        if failed_gateway is not None:
+            self.gateways.demote(failed_gateway)
+        if schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT:
+            if schedule is self._syncs:
+                self._is_sync_requested = False
+            else:
+                self._is_upload_window_open = False
