@@ -26,9 +26,9 @@ from splitrank.aggregation.log import BaseSum, Segment, ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import ROW_DTYPE, UploadTable
 from splitrank.aggregation.verdicts import Verdict
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.versions.audit import audit_version
+from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_initial_version, publish_now
 
 UPLOADS_PER_DEVICE = 4  # In two days, at the default privacy budget.

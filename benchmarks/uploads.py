@@ -26,7 +26,6 @@ from benchmarks.serving.load import LoadPlan, run_load
 from benchmarks.serving.saturation import get_free_port
 from benchmarks.upload_load import UploadPlan, UploadResult, run_upload_load
 from splitrank.admin.operator import Operator, open_operator
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.model.weights import WEIGHT_COUNT
@@ -34,6 +33,7 @@ from splitrank.protocol.messages import OutcomeStatus
 from splitrank.runtime.resources import get_available_cores
 from splitrank.simulation.harness.resources import get_process_role
 from splitrank.versions.audit import audit_version
+from splitrank.versions.follower import VersionFollower
 
 PEAK_RATE = 12_000
 _BASE_VERSION_COUNT = 50

@@ -14,7 +14,6 @@ from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.errors import SplitRankError
@@ -25,6 +24,7 @@ from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
 from splitrank.versions.audit import audit_version
+from splitrank.versions.follower import VersionFollower
 
 ITEMS = SyntheticCatalog(CatalogConfig(item_count=500, category_count=10), 1).create_items()
 

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import uvloop
 
+from fixtures.aggregation import intercept_stores, is_writing
 from splitrank.aggregation.service import run_aggregator
 from splitrank.config.node import load_node_config
 from splitrank.membership.connections import open_stores
+from splitrank.versions.follower import VersionFollower
 from splitrank.versions.publisher import run_publisher
-from tests.aggregation.harness import intercept_stores, is_writing
 
 
 async def run_process(role, config_path, key_fragment, moment, signal_name):
@@ -33,8 +34,11 @@ async def run_process(role, config_path, key_fragment, moment, signal_name):
     stores = await open_stores(config)
     await stores.control.get_value("connect")
     print("ready", flush=True)
-    run_role = {"aggregator": run_aggregator, "publisher": run_publisher}[role]
-    await run_role(config, intercept_stores(stores, intercept))
+    stores = intercept_stores(stores, intercept)
+    if role == "aggregator":
+        await run_aggregator(config, stores, VersionFollower(stores))
+    else:
+        await run_publisher(config, stores)
 
 
 if __name__ == "__main__":

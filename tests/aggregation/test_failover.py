@@ -4,13 +4,13 @@ import asyncio
 
 import psutil
 
+from fixtures.aggregation import create_upload, intercept_stores, is_writing
 from fixtures.waiting import wait_until
 from splitrank.aggregation.transport import AppendRequest, read_message
 from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, send_heartbeat
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
-from tests.aggregation.harness import create_upload, intercept_stores, is_writing
 
 
 async def start_silent_aggregator(harness, index):

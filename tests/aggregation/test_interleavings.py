@@ -8,20 +8,20 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from fixtures.aggregation import cancel_task, create_table, create_upload, intercept_stores, is_writing
 from fixtures.waiting import wait_until
 from splitrank.aggregation import log as log_module
 from splitrank.aggregation import shard as shard_module
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.verdicts import Verdict
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.versions.audit import audit_version
+from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_now, roll_back
-from tests.aggregation.harness import cancel_task, create_table, create_upload, intercept_stores, is_writing
 
 
 def create_unreliable_network(random, late_calls):

@@ -9,12 +9,13 @@ from pathlib import Path
 import psutil
 import pytest
 
+from fixtures.aggregation import FEATURE_SPACE, Harness, create_upload
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
-from splitrank.aggregation.version_records import read_latest_record, read_manifest
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.deployment import CONFIG_FILE_NAME
+from splitrank.versions.manifests import read_manifest
 from splitrank.versions.releases import publish_initial_version
-from tests.aggregation.harness import FEATURE_SPACE, Harness, create_upload
 
 FAULTS = [(moment, name) for moment in ("before", "after") for name in ("SIGKILL", "SIGSTOP")]
 

@@ -10,6 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fixtures.aggregation import create_table, create_upload
 from splitrank.aggregation import index as index_module
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.index import UploadIndex
@@ -21,7 +22,6 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind, UploadRequest
 from splitrank.versions.clock import ClusterTime
-from tests.aggregation.harness import create_table, create_upload
 
 identifiers = st.integers(0, 4).map(lambda number: (number << 61 | number).to_bytes(16, "big"))
 requests = st.builds(

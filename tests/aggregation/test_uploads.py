@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.aggregation import DAY_SECONDS, create_table, create_upload
 from fixtures.waiting import wait_until
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.transport import AppendReply, AppendRequest, read_message, write_message
@@ -20,7 +21,6 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.versions.releases import roll_back
-from tests.aggregation.harness import DAY_SECONDS, create_table, create_upload
 
 
 async def test_retries_get_the_original_receipt_across_versions_and_restarts(start_harness):

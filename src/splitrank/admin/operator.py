@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
-from splitrank.aggregation.version_records import read_latest_record, require_manifest
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
@@ -23,6 +23,7 @@ from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
+from splitrank.versions.manifests import require_manifest
 
 ProgressCallback = Callable[[str, float], None]
 

@@ -8,7 +8,7 @@ import msgspec
 
 from splitrank.admin.reports import NodeReport, read_reports
 from splitrank.aggregation.status import ShardStatus, get_shard_statuses
-from splitrank.aggregation.version_records import read_latest_record, read_manifests
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
@@ -16,6 +16,7 @@ from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.stores import Stores
+from splitrank.versions.manifests import read_manifests
 
 _RECENT_VERSION_COUNT = 12
 

@@ -18,7 +18,7 @@ from splitrank.aggregation.transport import (
     read_message,
     write_message,
 )
-from splitrank.aggregation.version_follower import VersionFollower
+from splitrank.aggregation.version_records import VersionSource
 from splitrank.config.node import NodeConfig
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -33,12 +33,14 @@ _CONNECTION_IDLE_SECONDS = 600.0
 class _AggregatorService:
     """Keeps this node's own shards warm, and loads any other while gateways ask for it."""
 
-    def __init__(self, config: NodeConfig, stores: Stores, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, config: NodeConfig, stores: Stores, versions: VersionSource, tasks: asyncio.TaskGroup
+    ) -> None:
         self.is_closed = False
         self._config = config
         self._stores = stores
         self._tasks = tasks
-        self._versions = VersionFollower(stores)
+        self._versions = versions
         self._shards: dict[int, ShardAggregator] = {}
         self._requested_at: dict[int, float] = {}
         tasks.create_task(self._versions.run())
@@ -90,10 +92,10 @@ class _AggregatorService:
                 write_message(writer, reply)
 
 
-async def run_aggregator(config: NodeConfig, stores: Stores) -> None:
+async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSource) -> None:
     context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
     async with asyncio.TaskGroup() as tasks:
-        service = _AggregatorService(config, stores, tasks)
+        service = _AggregatorService(config, stores, versions, tasks)
         server = await asyncio.start_server(
             service.accept_connection,
             config.listen_host,

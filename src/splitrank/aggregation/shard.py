@@ -27,8 +27,7 @@ from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.aggregation.verdicts import Classification, Policy, Quota, Verdict, classify_uploads
-from splitrank.aggregation.version_follower import VersionFollower
-from splitrank.aggregation.version_records import VersionError, VersionRecord
+from splitrank.aggregation.version_records import VersionError, VersionRecord, VersionSource
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import PrivacyParameters
@@ -54,7 +53,7 @@ class _Request(NamedTuple):
 
 
 class ShardAggregator:
-    def __init__(self, settings: AggregationConfig, log: ShardLog, versions: VersionFollower) -> None:
+    def __init__(self, settings: AggregationConfig, log: ShardLog, versions: VersionSource) -> None:
         self._settings = settings
         self._log = log
         self._versions = versions

@@ -1,12 +1,13 @@
-"""Versions in the store. Each is a manifest and a small record that holds what servers look up often."""
+"""The small record that is stored with each version, and holds all that the shard logs need of it."""
 
 from bisect import bisect_left
 from collections import OrderedDict
+from typing import Protocol
 
 from splitrank.aggregation.encoding import decode_message
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
-from splitrank.protocol.versions import Manifest, PrivacyParameters
+from splitrank.protocol.versions import PrivacyParameters
 from splitrank.store.interface import Store
 
 LATEST_KEY = "versions/latest"  # A copy of the latest record.
@@ -40,34 +41,9 @@ def get_record_key(version: int) -> str:
     return f"versions/records/{version:010}"
 
 
-def get_manifest_key(version: int) -> str:
-    return f"versions/manifests/{version:010}"
-
-
 async def read_latest_record(store: Store, key: str = LATEST_KEY) -> VersionRecord | None:
     value = await store.get_value(key)
     return None if value is None else decode_message(value, VersionRecord)
-
-
-async def read_manifest(store: Store, version: int) -> Manifest | None:
-    value = await store.get_value(get_manifest_key(version))
-    return None if value is None else decode_message(value, Manifest)
-
-
-async def require_manifest(store: Store, version: int) -> Manifest:
-    if (manifest := await read_manifest(store, version)) is None:
-        raise VersionError(
-            f"version {version} was never published; `splitrank versions` lists those that were"
-        )
-    return manifest
-
-
-async def read_manifests(store: Store, first_version: int, limit: int) -> list[Manifest]:
-    """Return up to `limit` manifests from `first_version` on. Numbers are skipped only by a restore."""
-    entries = await store.get_range(
-        get_manifest_key(max(first_version, 1)), get_manifest_key(MAX_VERSION + 1), limit
-    )
-    return [decode_message(value, Manifest) for _, value in entries]
 
 
 class RecordCache:
@@ -115,3 +91,17 @@ class RecordCache:
                 "a backup that is no older than the logs"
             )
         return record
+
+
+class VersionSource(Protocol):
+    """A process's view of the published records. `latest_version` never decreases."""
+
+    latest_record: VersionRecord | None
+    records: RecordCache
+
+    @property
+    def latest_version(self) -> int: ...
+
+    async def refresh(self) -> bool: ...
+
+    async def run(self) -> None: ...

@@ -12,7 +12,6 @@ from splitrank.admin.api import run_admin_listener
 from splitrank.admin.operator import Operator
 from splitrank.admin.reports import ReportBuilder, write_report
 from splitrank.admin.status import read_recent_manifests
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import NodeConfig
@@ -20,6 +19,7 @@ from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, send_hea
 from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 from splitrank.store.stores import Stores
+from splitrank.versions.follower import VersionFollower
 from splitrank.versions.publisher import run_publisher
 
 _REPORT_INTERVAL_SECONDS = 2.0

@@ -36,8 +36,9 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
             return await run_gateway_worker(config, stores)
         if role is Role.AGGREGATOR:
             from splitrank.aggregation.service import run_aggregator
+            from splitrank.versions.follower import VersionFollower
 
-            return await run_aggregator(config, stores)
+            return await run_aggregator(config, stores, VersionFollower(stores))
         from splitrank.cluster.control import run_control
 
         return await run_control(config, stores)

@@ -7,7 +7,6 @@ import time
 from http import HTTPStatus
 
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.http import RequestHead, Response, format_head, format_refusal
@@ -25,6 +24,7 @@ from splitrank.protocol.messages import (
 from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims, TokenVerifier
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.versions.follower import VersionFollower
 
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
 _MAX_PENDING_MODEL_READS = 32

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from splitrank.aggregation.client import UploadClient
-from splitrank.aggregation.version_follower import VersionFollower
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.config.node import NodeConfig
@@ -28,6 +27,7 @@ from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
+from splitrank.versions.follower import VersionFollower
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
 _RELEASE_POLL_SECONDS = 0.05

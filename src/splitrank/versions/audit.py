@@ -8,7 +8,7 @@ import numpy as np
 from splitrank.aggregation.log import MissingBatchError, ShardLog
 from splitrank.aggregation.sums import Totals, sum_uploads
 from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, compute_device_keys
-from splitrank.aggregation.version_records import RecordCache, require_manifest
+from splitrank.aggregation.version_records import RecordCache
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
 from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
 from splitrank.protocol.digests import compute_digest
@@ -16,6 +16,7 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.lineage import check_feature_schema
+from splitrank.versions.manifests import require_manifest
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -17,11 +17,8 @@ from splitrank.aggregation.version_records import (
     RecordCache,
     VersionError,
     VersionRecord,
-    get_manifest_key,
     get_record_key,
     read_latest_record,
-    read_manifests,
-    require_manifest,
 )
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.quality_signal import COMPARISON_FRACTION, QUALITY_WINDOW, select_reference_version
@@ -32,6 +29,7 @@ from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, Mechanism, Model, VersionKind
 from splitrank.store.interface import Store
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
+from splitrank.versions.manifests import get_manifest_key, read_manifests, require_manifest
 
 logger = logging.getLogger(__name__)
 

@@ -8,20 +8,14 @@ from numpy.typing import NDArray
 
 from splitrank.aggregation.heads import read_heads
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.version_records import (
-    LATEST_KEY,
-    MAX_VERSION,
-    RESTORED_KEY,
-    VersionError,
-    read_manifests,
-    require_manifest,
-)
+from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, RESTORED_KEY, VersionError
 from splitrank.config.node import NodeConfig
 from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
 from splitrank.versions.lineage import commit_version, create_manifest, read_parent
+from splitrank.versions.manifests import read_manifests, require_manifest
 
 
 async def publish_initial_version(config: NodeConfig, stores: Stores, feature_space: bytes) -> Manifest:

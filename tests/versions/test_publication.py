@@ -7,18 +7,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fixtures.aggregation import (
+    DAY_SECONDS,
+    FEATURE_SPACE,
+    InterceptedStore,
+    create_device_id,
+    create_upload,
+)
 from fixtures.waiting import wait_until
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.status import get_shard_statuses
-from splitrank.aggregation.version_follower import VersionFollower
-from splitrank.aggregation.version_records import (
-    LATEST_KEY,
-    RESTORED_KEY,
-    VersionError,
-    get_manifest_key,
-    read_latest_record,
-)
+from splitrank.aggregation.version_records import LATEST_KEY, RESTORED_KEY, VersionError, read_latest_record
 from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
@@ -30,6 +30,8 @@ from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
 from splitrank.versions.clock import ClockDriver
+from splitrank.versions.follower import VersionFollower
+from splitrank.versions.manifests import get_manifest_key
 from splitrank.versions.publisher import publish_if_due, run_publisher
 from splitrank.versions.releases import (
     publish_feature_space,
@@ -38,13 +40,6 @@ from splitrank.versions.releases import (
     publish_restore,
     publish_weights,
     roll_back,
-)
-from tests.aggregation.harness import (
-    DAY_SECONDS,
-    FEATURE_SPACE,
-    InterceptedStore,
-    create_device_id,
-    create_upload,
 )
 
 

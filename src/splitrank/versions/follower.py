@@ -6,19 +6,13 @@ import logging
 from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_message, encode_message
-from splitrank.aggregation.version_records import (
-    LATEST_KEY,
-    PAGE_LENGTH,
-    RecordCache,
-    VersionRecord,
-    read_manifest,
-    require_manifest,
-)
+from splitrank.aggregation.version_records import LATEST_KEY, PAGE_LENGTH, RecordCache, VersionRecord
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.versions import Manifest
 from splitrank.store.stores import Stores
+from splitrank.versions.manifests import read_manifest, require_manifest
 
 logger = logging.getLogger(__name__)
 
