@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-typescript lint bench bench-setup etcd
+.PHONY: install demo test test-typescript lint bench bench-setup etcd schema
 
 install: .venv/installed
 
@@ -18,6 +18,10 @@ lint: .venv/installed-dev
 	.venv/bin/ruff check .
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
+
+schema: .venv/installed-dev
+	.venv/bin/python -m grpc_tools.protoc --proto_path src/splitrank/protocol \
+		--descriptor_set_out src/splitrank/protocol/splitrank.binpb splitrank.proto
 
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)

@@ -5,10 +5,8 @@ mutating. SPLITRANK_FUZZ_FACTOR multiplies the number of inputs.
 """
 
 import contextlib
-import os
 import struct
 import zlib
-from random import Random
 
 import msgspec
 import numpy as np
@@ -16,6 +14,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fixtures.mutations import generate_checksummed_mutations, generate_mutations
 from fixtures.scripted_gateway import DICTIONARY, VirtualPhone, create_group, create_refusal
 from splitrank.device import MemoryStorage
 from splitrank.device.connection import _ResponseParser
@@ -44,41 +43,10 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, TokenVerifier, issue_token
 
-FUZZ_FACTOR = int(os.environ.get("SPLITRANK_FUZZ_FACTOR", "1"))
 SPACE = b"A" * 16
 TOKEN_KEYS = TokenKeys(1, {1: bytes(32)})
-# Boundary bytes and MessagePack headers that announce huge or nested values.
-FRAGMENTS = [
-    *(bytes([byte]) for byte in (0x00, 0x7F, 0x80, 0x90, 0xA0, 0xC0, 0xC1, 0xC2, 0xC3, 0xFF)),
-    *(bytes([byte]) + b"\xff" * 4 for byte in (0xC6, 0xCA, 0xCE, 0xDB, 0xDD, 0xDF)),
-    *(bytes([byte]) + b"\xff" * 8 for byte in (0xCB, 0xCF, 0xD3)),
-    b"\x91" * 3000,
-    b"[" * 3000,
-]
-
 uint32s = st.integers(0, 2**32 - 1)
 display_texts = st.text(st.characters(exclude_characters="\n", exclude_categories=["Cs"]), max_size=20)
-
-
-def generate_mutations(content, count):
-    random = Random(len(content))
-    for _ in range(count * FUZZ_FACTOR):
-        mutated = content
-        for _ in range(random.choice([1, 1, 1, 2, 4])):
-            start = random.randint(0, len(mutated))
-            inserted = random.choice(
-                [random.randbytes(1), random.randbytes(1), b"", random.choice(FRAGMENTS)]
-            )
-            end = start + random.choice([0, 1, 1, len(inserted), len(inserted), len(mutated)])
-            mutated = mutated[:start] + inserted + mutated[end:]
-        if mutated != content:
-            yield mutated
-
-
-def generate_checksummed_mutations(frame, count):
-    end = 8 + int.from_bytes(frame[:4], "little")
-    for mutated in generate_mutations(frame[8:end], count):
-        yield struct.pack("<II", len(mutated), zlib.crc32(mutated)) + mutated + frame[end:]
 
 
 def create_used_phone():

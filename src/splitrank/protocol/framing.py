@@ -1,8 +1,4 @@
-"""Checksummed frames: `u32 message_length | u32 crc32(message) | MessagePack message | trailer`.
-
-Integers are little-endian. Only a sync response has a trailer: its item groups, which carry their own
-checksums so that a gateway can send them without reading them.
-"""
+"""Checksummed frames, `u32 length | u32 crc32(content) | content`, and stored records in MessagePack."""
 
 import struct
 import zlib
@@ -35,32 +31,44 @@ def _get_decoder(message_type: type[MessageT]) -> msgspec.msgpack.Decoder[Messag
     return msgspec.msgpack.Decoder(message_type)
 
 
-def encode_frame(message: msgspec.Struct) -> bytes:
-    """Return the frame of `message`, without a trailer."""
-    encoded = _encode(message)
-    return _FRAME_HEADER.pack(len(encoded), zlib.crc32(encoded)) + encoded
+def create_frame(content: bytes) -> bytes:
+    return _FRAME_HEADER.pack(len(content), zlib.crc32(content)) + content
+
+
+def read_frame(frames: bytes, offset: int = 0) -> tuple[bytes, int]:
+    """Return the verified content of the frame at `offset`, and the offset of the next frame."""
+    start = offset + _FRAME_HEADER.size
+    if len(frames) < start:
+        raise ProtocolError(f"a frame has at least {_FRAME_HEADER.size} bytes, got {len(frames) - offset}")
+    length, checksum = _FRAME_HEADER.unpack_from(frames, offset)
+    content = frames[start : start + length]
+    if len(content) != length:
+        raise ProtocolError(f"truncated frame: its length is {length}, got {len(content)} bytes")
+    if zlib.crc32(content) != checksum:
+        raise ProtocolError(f"CRC-32 mismatch in the frame at offset {offset}")
+    return content, start + length
+
+
+def read_single_frame(frame: bytes) -> bytes:
+    content, end = read_frame(frame)
+    if end != len(frame):
+        raise ProtocolError(f"{len(frame) - end} unexpected bytes after the frame")
+    return content
+
+
+def encode_frame(record: msgspec.Struct) -> bytes:
+    """Return the MessagePack frame of a stored record or a manifest. Messages use `wire.encode_message`."""
+    return create_frame(_encode(record))
+
+
+def decode_frame(frame: bytes, record_type: type[MessageT]) -> MessageT:
+    try:
+        return _get_decoder(record_type).decode(read_single_frame(frame))
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProtocolError(f"invalid {record_type.__name__}: {error}") from error
 
 
 def split_frame(frame: bytes, message_type: type[MessageT]) -> tuple[MessageT, bytes]:
-    """Return the verified message and the trailer of `frame`."""
-    if len(frame) < _FRAME_HEADER.size:
-        raise ProtocolError(f"a frame has at least {_FRAME_HEADER.size} bytes, got {len(frame)}")
-    message_length, checksum = _FRAME_HEADER.unpack_from(frame)
-    end = _FRAME_HEADER.size + message_length
-    encoded = frame[_FRAME_HEADER.size : end]
-    if len(encoded) != message_length:
-        raise ProtocolError(f"truncated frame: message_length is {message_length}, got {len(encoded)} bytes")
-    if zlib.crc32(encoded) != checksum:
-        raise ProtocolError(f"CRC-32 mismatch in the {message_type.__name__} frame")
-    try:
-        return _get_decoder(message_type).decode(encoded), frame[end:]
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ProtocolError(f"invalid {message_type.__name__}: {error}") from error
-
-
-def decode_frame(frame: bytes, message_type: type[MessageT]) -> MessageT:
-    """Return the verified message of a frame that must have no trailer."""
-    message, trailer = split_frame(frame, message_type)
-    if trailer:
-        raise ProtocolError(f"{len(trailer)} unexpected bytes after {message_type.__name__}")
-    return message
+    """Return the MessagePack record of the first frame, and the bytes after it."""
+    end = read_frame(frame)[1]
+    return decode_frame(frame[:end], message_type), frame[end:]

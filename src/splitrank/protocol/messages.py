@@ -1,35 +1,49 @@
-"""The closed schema of the device API."""
+"""The messages of the device API as typed records. splitrank.proto documents each field."""
 
 from enum import IntEnum
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 
 from splitrank.protocol.framing import Message, UInt32, UInt53
 from splitrank.protocol.versions import Model
 
-SYNC_PATH = "/v1/sync"
-UPLOADS_PATH = "/v1/uploads"
+SYNC_PATH = "/v2/sync"
+UPLOADS_PATH = "/v2/uploads"
 MODELS_PATH = "/v1/models/"
 CONTENT_TYPE = "application/x-splitrank"
 
 MAX_REQUEST_BYTES = 8192
-MAX_RESPONSE_BYTES = 1 << 20
+MAX_RESPONSE_BYTES = 4 << 20
 MAX_RECEIPTS_PER_SYNC = 16
+MAX_DICTIONARY_BYTES = 1 << 15
 UPLOAD_ID_SIZE = 16
 
+BLOCK_SIZE = 256  # Slots in a block of the library.
+MIN_BLOCK_COUNT = 4  # The lowest `max_block_count`: a slate refers to library items.
+MAX_BLOCK_COUNT = 255  # A slot fits 16 bits, and the highest value is NO_SLOT.
+
 UploadId = Annotated[bytes, msgspec.Meta(min_length=UPLOAD_ID_SIZE, max_length=UPLOAD_ID_SIZE)]
+LibraryId = Annotated[bytes, msgspec.Meta(max_length=64)]
+BlockCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_BLOCK_COUNT)]
+Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 
 
-class SyncRequest(Message, frozen=True):
-    """Every field follows from presence and earlier responses; none depends on behaviour."""
+class SyncRequest(Message, frozen=True, kw_only=True):
+    """Every field follows from the app's settings, presence and earlier responses."""
 
     token: bytes
-    model_version: UInt32  # The highest version installed; 0 if none.
-    feature_space: bytes  # Tag of the installed pool; empty if the device has no usable slate and model.
-    catalog_revision: UInt53
-    slate_counter: UInt32  # Number of slates installed so far.
-    receipts: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_RECEIPTS_PER_SYNC)]
+    model_version: UInt32 = 0
+    feature_space: bytes = b""
+    slate_counter: UInt32 = 0
+    receipts: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_RECEIPTS_PER_SYNC)] = ()
+    library_id: LibraryId = b""
+    catalog_revision: UInt53 = 0
+    block_count: BlockCount = 0
+    vector_block_count: BlockCount = 0
+    max_block_count: Annotated[int, msgspec.Meta(ge=MIN_BLOCK_COUNT, le=MAX_BLOCK_COUNT)] = MAX_BLOCK_COUNT
+    max_feature_schema: UInt32 = 0
 
 
 class OutcomeStatus(IntEnum):
@@ -41,52 +55,62 @@ class OutcomeStatus(IntEnum):
 
 
 class Outcome(Message, frozen=True):
-    status: OutcomeStatus
+    status: int  # An OutcomeStatus. A client treats a value that it does not know as PENDING.
     version: UInt32  # The version that counted the upload or found it stale; otherwise 0.
-
-
-class PriceChange(Message, frozen=True):
-    item_number: UInt32
-    price_bucket: Annotated[int, msgspec.Meta(ge=0, le=255)]
-    price: str
-
-
-class CatalogChanges(Message, frozen=True):
-    """What changed since the request's `catalog_revision`. Applied to the pool before the new slate."""
-
-    replace_pool: bool  # The changes exceed the cap or are unknown: discard every pooled item.
-    evicted_item_numbers: bytes  # Little-endian u32: removed items, and items changed in more than price.
-    price_changes: tuple[PriceChange, ...]
-
-
-NO_CATALOG_CHANGES = CatalogChanges(replace_pool=False, evicted_item_numbers=b"", price_changes=())
 
 
 class GatewayAddress(Message, frozen=True):
     url: str
-    first_slate_url: str  # Used by devices that have no slate; shed last under overload.
+    first_slate_port: Port = 0
+    background_port: Port = 0
+
+    @property
+    def first_slate_url(self) -> str:
+        return self._replace_port(self.first_slate_port)
+
+    @property
+    def background_url(self) -> str:
+        return self._replace_port(self.background_port)
+
+    def _replace_port(self, port: int) -> str:
+        if not port:
+            return self.url
+        parts = urlsplit(self.url)
+        host = parts.netloc if parts.port is None else parts.netloc.rpartition(":")[0]
+        return parts._replace(netloc=f"{host}:{port}").geturl()
 
 
-class SyncResponse(Message, frozen=True):
-    """Followed, in the frame's trailer, by one item group for each byte of `group_scores`.
+class RetryParameters(Message, frozen=True, kw_only=True):
+    initial_backoff_ms: UInt32 = 0
+    max_backoff_ms: UInt32 = 0
+    hedge_delay_ms: UInt32 = 0
+    hedge_budget_percent: UInt32 = 0
 
-    A response without groups validates the device's pool. It is sent under overload, and only to a device
-    whose pool has this `feature_space` and need not be replaced.
-    """
 
-    feature_space: bytes
-    catalog_revision: UInt53
+class SyncResponse(Message, frozen=True, kw_only=True):
+    """The first frame of the answer to a sync. The library's updates and the slate's groups follow it."""
+
     model_version: UInt32
-    model: Model | None  # Present if newer than the device's, or if the request's `feature_space` differs.
-    changes: CatalogChanges
-    group_scores: bytes
-    display_dictionary: bytes  # Preset DEFLATE dictionary for the groups' display fields.
-    outcomes: tuple[Outcome, ...]  # One for each receipt of the request, in order.
-    gateways: tuple[GatewayAddress, ...]  # Live gateways, in this device's order of preference.
-    next_sync_ms: UInt32  # Mean interval on the device's clock; the device adds jitter.
-    is_training_enabled: bool
-    is_reranking_enabled: bool
-    server_time: UInt53  # Unix seconds times `time_scale`. A privacy debit expires only by both clocks.
+    model: Model | None = None
+    library_id: LibraryId = b""
+    catalog_revision: UInt53 = 0
+    kept_block_count: BlockCount = 0
+    block_count: BlockCount = 0
+    vector_block_count: BlockCount = 0
+    total_block_count: BlockCount = 0
+    update_count: UInt32 = 0
+    group_scores: bytes = b""
+    display_dictionary: Annotated[bytes, msgspec.Meta(max_length=MAX_DICTIONARY_BYTES)] = b""
+    ordered_item_numbers: Annotated[bytes, msgspec.Meta(max_length=256)] = b""
+    outcomes: tuple[Outcome, ...] = ()
+    gateways: tuple[GatewayAddress, ...] = ()
+    next_sync_ms: UInt32 = 0
+    retry: RetryParameters | None = None
+    is_training_enabled: bool = False
+    is_reranking_enabled: bool = False
+    server_time: UInt53 = 0
+    unix_time: UInt53 = 0
+    catalog_age_seconds: UInt32 = 0
 
 
 class UploadKind(IntEnum):

@@ -15,7 +15,7 @@ class Mechanism(IntEnum):
 class PrivacyParameters(Message, frozen=True):
     """How uploads on one base version are randomized. A device with a lower epsilon limit sends none."""
 
-    mechanism: Mechanism
+    mechanism: int  # A Mechanism. With a value that it does not know, a device ranks but does not upload.
     epsilon: float
     clip_norm: float
 

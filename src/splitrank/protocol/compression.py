@@ -1,0 +1,31 @@
+"""Raw DEFLATE (RFC 1951), with a bound on the decompressed size."""
+
+import zlib
+from collections.abc import Sequence
+
+from splitrank.protocol.framing import ProtocolError
+
+RAW_DEFLATE = -15
+_MIN_OWN_CODE_BYTES = 128  # A shorter part does not repay a Huffman code of its own.
+
+
+def deflate(parts: Sequence[bytes]) -> bytes:
+    """Return one stream of the concatenated `parts`, with a Huffman code for each long one."""
+    compressor = zlib.compressobj(6, wbits=RAW_DEFLATE, memLevel=7)
+    output = []
+    for part in parts[:-1]:
+        output.append(compressor.compress(part))
+        if len(part) >= _MIN_OWN_CODE_BYTES:
+            output.append(compressor.flush(zlib.Z_BLOCK))
+    return b"".join([*output, compressor.compress(parts[-1]), compressor.flush()])
+
+
+def inflate(compressed: bytes | memoryview, max_size: int, dictionary: bytes = b"") -> bytes:
+    decompressor = zlib.decompressobj(RAW_DEFLATE, zdict=dictionary)
+    try:
+        content = decompressor.decompress(compressed, max_size + 1)
+    except zlib.error as error:
+        raise ProtocolError(f"invalid DEFLATE stream: {error}") from error
+    if not decompressor.eof or len(content) > max_size:
+        raise ProtocolError(f"DEFLATE stream is truncated, or inflates to more than {max_size} bytes")
+    return content

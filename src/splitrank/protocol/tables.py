@@ -1,0 +1,165 @@
+"""Item tables: the unit in which blocks, overlays, vectors and slate groups travel. See docs/protocol.md.
+
+A table is one frame, so a gateway encodes it once and sends it to every device without reading it.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from splitrank.protocol.compression import deflate, inflate
+from splitrank.protocol.framing import ProtocolError, create_frame
+from splitrank.protocol.items import VECTOR_DIMENSION
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+from splitrank.protocol.wire import MESSAGE_CLASSES, parse_message
+
+MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE
+NO_SLOT = 0xFFFF
+MAX_RELATED_COUNT = 8
+MAX_PRICE_LENGTH = 32
+
+# These fields have the same names and meanings as in ITEM_DTYPE.
+ATTRIBUTE_DTYPE = np.dtype(
+    [("item_number", "<u4"), ("category", "<u2"), ("department", "u1"), ("brand", "<u2")]
+)
+PRIOR_DTYPE = np.dtype([("popularity", "u1"), ("typical_price_bucket", "u1")])
+# Unix seconds. A sale applies from `start` until just before `end`; 0 means no bound.
+SALE_PERIOD_DTYPE = np.dtype([("start", "<u4"), ("end", "<u4")])
+
+_VECTOR_SIZE = VECTOR_DIMENSION // 2
+_ARRAY_COLUMNS: dict[str, DTypeLike] = {
+    "attributes": ATTRIBUTE_DTYPE,
+    "priors": PRIOR_DTYPE,
+    "availabilities": "u1",
+    "sale_periods": SALE_PERIOD_DTYPE,
+    "scores": "u1",
+}
+_PRICE_LINES = re.compile(rb"(?:(?:[0-9]{1,20}(?:\.[0-9]{1,11})?)?\n)*+")
+_TEXT_COLUMNS = {
+    "prices": _PRICE_LINES,
+    "sale_prices": _PRICE_LINES,
+    "currencies": re.compile(rb"(?:(?:[A-Z]{3})?\n)*+"),
+}
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class ItemTable:
+    """Each column has `row_count` rows, or is None if absent."""
+
+    row_count: int
+    slots: NDArray[np.uint16] | None = None  # Strictly ascending.
+    attributes: NDArray[np.void] | None = None
+    priors: NDArray[np.void] | None = None
+    feature_space: bytes = b""
+    vectors: NDArray[np.uint8] | None = None
+    displays: Sequence[bytes] | None = None  # Each from `DisplayEncoder.encode_display`.
+    availabilities: NDArray[np.uint8] | None = None  # 0 hides the item; 1, the default, lists it.
+    prices: Sequence[str] | None = None  # Decimal numbers such as "129.99"; empty if unknown.
+    currencies: Sequence[str] | None = None
+    sale_prices: Sequence[str] | None = None  # Empty for no sale.
+    sale_periods: NDArray[np.void] | None = None
+    related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
+    scores: NDArray[np.uint8] | None = None
+
+
+def _encode_planes(rows: NDArray[Any], dtype: DTypeLike) -> bytes:
+    """Compress byte 0 of every row, then byte 1, and so on."""
+    matrix = np.frombuffer(rows.astype(dtype).tobytes(), np.uint8).reshape(len(rows), -1)
+    return deflate([plane.tobytes() for plane in matrix.T])
+
+
+def _decode_planes(column: bytes, row_count: int, dtype: DTypeLike) -> NDArray[Any]:
+    size = row_count * np.dtype(dtype).itemsize
+    planes = inflate(column, size)
+    if len(planes) != size:
+        raise ProtocolError(f"a column of {row_count} rows must have {size} bytes, got {len(planes)}")
+    return np.frombuffer(np.frombuffer(planes, np.uint8).reshape(-1, row_count).tobytes("F"), dtype)
+
+
+def encode_table(table: ItemTable) -> bytes:
+    """Return the frame of a table with at least one row."""
+    columns: dict[str, bytes] = {}
+    if table.slots is not None:
+        columns["slots"] = _encode_planes(np.diff(table.slots.astype(np.int32), prepend=-1) - 1, "<u2")
+    for name, dtype in _ARRAY_COLUMNS.items():
+        if (rows := getattr(table, name)) is not None:
+            columns[name] = _encode_planes(rows, dtype)
+    for name in _TEXT_COLUMNS:
+        if (lines := getattr(table, name)) is not None:
+            columns[name] = deflate([("\n".join(lines) + "\n").encode()])
+    if table.vectors is not None:
+        columns.update(feature_space=table.feature_space, vectors=table.vectors.tobytes())
+    if table.displays is not None:
+        columns["display_lengths"] = _encode_planes(np.array(list(map(len, table.displays))), "<u2")
+        columns["displays"] = b"".join(table.displays)
+    if table.related_slots is not None:
+        is_used = table.related_slots != NO_SLOT
+        low_and_high = table.related_slots[is_used].astype("<u2").tobytes()
+        counts = is_used.sum(axis=1, dtype=np.uint8).tobytes()
+        columns["related_slots"] = deflate([counts, low_and_high[::2], low_and_high[1::2]])
+    return create_frame(
+        MESSAGE_CLASSES["ItemTable"](row_count=table.row_count, **columns).SerializeToString()
+    )
+
+
+def _decode_slots(column: bytes, row_count: int) -> NDArray[np.uint16]:
+    slots = np.cumsum(_decode_planes(column, row_count, "<u2").astype(np.int64) + 1) - 1
+    if slots[-1] >= MAX_SLOT_COUNT:
+        raise ProtocolError(f"a slot must be below {MAX_SLOT_COUNT}, got {slots[-1]}")
+    return slots.astype(np.uint16)
+
+
+def _decode_lines(column: bytes, row_count: int, name: str) -> list[str]:
+    text = inflate(column, row_count * (MAX_PRICE_LENGTH + 1))
+    if text.count(b"\n") != row_count or not _TEXT_COLUMNS[name].fullmatch(text):
+        raise ProtocolError(f"{name} must have {row_count} valid lines, got {text[:40]!r}")
+    return text.decode().split("\n")[:-1]
+
+
+def _split_displays(length_column: bytes, displays: bytes, row_count: int) -> list[bytes]:
+    ends = np.cumsum(_decode_planes(length_column, row_count, "<u2")).tolist()
+    if ends[-1] != len(displays):
+        raise ProtocolError(f"display_lengths sum to {ends[-1]}, but displays has {len(displays)} bytes")
+    return [displays[start:end] for start, end in pairwise([0, *ends])]
+
+
+def _decode_related_slots(column: bytes, row_count: int) -> NDArray[np.uint16]:
+    content = np.frombuffer(inflate(column, row_count * (1 + 2 * MAX_RELATED_COUNT)), np.uint8)
+    counts, planes = content[:row_count], content[row_count:]
+    if len(counts) != row_count or counts.max() > MAX_RELATED_COUNT or len(planes) != 2 * int(counts.sum()):
+        raise ProtocolError(f"related_slots does not hold {row_count} lists of at most {MAX_RELATED_COUNT}")
+    related_slots = np.full((row_count, MAX_RELATED_COUNT), NO_SLOT, np.uint16)
+    is_used = np.arange(MAX_RELATED_COUNT) < counts[:, None]
+    related_slots[is_used] = np.frombuffer(planes.reshape(2, -1).tobytes("F"), "<u2")
+    return related_slots
+
+
+def decode_table(content: bytes, max_row_count: int = MAX_SLOT_COUNT) -> ItemTable:
+    """Return the table in a frame's content. Its display fields stay compressed."""
+    message = parse_message(content, "ItemTable")
+    row_count = message.row_count
+    if not 0 < row_count <= max_row_count:
+        raise ProtocolError(f"row_count must be in [1, {max_row_count}], got {row_count}")
+    columns: dict[str, Any] = {}
+    if column := message.slots:
+        columns["slots"] = _decode_slots(column, row_count)
+    for name, dtype in _ARRAY_COLUMNS.items():
+        if column := getattr(message, name):
+            columns[name] = _decode_planes(column, row_count, dtype)
+    for name in _TEXT_COLUMNS:
+        if column := getattr(message, name):
+            columns[name] = _decode_lines(column, row_count, name)
+    if column := message.vectors:
+        if len(column) != row_count * _VECTOR_SIZE:
+            raise ProtocolError(f"vectors must have {row_count * _VECTOR_SIZE} bytes, got {len(column)}")
+        columns["vectors"] = np.frombuffer(column, np.uint8).reshape(row_count, _VECTOR_SIZE)
+    if message.attributes:
+        columns["displays"] = _split_displays(message.display_lengths, message.displays, row_count)
+    if column := message.related_slots:
+        columns["related_slots"] = _decode_related_slots(column, row_count)
+    return ItemTable(row_count=row_count, feature_space=message.feature_space, **columns)
