@@ -11,7 +11,7 @@ from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.http import RequestHead, Response, format_head, format_refusal
 from splitrank.gateway.sync import SyncService
-from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.framing import ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
     MODELS_PATH,
@@ -23,10 +23,13 @@ from splitrank.protocol.messages import (
 )
 from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims, TokenVerifier
+from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 from splitrank.versions.follower import VersionFollower
 
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
+_PROTOCOL_1_PATHS = ("/v1/sync", "/v1/uploads")
+_PROTOCOL_1_RETRY_MS = 3_600_000
 _MAX_PENDING_MODEL_READS = 32
 _UPLOAD_RETRY_MS_PER_SHED_LEVEL = 3000
 
@@ -99,7 +102,7 @@ class DeviceApi:
 
     def _handle_sync(self, body: bytes) -> Response:
         try:
-            request = decode_frame(body, SyncRequest)
+            request = decode_request(body, SyncRequest)
         except ProtocolError as error:
             raise RefusalError(RefusalCode.MALFORMED, str(error)) from None
         claims = self._authenticate_device(request.token)
@@ -111,7 +114,7 @@ class DeviceApi:
             retry_after_ms = shed_level * _UPLOAD_RETRY_MS_PER_SHED_LEVEL
             raise RefusalError(RefusalCode.OVERLOADED, "uploads are being shed", retry_after_ms)
         try:
-            request = decode_frame(body, UploadRequest)
+            request = decode_request(body, UploadRequest)
         except ProtocolError as error:
             raise RefusalError(RefusalCode.MALFORMED, str(error)) from None
         claims = self._authenticate_device(request.token)
@@ -125,7 +128,7 @@ class DeviceApi:
                 response.set_result(_refuse_request(error))
             else:
                 metrics.UPLOADS.counts["acknowledged"] += 1
-                frame = encode_frame(UploadResponse(request.upload_id, receipt.result()))
+                frame = encode_message(UploadResponse(request.upload_id, receipt.result()))
                 response.set_result(Response(_FRAME_HEAD, frame))
 
         self._upload_client.submit_upload(claims.device_id, request).add_done_callback(acknowledge_upload)
@@ -147,6 +150,13 @@ class DeviceApi:
                 self._model_reads.add(task)
                 task.add_done_callback(self._model_reads.discard)
                 return task
+        if head.path in _PROTOCOL_1_PATHS:
+            # On `not_found`, a 0.1.0 client reports the message and keeps its cache and its queued uploads.
+            raise RefusalError(
+                RefusalCode.NOT_FOUND,
+                "device protocol 1 is no longer served; upgrade the app to SplitRank SDK 0.2.0 or later",
+                _PROTOCOL_1_RETRY_MS,
+            )
         raise RefusalError(
             RefusalCode.NOT_FOUND,
             f"no endpoint for {head.method} {head.path[:100]!r}; "

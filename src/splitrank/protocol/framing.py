@@ -63,9 +63,10 @@ def encode_frame(record: msgspec.Struct) -> bytes:
 
 def decode_frame(frame: bytes, record_type: type[MessageT]) -> MessageT:
     try:
-        return _get_decoder(record_type).decode(read_single_frame(frame))
+        record: MessageT = _get_decoder(record_type).decode(read_single_frame(frame))
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ProtocolError(f"invalid {record_type.__name__}: {error}") from error
+    return record
 
 
 def split_frame(frame: bytes, message_type: type[MessageT]) -> tuple[MessageT, bytes]:
