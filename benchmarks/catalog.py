@@ -143,7 +143,8 @@ async def measure_catalog(item_count: int, config: NodeConfig, should_rebuild: b
         )
 
     try:
-        summary = await measure_step("first import", writer.import_items(items))
+        await measure_step("first import", writer.import_items(items))
+        summary = await writer.get_summary()
         await measure_step("100 changes of 9 items", apply_small_changes())
         await measure_step("one change of 1% of the items", apply_mixed_changes(item_count // 300, 1000))
         weights = encode_weights(create_initial_weights())

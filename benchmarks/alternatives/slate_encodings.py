@@ -95,7 +95,9 @@ def measure_uniform_groups(items: list[CatalogItem]) -> None:
 
 async def measure_product(items: list[CatalogItem], directory: Path) -> None:
     store = SqliteStore(directory / "store.sqlite3")
-    summary = await CatalogWriter(store, directory).import_items(items)
+    writer = CatalogWriter(store, directory)
+    await writer.import_items(items)
+    summary = await writer.get_summary()
     index = await load_index(store, directory, summary.feature_spaces[0])
     await store.close()
     rng = random.Random(0)

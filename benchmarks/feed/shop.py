@@ -51,7 +51,9 @@ class Shop:
         async def plan_and_load() -> CandidateIndex:
             store = SqliteStore(self.directory / "store.sqlite3")
             writer = CatalogWriter(store, self.directory / "cache")
-            summary = await writer.get_summary() or await writer.import_items(self.create_items())
+            if not await writer.get_summary():
+                await writer.import_items(self.create_items())
+            summary = await writer.get_summary()
             self.feature_space = summary.feature_spaces[0]
             await writer.start_epoch(0)  # A new revision, so that pages are planned by the current code.
             await writer.apply_model(self.feature_space, encode_weights(weights))

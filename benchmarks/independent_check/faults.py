@@ -232,10 +232,8 @@ class Nemesis:
             repriced = create_item(
                 self._recorder.random.randrange(ITEM_COUNT // 2, ITEM_COUNT), int(draw * 100)
             )
-            revision = await operator.apply_catalog_changes(
-                [create_item(self._item_count), repriced], removed
-            )
-            self._history.removals += [(revision, item_id) for item_id in removed]
+            result = await operator.apply_catalog_changes([create_item(self._item_count), repriced], removed)
+            self._history.removals += [(result.revision, item_id) for item_id in removed]
             return
         if draw < 0.8:
             manifest = await operator.publish()

@@ -27,7 +27,7 @@ async def get_ready_status(session):
 async def test_backend_changes_the_catalog_and_issues_tokens(tmp_path):
     async with run_cluster(tmp_path) as (cluster, _), open_session(cluster) as session:
         await wait_until(lambda: get_ready_status(session))
-        changes = {"upserts": [{"item_id": "new", "price": "5.00"}], "removed_item_ids": ["item-1", "item-2"]}
+        changes = {"upserts": [{"item_id": "new", "title": "New"}], "removed_item_ids": ["item-1", "item-2"]}
         revision = (await (await session.post("/v1/catalog/changes", json=changes)).json())["revision"]
         for body, cause in [
             (b"{", "invalid request body"),

@@ -78,7 +78,7 @@ async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
             assert (exit_code, summary["version"]) == (0, 2)
             after_backup = await send_uploads(cluster, 2)
             await operator.publish()
-            last_revision = await operator.apply_catalog_changes(removed_item_ids=[ITEMS[0].item_id])
+            last_revision = (await operator.apply_catalog_changes([], [ITEMS[0].item_id])).revision
         for node in cluster.nodes:
             await node.kill()
             shutil.rmtree(node.config.data_directory)

@@ -14,6 +14,7 @@ from fixtures.catalog import create_item, create_items, open_catalog
 from fixtures.waiting import wait_until
 from splitrank.catalog.grouping import get_display_fields
 from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.protocol.messages import NO_CATALOG_CHANGES
 
@@ -32,9 +33,9 @@ async def test_changes_list_evictions_and_latest_prices_since_a_revision(tmp_pat
         await catalog.writer.apply_changes(
             [*upserts, create_item(5, price="5.00"), create_item(60)], ["item-4"]
         )
-        revision = await catalog.writer.apply_changes([create_item(1, price="2.00")], ["item-5", "unknown"])
+        result = await catalog.writer.apply_changes([create_item(1, price="2.00")], ["item-5", "unknown"])
         _, index = await catalog.wait_for_index()
-    assert revision == index.revision == 3
+    assert result.revision == index.revision == 3
     assert [list_evicted(index.get_changes(since)) for since in (1, 2)] == [[2, 4, 5], [5]]
     assert [(change.item_number, change.price) for change in index.get_changes(1).price_changes] == [
         (1, "2.00")
@@ -66,8 +67,9 @@ async def test_removing_most_best_sellers_replaces_pools_and_keeps_slates_full(t
 async def test_repeated_import_applies_differences_and_keeps_the_feature_space(tmp_path):
     async with open_catalog(tmp_path, create_items(100)) as catalog:
         before = await catalog.writer.get_summary()
-        assert await catalog.writer.import_items(create_items(100)[::-1]) == before
-        after = await catalog.writer.import_items(create_items(102)[1:])
+        assert (await catalog.writer.import_items(create_items(100)[::-1])).unchanged_count == 100
+        await catalog.writer.import_items(create_items(102)[1:])
+        after = await catalog.writer.get_summary()
         served = await catalog.get_served_items(1)
     assert (after.feature_spaces, after.revision, after.item_count) == (before.feature_spaces, 2, 101)
     assert sorted(item.item_number for item in served.values()) == list(range(1, 102))
@@ -134,7 +136,7 @@ async def test_large_import_overrides_earlier_changes_and_keeps_later_ones(tmp_p
         await catalog.writer.apply_changes([create_item(50, price="1.00")], [])
         importer = CatalogWriter(catalog.store, tmp_path / "other")
         async with pause_build(partial(importer.import_items, create_items(130)[20:])):
-            revision = await catalog.writer.apply_changes(
+            result = await catalog.writer.apply_changes(
                 [create_item(200), create_item(120, price="2.00")], ["item-21"]
             )
             assert "item-0" in await catalog.get_served_items(1)
@@ -145,7 +147,35 @@ async def test_large_import_overrides_earlier_changes_and_keeps_later_ones(tmp_p
             assert served["item-200"].item_number > served["item-129"].item_number == 129
             await catalog.writer.reencode()
         assert (await catalog.writer.get_summary()).item_count == len(served)
-        assert (await catalog.wait_for_index())[1].get_changes(revision).replace_pool
+        assert (await catalog.wait_for_index())[1].get_changes(result.revision).replace_pool
+
+
+@pytest.mark.parametrize("max_delta_count", [0, 1000])
+async def test_patch_during_an_import_keeps_the_fields_of_both(tmp_path, monkeypatch, max_delta_count):
+    monkeypatch.setattr("splitrank.catalog.writer.MAX_DELTA_IMPORT_COUNT", max_delta_count)
+    async with open_catalog(tmp_path, create_items(4)) as catalog:
+        loop = asyncio.get_running_loop()
+
+        class InterruptingItems(list):
+            """Commits a change when the import, which has read its base, converts the items."""
+
+            is_armed = False
+
+            def __iter__(self):
+                if self.is_armed and threading.current_thread() is not threading.main_thread():
+                    change = catalog.writer.apply_changes(
+                        [ItemPatch("item-0", {"price": "1.00"})], ["item-1"]
+                    )
+                    asyncio.run_coroutine_threadsafe(change, loop).result()
+                yield from super().__iter__()
+
+        items = InterruptingItems(create_item(index, title="Imported") for index in range(4))
+        await CatalogWriter(catalog.store, tmp_path).import_items(
+            items, check_replacement=lambda _: setattr(items, "is_armed", True)
+        )
+        served = await catalog.get_served_items(1)
+    assert served.keys() == {"item-0", "item-2", "item-3"}
+    assert (served["item-0"].display.title, served["item-0"].display.price) == ("Imported", "1.00")
 
 
 async def test_concurrent_writers_lose_no_change(tmp_path):
@@ -154,9 +184,9 @@ async def test_concurrent_writers_lose_no_change(tmp_path):
         changes = [
             writer.apply_changes([create_item(100 + i)], [f"item-{i}"]) for i, writer in enumerate(writers)
         ]
-        _, *revisions = await asyncio.gather(catalog.writer.compact(), *changes)
+        _, *results = await asyncio.gather(catalog.writer.compact(), *changes)
         served = await catalog.get_served_items(1)
-    assert sorted(revisions) == list(range(2, 8))
+    assert sorted(result.revision for result in results) == list(range(2, 8))
     assert served.keys() == {f"item-{index}" for index in range(6, 106)}
 
 

@@ -118,7 +118,7 @@ async def test_lease_of_a_dead_writer_expires(tmp_path, monkeypatch):
     monkeypatch.setattr(leases, "LEASE_TIMEOUT_SECONDS", 0.5)
     async with open_catalog(tmp_path, create_items(10)) as catalog:
         await catalog.store.commit(expected={}, puts={"catalog/leases/commit": os.urandom(8)})
-        assert await catalog.writer.apply_changes([], ["item-1"]) == 2
+        assert (await catalog.writer.apply_changes([], ["item-1"])).revision == 2
 
 
 async def test_maintenance_follows_the_served_model_and_compacts(tmp_path):

@@ -106,7 +106,7 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
 def test_catalog_update_removes_excluded_products(tmp_path, base_port):
     with run_up(tmp_path, "--base-port", base_port, "--catalog", write_catalog(tmp_path / "all.csv", 6)):
         for rows in (
-            "sku-0,0,yes\nsku-1,5,no\nnever-listed,0,yes\nsku-2,5,yes\nnew,5,yes\n",
+            "sku-0,0,yes\nsku-1,5,no\nnever-listed,0,yes\nsku-2,5,yes\nuntitled,5,yes\n",
             "sku-3,0,yes\n",  # No available product.
         ):
             (tmp_path / "changes.csv").write_text("item_id,stock,published\n" + rows)
@@ -120,7 +120,7 @@ def test_catalog_update_removes_excluded_products(tmp_path, base_port):
                 assert device.wait_for_slate(timeout_seconds=60)
                 return {tile.item_id for tile in device.get_next_tiles(100)}
 
-        expected_item_ids = {"sku-2", "sku-4", "sku-5", "new"}
+        expected_item_ids = {"sku-2", "sku-4", "sku-5"}
         deadline = time.monotonic() + 60
         while (item_ids := list_served_item_ids()) != expected_item_ids and time.monotonic() < deadline:
             time.sleep(0.5)
@@ -223,3 +223,20 @@ def test_import_advises_reencoding_when_most_items_are_new(tmp_path, base_port):
             path = write_catalog(tmp_path / "a.csv", item_count)
             result = run_command(tmp_path, "catalog", "import", path, check=True)
             assert ("catalog reencode" in result.stdout) == is_advised
+
+
+@pytest.mark.slow
+def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port):
+    def apply_file(command, text):
+        (tmp_path / "partial.csv").write_text(text)
+        return run_command(tmp_path, "catalog", command, "partial.csv", check=True).stdout
+
+    header = "item_id,title,brand,price,regions,stock\n"
+    (tmp_path / "all.csv").write_text(header + "knife,Knife,Acme,40,US,1\nmug,Mug,Acme,5,,0\ncup,Cup,,3,,1\n")
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", "all.csv"):
+        assert "removed 1" in apply_file("import", "item_id,price\nknife,38\nmug,5\n")
+        assert "Skipped 'cup'" in apply_file("update", "item_id,price\nknife,35\ncup,2\n")
+        assert "updated 1" in apply_file("update", "item_id,stock,brand\nmug,7,\n")
+    with run_up(tmp_path, "--catalog", "all.csv"):
+        assert "Nothing changed" in apply_file("import", header + "knife,Knife,Acme,35,US,1\nmug,Mug,,5,,1\n")
+        assert "Not in the catalog: 'cup'" in run_command(tmp_path, "catalog", "remove", "cup ").stdout

@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.validation import validate_item
+from splitrank.catalog.validation import validate_item
 from splitrank.demo.scene import choose_groups
 from splitrank.errors import SplitRankError
 from splitrank.simulation.sampling import draw_zipf_index

@@ -11,9 +11,8 @@ from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from splitrank.admin.catalog_changes import CatalogChangesBody
 from splitrank.admin.operator import Operator
-from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.validation import validate_item
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -28,11 +27,6 @@ _DASHBOARD_FILES = {
 _DASHBOARD_HEADERS = {"Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'"}
 
 BodyT = TypeVar("BodyT")
-
-
-class CatalogChangesBody(msgspec.Struct, forbid_unknown_fields=True):
-    upserts: list[CatalogItem] = []
-    removed_item_ids: list[str] = []
 
 
 class TokenBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -103,9 +97,8 @@ def _create_application(
     @routes.post("/v1/catalog/changes")
     async def apply_catalog_changes(request: web.Request) -> web.Response:
         body = await _read_body(request, CatalogChangesBody)
-        upserts = [validate_item(item) for item in body.upserts]
-        revision = await operator.apply_catalog_changes(upserts, body.removed_item_ids)
-        return _create_json_response({"revision": revision})
+        patches = await asyncio.to_thread(lambda: [upsert.create_patch() for upsert in body.upserts])
+        return _create_json_response(await operator.apply_catalog_changes(patches, body.removed_item_ids))
 
     @routes.post("/v1/tokens")
     async def issue_token(request: web.Request) -> web.Response:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,8 +11,10 @@ from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.writer import CatalogSummary, CatalogWriter
+from splitrank.catalog.patches import Upsert
+from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
@@ -39,18 +41,26 @@ class Operator:
         self.catalog = CatalogWriter(stores.control, get_cache_directory(config))
 
     async def import_catalog(
-        self, items: list[CatalogItem], report_progress: ProgressCallback | None = None
-    ) -> CatalogSummary:
-        """Make `items` the whole catalog. The first import also publishes version 1."""
-        summary = await self.catalog.import_items(items, report_progress)
+        self,
+        items: list[CatalogItem],
+        report_progress: ProgressCallback | None = None,
+        *,
+        field_paths: Collection[str] | None = None,
+        check_replacement: Callable[[int], None] | None = None,
+    ) -> ChangeResult:
+        """See `CatalogWriter.import_items`. The first import also publishes version 1."""
+        result = await self.catalog.import_items(
+            items, report_progress, field_paths=field_paths, check_replacement=check_replacement
+        )
+        summary = await self.catalog.get_summary()
+        assert summary is not None
         await releases.publish_initial_version(self.config, self.stores, summary.feature_spaces[0])
-        return summary
+        return result
 
     async def apply_catalog_changes(
-        self, upserts: Sequence[CatalogItem] = (), removed_item_ids: Sequence[str] = ()
-    ) -> int:
-        """Return the catalog revision that holds the changes."""
-        return await self.catalog.apply_changes(list(upserts), list(removed_item_ids))
+        self, upserts: Sequence[Upsert] = (), removed_item_ids: Sequence[str] = ()
+    ) -> ChangeResult:
+        return await self.catalog.apply_changes(upserts, removed_item_ids)
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it once the nodes have loaded it."""

@@ -1,25 +1,52 @@
 """Turning an import or a change into source entries, and giving new items their numbers."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass, field
+
+import msgspec
 
 from splitrank.catalog.encoder import compute_numbering_key
-from splitrank.catalog.grouping import compute_integer_key
 from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, apply_patch, compute_patch
 from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.view import SpaceView
+from splitrank.catalog.validation import check_item
 
 _MAX_ITEM_NUMBER = 2**32 - 1
 
 
-class Differences(NamedTuple):
-    removals: list[SourceEntry]
-    updates: list[SourceEntry]
-    added_items: list[CatalogItem]
+class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
+    revision: int  # A revision that holds the change.
+    added_count: int
+    updated_count: int
+    removed_count: int
+    unchanged_count: int
+    unknown_item_ids: list[str]  # Removals and partial upserts that were skipped.
+
+
+@dataclass(slots=True)
+class Differences:
+    removals: list[SourceEntry] = field(default_factory=list)
+    updates: list[SourceEntry] = field(default_factory=list)
+    added_items: list[CatalogItem] = field(default_factory=list)
+    unknown_item_ids: list[str] = field(default_factory=list)
+    unchanged_count: int = 0
 
     @property
     def change_count(self) -> int:
         return len(self.removals) + len(self.updates) + len(self.added_items)
+
+    def list_entries(self, first_new_number: int) -> list[SourceEntry]:
+        return self.removals + self.updates + number_items(self.added_items, first_new_number)
+
+    def create_result(self, revision: int) -> ChangeResult:
+        return ChangeResult(
+            revision=revision,
+            added_count=len(self.added_items),
+            updated_count=len(self.updates),
+            removed_count=len(self.removals),
+            unchanged_count=self.unchanged_count,
+            unknown_item_ids=self.unknown_item_ids,
+        )
 
 
 def number_items(items: Sequence[CatalogItem], first_number: int) -> list[SourceEntry]:
@@ -30,34 +57,51 @@ def number_items(items: Sequence[CatalogItem], first_number: int) -> list[Source
 
 
 def resolve_changes(
-    view: SpaceView, upserts: Sequence[CatalogItem], removed_item_ids: Iterable[str]
+    stored_entries: Mapping[str, SourceEntry],
+    upserts: Iterable[Upsert],
+    removed_item_ids: Iterable[str],
+    *,
+    requires_description: bool,
 ) -> Differences:
-    """Look the items up in `view`. Removing an unlisted item does nothing."""
-    differences = Differences([], [], [])
+    """With `requires_description`, a patch adds an item only if it has one of DESCRIPTIVE_FIELDS.
+
+    Otherwise a price or stock feed would turn each removed or unpublished product into a blank tile.
+    """
+    differences = Differences()
     for item_id in removed_item_ids:
-        if location := view.find_listed_item(compute_integer_key(item_id)):
-            differences.removals.append(SourceEntry(item_id, location[0], None))
-    for item in upserts:
-        if location := view.find_listed_item(compute_integer_key(item.item_id)):
-            differences.updates.append(SourceEntry(item.item_id, location[0], item))
+        if entry := stored_entries.get(item_id):
+            differences.removals.append(SourceEntry(item_id, entry.item_number, None))
         else:
-            differences.added_items.append(item)
-    return differences
-
-
-def compare_items(listed_entries: Mapping[str, SourceEntry], items: Sequence[CatalogItem]) -> Differences:
-    """Return what turns `listed_entries` into `items`."""
-    item_ids = {item.item_id for item in items}
-    removals = [
-        SourceEntry(key, entry.item_number, None)
-        for key, entry in listed_entries.items()
-        if key not in item_ids
-    ]
-    differences = Differences(removals, [], [])
-    for item in items:
-        entry = listed_entries.get(item.item_id)
-        if entry is None:
-            differences.added_items.append(item)
+            differences.unknown_item_ids.append(item_id)
+    for item in upserts:
+        entry = stored_entries.get(item.item_id)
+        if isinstance(item, ItemPatch):
+            if not entry and requires_description and item.values.keys().isdisjoint(DESCRIPTIVE_FIELDS):
+                differences.unknown_item_ids.append(item.item_id)
+                continue
+            item = apply_patch(entry.item if entry and entry.item else CatalogItem(item.item_id), item)
+        if not entry:
+            differences.added_items.append(check_item(item))
         elif entry.item != item:
-            differences.updates.append(SourceEntry(item.item_id, entry.item_number, item))
+            differences.updates.append(SourceEntry(item.item_id, entry.item_number, check_item(item)))
+        else:
+            differences.unchanged_count += 1
     return differences
+
+
+def rebase_entry(entry: SourceEntry, base: SourceEntry | None, imported: SourceEntry | None) -> SourceEntry:
+    """Apply the change from `base` to `entry`, which was committed during an import, to `imported`."""
+    if not (entry.item and base and base.item) or entry.item_number != base.item_number:
+        return entry
+    if not (imported and imported.item):
+        return SourceEntry(entry.item_id, entry.item_number, None)
+    item = apply_patch(imported.item, compute_patch(base.item, entry.item))
+    return SourceEntry(entry.item_id, entry.item_number, check_item(item))
+
+
+def count_listing_changes(stored_entries: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> int:
+    """Return by how much `entries` change the number of listed items."""
+    return sum(
+        entry.is_listed - (entry.item_id in stored_entries and stored_entries[entry.item_id].is_listed)
+        for entry in entries
+    )

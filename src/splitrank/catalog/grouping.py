@@ -1,21 +1,19 @@
 """Ordering items into groups of related items, and encoding groups with their server scores."""
 
 import struct
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.segments import EncodedGroup, Layout
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.groups import DisplayFields, encode_group
 from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, ItemArray, unpack_vectors
 
 MAX_GROUP_SIZE = 16
-MAX_ITEM_DISPLAY_BYTES = 3000  # Keeps a slate of the largest items within the response size limit.
 MAX_CLUSTER_SIZE = 4096
 VARIETY_PENALTY = 2  # Score lost for each earlier item of the same category in the group.
 _MAX_VARIETY_PENALTY = 32
@@ -31,20 +29,6 @@ def compute_integer_key(item_id: str) -> int:
 
 def get_display_fields(item: CatalogItem) -> DisplayFields:
     return DisplayFields(item.item_id, item.title, item.category, item.brand, item.price, item.image)
-
-
-def check_items(items: Sequence[CatalogItem]) -> None:
-    """Raise a CatalogError for items that cannot be indexed together."""
-    for item in items:
-        text = "".join((item.item_id, item.title, item.category, item.brand, item.price, item.image))
-        if "\n" in text or len(text.encode()) > MAX_ITEM_DISPLAY_BYTES:
-            raise CatalogError(
-                f"item {item.item_id[:80]!r}: its text fields must have no line feed and at most "
-                f"{MAX_ITEM_DISPLAY_BYTES} bytes in total, got {len(text.encode())}"
-            )
-    for item_id, count in Counter(item.item_id for item in items).most_common(1):
-        if count > 1:
-            raise CatalogError(f"item_id {item_id!r} occurs {count} times; each must be unique")
 
 
 def count_earlier_occurrences(values: NDArray[np.integer]) -> Indexes:

@@ -64,6 +64,7 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     next_item_number: int
     snapshot_item_number: int  # `next_item_number` at the last compaction; later items count as new.
     changed_item_count: int = 0  # Since the last compaction.
+    import_count: int = 0
     source: tuple[BlobReference, ...]  # The items as imported: a snapshot, then deltas.
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.

@@ -11,6 +11,18 @@ class CatalogError(SplitRankError):
     """A catalog file or change that cannot be applied. Nothing was changed."""
 
 
+class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
+    """The price, sale and availability of an item in one region. The fields are those of CatalogItem."""
+
+    region: str
+    price: str = ""  # Empty: the item's own price and currency apply and, without `sale_price`, its sale.
+    currency: str = ""
+    sale_price: str = ""
+    sale_start: int | None = None
+    sale_end: int | None = None
+    available: bool | None = None  # None: the item's own availability applies.
+
+
 class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
     """Text fields hold no control characters; an empty one is unknown."""
 
@@ -18,8 +30,36 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     title: str = ""
     category: str = ""  # A path joined by CATEGORY_SEPARATOR.
     brand: str = ""
-    price: str = ""  # A plain decimal number such as "1299.00".
+    price: str = ""  # The regular price, as a plain decimal number such as "1299.00".
     image: str = ""
     sales_rank: int | None = None  # 1 is the best seller.
     vector: bytes = b""  # The shop's own embedding, as little-endian float32.
     regions: tuple[str, ...] = ()  # Upper-case codes of the regions that may see the item; empty for all.
+    url: str = ""
+    currency: str = ""  # An ISO 4217 code.
+    sale_price: str = ""  # Applies in [sale_start, sale_end).
+    sale_start: int | None = None  # Unix time in seconds; None is unbounded.
+    sale_end: int | None = None
+    available: bool = True  # An unavailable item is stored, but not served.
+    attributes: tuple[tuple[str, str], ...] = ()  # Free-form names and values, sorted by name.
+    offers: tuple[Offer, ...] = ()  # Regional exceptions, sorted by region.
+
+    @property
+    def is_listed(self) -> bool:
+        """Whether the item is available by default or in some region."""
+        return self.available or any(offer.available for offer in self.offers)
+
+    def resolve_offer(self, region: str) -> Offer:
+        """Return the offer that applies in `region`, with the item's own values filled in."""
+        regional = next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
+        sale = regional if regional.price or regional.sale_price else self
+        is_available = self.available if regional.available is None else regional.available
+        return Offer(
+            region,
+            regional.price or self.price,
+            regional.currency or self.currency,
+            sale.sale_price,
+            sale.sale_start,
+            sale.sale_end,
+            is_available and (not self.regions or region in self.regions),
+        )

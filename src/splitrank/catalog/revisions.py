@@ -14,7 +14,7 @@ from splitrank.catalog.head import CatalogHead, Space
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.segments import Segment, create_segment, decode_segment, encode_segment, merge_deltas
 from splitrank.catalog.snapshot import ReportProgress, build_snapshot
-from splitrank.catalog.source import SourceEntry, encode_source, merge_sources
+from splitrank.catalog.source import SourceEntry, SourceTable, decode_source, encode_source, merge_sources
 from splitrank.catalog.view import SpaceView, load_segments
 from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.protocol.digests import compute_digest
@@ -31,10 +31,12 @@ class RevisionBuilder:
         self._blobs = blobs
         self._segments: dict[BlobReference, Segment] = {}
         self._encoders: dict[BlobReference, ItemEncoder] = {}
+        self._tables: dict[BlobReference, SourceTable] = {}
 
     def release_unused_blobs(self, head: CatalogHead) -> None:
         used = set(head.list_blobs())
         self._segments = {blob: segment for blob, segment in self._segments.items() if blob in used}
+        self._tables = {blob: table for blob, table in self._tables.items() if blob in used}
         self._encoders = {blob: encoder for blob, encoder in self._encoders.items() if blob in used}
 
     async def load_view(self, space: Space) -> SpaceView:
@@ -42,9 +44,16 @@ class RevisionBuilder:
         self._segments.update(segments)
         return SpaceView(list(segments.values()))
 
+    async def load_tables(self, references: Sequence[BlobReference]) -> list[SourceTable]:
+        tables = [
+            self._tables.get(blob) or await asyncio.to_thread(decode_source, await self._blobs.get_blob(blob))
+            for blob in references
+        ]
+        self._tables.update(zip(references, tables, strict=True))
+        return tables
+
     async def load_entries(self, references: Sequence[BlobReference]) -> dict[str, SourceEntry]:
-        contents = [await self._blobs.get_blob(reference) for reference in references]
-        return await asyncio.to_thread(merge_sources, contents)
+        return await asyncio.to_thread(merge_sources, await self.load_tables(references))
 
     async def put_source(self, entries: Sequence[SourceEntry]) -> BlobReference:
         return await self._blobs.put_blob(await asyncio.to_thread(encode_source, entries))
@@ -56,7 +65,7 @@ class RevisionBuilder:
             return source
         content = await asyncio.to_thread(encode_source, entries)
         return await self._append_delta(
-            source, content, lambda blobs: encode_source([*merge_sources(blobs).values()])
+            source, content, lambda blobs: encode_source([*merge_sources(map(decode_source, blobs)).values()])
         )
 
     async def create_space(
@@ -82,7 +91,8 @@ class RevisionBuilder:
     async def rebuild_space(
         self, space: Space, entries: Sequence[SourceEntry], head: CatalogHead, report_progress: ReportProgress
     ) -> Space:
-        """Return `space` with one snapshot of `entries`, the listed items of `head`."""
+        """Return `space` with one snapshot of `entries`, the items of `head`."""
+        entries = [entry for entry in entries if entry.is_listed]
         build = partial(
             build_snapshot,
             [entry.item for entry in entries if entry.item],
@@ -102,6 +112,7 @@ class RevisionBuilder:
     ) -> Space:
         if not entries:
             return space
+        entries = [entry if entry.is_listed else replace(entry, item=None) for entry in entries]
         view, encoder = await self.load_view(space), await self._load_encoder(space)
         weights = decode_weights(space.weights)
         delta = await asyncio.to_thread(build_delta, view, encoder, weights, entries, pool_changes)

@@ -1,13 +1,17 @@
-"""The items as imported. Only a repeated import, a compaction and a re-encoding read them."""
+"""The items as the shop sent them, in compressed batches that can be read one at a time."""
 
 import zlib
-from collections.abc import Iterable, Sequence
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.protocol.digests import compute_item_key
 
-_BATCH_SIZE = 5000  # Bounds the time for which one call holds the interpreter lock.
+_BATCH_SIZE = 64
 
 
 class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -17,31 +21,80 @@ class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item_number: int
     item: CatalogItem | None  # None if removed.
 
+    @property
+    def is_listed(self) -> bool:
+        return self.item is not None and self.item.is_listed
+
+
+_BATCH_DECODER = msgspec.msgpack.Decoder(list[SourceEntry])
+
+
+class SourceTable(msgspec.Struct, frozen=True):
+    """One blob of entries. Decoding it copies no batch."""
+
+    batches: list[memoryview]
+    item_keys: memoryview  # Ascending u64.
+    batch_indexes: memoryview  # u32, for each key.
+
+    def read_entries(self, batch_indexes: Iterable[int] | None = None) -> Iterator[SourceEntry]:
+        for index in range(len(self.batches)) if batch_indexes is None else batch_indexes:
+            yield from _BATCH_DECODER.decode(zlib.decompress(self.batches[index]))
+
+
+def compute_item_keys(item_ids: Iterable[str]) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(map(compute_item_key, item_ids)), "<u8")
+
 
 def encode_source(entries: Sequence[SourceEntry]) -> bytes:
-    starts = range(0, len(entries), _BATCH_SIZE)
-    return msgspec.msgpack.encode(
-        [zlib.compress(msgspec.msgpack.encode(entries[start : start + _BATCH_SIZE]), 1) for start in starts]
+    keys = compute_item_keys(entry.item_id for entry in entries)
+    order = np.argsort(keys)
+    batches = [
+        memoryview(zlib.compress(msgspec.msgpack.encode(entries[start : start + _BATCH_SIZE]), 1))
+        for start in range(0, len(entries), _BATCH_SIZE)
+    ]
+    batch_indexes = (order // _BATCH_SIZE).astype("<u4")
+    return msgspec.msgpack.encode(SourceTable(batches, keys[order].data, batch_indexes.data))
+
+
+def decode_source(blob: bytes | memoryview) -> SourceTable:
+    table: SourceTable | list[memoryview] = msgspec.msgpack.decode(blob, type=SourceTable | list[memoryview])
+    if isinstance(table, SourceTable):
+        return table
+    # Catalog format 3 has the batches alone.
+    return decode_source(
+        encode_source([*SourceTable(table, memoryview(b""), memoryview(b"")).read_entries()])
     )
 
 
-def merge_sources(blobs: Sequence[bytes | memoryview]) -> dict[str, SourceEntry]:
-    """Return the last entry of each item in `blobs`, by item identifier."""
-    return {
-        entry.item_id: entry
-        for blob in blobs
-        for batch in msgspec.msgpack.decode(blob, type=list[memoryview])
-        for entry in msgspec.msgpack.decode(zlib.decompress(batch), type=list[SourceEntry])
-    }
+def merge_sources(tables: Iterable[SourceTable]) -> dict[str, SourceEntry]:
+    """Return the last entry of each item in `tables`, by item identifier."""
+    return {entry.item_id: entry for table in tables for entry in table.read_entries()}
+
+
+def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:
+    """Return the last entry of each of `item_ids` that `tables` hold and that is not removed."""
+    missing_keys = dict(zip(item_ids, compute_item_keys(item_ids).tolist(), strict=True))
+    entries = {}
+    for table in reversed(tables):
+        keys, batch_indexes = table.item_keys.cast("Q"), table.batch_indexes.cast("I")
+        indexes = {
+            batch_indexes[index]
+            for key in missing_keys.values()
+            if (index := bisect_left(keys, key)) < len(keys) and keys[index] == key
+        }
+        for entry in table.read_entries(indexes):
+            if missing_keys.pop(entry.item_id, None) is not None and entry.item:
+                entries[entry.item_id] = entry
+    return entries
 
 
 def apply_entries(
-    listed_entries: dict[str, SourceEntry], entries: Iterable[SourceEntry]
+    stored_entries: dict[str, SourceEntry], entries: Iterable[SourceEntry]
 ) -> dict[str, SourceEntry]:
-    """Update and return `listed_entries`, which holds no removed item."""
+    """Update and return `stored_entries`, which holds no removed item."""
     for entry in entries:
         if entry.item:
-            listed_entries[entry.item_id] = entry
+            stored_entries[entry.item_id] = entry
         else:
-            listed_entries.pop(entry.item_id, None)
-    return listed_entries
+            stored_entries.pop(entry.item_id, None)
+    return stored_entries

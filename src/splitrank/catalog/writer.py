@@ -1,8 +1,10 @@
 """Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections import ChainMap
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,8 +13,13 @@ from msgspec.structs import replace
 
 from splitrank.catalog.blobs import BlobStore, MissingBlobError
 from splitrank.catalog.delta import PoolChanges
-from splitrank.catalog.differences import Differences, compare_items, number_items, resolve_changes
-from splitrank.catalog.grouping import check_items
+from splitrank.catalog.differences import (
+    ChangeResult,
+    Differences,
+    count_listing_changes,
+    rebase_entry,
+    resolve_changes,
+)
 from splitrank.catalog.head import (
     EPOCH_SHIFT,
     CatalogHead,
@@ -23,9 +30,11 @@ from splitrank.catalog.head import (
 )
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.leases import hold_lease
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert, create_patch
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.snapshot import ReportProgress
-from splitrank.catalog.source import SourceEntry, apply_entries
+from splitrank.catalog.source import SourceEntry, apply_entries, find_entries
+from splitrank.catalog.validation import check_unique_ids, clean_item_id
 from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
 from splitrank.store.interface import Store
 
@@ -34,6 +43,7 @@ MAX_DELTA_IMPORT_COUNT = 100_000
 _COMMIT_LEASE_KEY = "catalog/leases/commit"
 _SNAPSHOT_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 _MAX_ATTEMPT_COUNT = 5
+_DESCRIPTION_SAMPLE_SIZE = 256
 _MAX_USAGE_FRACTION = 0.7
 
 
@@ -48,7 +58,7 @@ class _Base(NamedTuple):
     """The state from which a snapshot is built."""
 
     head: CatalogHead
-    entries: dict[str, SourceEntry]  # The listed items.
+    entries: dict[str, SourceEntry]  # Without removed items.
     delta_entries: dict[str, SourceEntry]  # Merged deltas repeat these among later changes.
 
 
@@ -65,6 +75,12 @@ def _summarize_head(head: CatalogHead) -> CatalogSummary:
     )
 
 
+def _has_descriptions(entries: Iterable[SourceEntry]) -> bool:
+    """Some shops send identifiers alone, and their apps look up what to display."""
+    items = [entry.item for entry in islice(entries, _DESCRIPTION_SAMPLE_SIZE) if entry.item]
+    return any(getattr(item, field) for item in items for field in DESCRIPTIVE_FIELDS)
+
+
 class CatalogWriter:
     """Items must be in the normal form that `validate_item` returns."""
 
@@ -78,35 +94,59 @@ class CatalogWriter:
         return _summarize_head(head) if head else None
 
     async def import_items(
-        self, items: Sequence[CatalogItem], report_progress: ReportProgress | None = None
-    ) -> CatalogSummary:
-        """Make `items` the whole catalog. Only the first import builds a feature space."""
+        self,
+        items: Sequence[CatalogItem],
+        report_progress: ReportProgress | None = None,
+        *,
+        field_paths: Collection[str] | None = None,
+        check_replacement: Callable[[int], None] | None = None,
+    ) -> ChangeResult:
+        """Make `items` the whole catalog. Only the first import builds a feature space.
+
+        With `field_paths`, the other fields of a stored item keep their values. `check_replacement` gets the
+        item count of the catalog that would be replaced, and may raise. Changes that are committed during
+        the import take precedence over it.
+        """
         report_progress = report_progress or _ignore_progress
-        if not items:
-            raise CatalogError("a catalog must have at least 1 item, got 0")
+        if not any(item.is_listed for item in items):
+            raise CatalogError("a catalog must have at least 1 item that is available, got 0")
         report_progress("Checking items", 0.0)
-        await asyncio.to_thread(check_items, items)
+        await asyncio.to_thread(check_unique_ids, (item.item_id for item in items))
         await self._check_store_usage()
         async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
             if await read_head(self._store) is None:
-                return _summarize_head(await self._import_first_items(items, report_progress))
-            return _summarize_head(await self._import_differences(items, report_progress))
+                return await self._import_first_items(items, report_progress)
+            report_progress("Comparing with the live catalog", 0.0)
+            base = await self._read_base()
+            if check_replacement:
+                check_replacement(base.head.item_count)
+            upserts = items if field_paths is None else (create_patch(item, field_paths) for item in items)
+            removed_ids = base.entries.keys() - {item.item_id for item in items}
+            return await self._import_differences(base, upserts, removed_ids, report_progress)
 
-    async def apply_changes(self, upserts: Sequence[CatalogItem], removed_item_ids: Iterable[str]) -> int:
-        """Add or replace `upserts`, remove the others, and return the revision. Repeating it is harmless."""
-        await asyncio.to_thread(check_items, upserts)
-        removed = dict.fromkeys(removed_item_ids)
+    async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
+        """Add or change `upserts`, and remove the others. Repeating it is harmless."""
+        await asyncio.to_thread(check_unique_ids, (item.item_id for item in upserts))
+        removed = dict.fromkeys(map(clean_item_id, removed_item_ids))
         for item in upserts:
             if item.item_id in removed:
                 raise CatalogError(f"item_id {item.item_id!r} is both changed and removed")
+        item_ids = [*removed, *(item.item_id for item in upserts)]
+        differences = Differences()
 
         async def change_items(head: CatalogHead) -> CatalogHead:
-            view = await self._builder.load_view(head.spaces[0])
-            return await self._apply_differences(
-                head, await asyncio.to_thread(resolve_changes, view, upserts, removed)
+            nonlocal differences
+            tables = await self._builder.load_tables(head.source)
+            stored = await asyncio.to_thread(find_entries, tables, item_ids)
+            has_descriptions = _has_descriptions(tables[0].read_entries())
+            differences = await asyncio.to_thread(
+                resolve_changes, stored, upserts, removed, requires_description=has_descriptions
             )
+            entries = await asyncio.to_thread(differences.list_entries, head.next_item_number)
+            return await self._apply_entries(head, stored, entries)
 
-        return (await self._update_head(change_items)).revision
+        head = await self._update_head(change_items)
+        return differences.create_result(head.revision)
 
     async def reencode(self, report_progress: ReportProgress | None = None) -> bytes:
         """Add a feature space, which later changes keep current, and return its tag."""
@@ -138,7 +178,7 @@ class CatalogWriter:
         """Replace snapshots and deltas with new snapshots. Tags, item numbers and the revision are kept."""
         await self._check_store_usage()
         async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            await self._replace_snapshots(await self._read_base(), _ignore_progress, is_import=False)
+            await self._replace_snapshots(await self._read_base(), [], _ignore_progress)
 
     async def apply_model(self, feature_space: bytes, weights: bytes) -> None:
         """Plan the pages of `feature_space` for the current items and the model with `weights`."""
@@ -215,7 +255,11 @@ class CatalogWriter:
 
     async def _load_later_entries(self, base: _Base, head: CatalogHead) -> list[SourceEntry]:
         """Return the changes that were committed between `base` and `head`."""
-        if head.source[0] != base.head.source[0] or len(head.spaces) > len(base.head.spaces):
+        if (
+            head.source[0] != base.head.source[0]
+            or head.import_count != base.head.import_count
+            or not all(base.head.find_space(space.feature_space) for space in head.spaces)
+        ):
             raise CatalogError("another process rebuilt the catalog meanwhile; try again")
         entries = await self._builder.load_entries(
             [blob for blob in head.source if blob not in base.head.source]
@@ -224,11 +268,12 @@ class CatalogWriter:
 
     async def _import_first_items(
         self, items: Sequence[CatalogItem], report_progress: ReportProgress
-    ) -> CatalogHead:
-        entries = await asyncio.to_thread(number_items, items, 0)
+    ) -> ChangeResult:
+        differences = await asyncio.to_thread(resolve_changes, {}, items, (), requires_description=False)
+        entries = await asyncio.to_thread(differences.list_entries, 0)
         head = CatalogHead(
             revision=1,
-            item_count=len(items),
+            item_count=count_listing_changes({}, entries),
             next_item_number=len(items),
             snapshot_item_number=len(items),
             source=(),
@@ -240,40 +285,55 @@ class CatalogWriter:
         head = replace(head, source=(await self._builder.put_source(entries),), spaces=(space,))
         if not await commit_head(self._store, None, head):
             raise CatalogError("another import finished first; repeat this one to replace its items")
-        return head
+        return differences.create_result(head.revision)
 
     async def _import_differences(
-        self, items: Sequence[CatalogItem], report_progress: ReportProgress
-    ) -> CatalogHead:
-        report_progress("Comparing with the live catalog", 0.0)
-        base = await self._read_base()
-        differences = await asyncio.to_thread(compare_items, base.entries, items)
-        if differences.change_count > MAX_DELTA_IMPORT_COUNT:
-            # Snapshots are cheaper than such a delta, and other changes need not wait for them.
-            async def reserve_numbers(head: CatalogHead) -> CatalogHead:
-                return replace(head, next_item_number=head.next_item_number + len(differences.added_items))
-
-            first_number = (await self._update_head(reserve_numbers)).next_item_number - len(
-                differences.added_items
+        self, base: _Base, upserts: Iterable[Upsert], removed_ids: set[str], report_progress: ReportProgress
+    ) -> ChangeResult:
+        has_descriptions = _has_descriptions(base.entries.values())
+        differences = await asyncio.to_thread(
+            resolve_changes, base.entries, upserts, removed_ids, requires_description=has_descriptions
+        )
+        if unknown_ids := differences.unknown_item_ids:
+            raise CatalogError(
+                f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the file "
+                "has no title, category or image column; `splitrank catalog update` skips such items"
             )
-            additions = await asyncio.to_thread(number_items, differences.added_items, first_number)
-            apply_entries(base.entries, differences.removals + differences.updates + additions)
-            return await self._replace_snapshots(base, report_progress, is_import=True)
+        if not differences.change_count:
+            return differences.create_result(base.head.revision)
+        added_count = len(differences.added_items)
+
+        async def reserve_numbers(head: CatalogHead) -> CatalogHead:
+            return replace(head, next_item_number=head.next_item_number + added_count)
+
+        first_number = (await self._update_head(reserve_numbers)).next_item_number - added_count
+        entries = await asyncio.to_thread(differences.list_entries, first_number)
 
         async def apply_delta(head: CatalogHead) -> CatalogHead:
             report_progress("Applying changes", 0.0)
-            if head.revision == base.head.revision:
-                return await self._apply_differences(head, differences)
-            entries = (await self._read_base()).entries
-            return await self._apply_differences(head, await asyncio.to_thread(compare_items, entries, items))
+            later = {entry.item_id: entry for entry in await self._load_later_entries(base, head)}
+            rebased_entries = [
+                rebase_entry(later[entry.item_id], base.entries.get(entry.item_id), entry)
+                if entry.item_id in later
+                else entry
+                for entry in entries
+            ]
+            head = await self._apply_entries(head, ChainMap(later, base.entries), rebased_entries)
+            return replace(head, import_count=head.import_count + 1)
 
-        return await self._update_head(apply_delta)
+        # Snapshots are cheaper than a large delta, and other changes need not wait for them.
+        if len(entries) > MAX_DELTA_IMPORT_COUNT:
+            head = await self._replace_snapshots(base, entries, report_progress)
+        else:
+            head = await self._update_head(apply_delta)
+        return differences.create_result(head.revision)
 
     async def _replace_snapshots(
-        self, base: _Base, report_progress: ReportProgress, *, is_import: bool
+        self, base: _Base, imported_entries: Sequence[SourceEntry], report_progress: ReportProgress
     ) -> CatalogHead:
-        """Build every space from `base.entries`. Changes that are committed meanwhile take precedence."""
-        entries = list(base.entries.values())
+        is_import = bool(imported_entries)
+        stored = apply_entries(dict(base.entries), imported_entries)
+        entries = list(stored.values())
         source = await self._builder.put_source(entries)
         spaces = [
             await self._builder.rebuild_space(space, entries, base.head, report_progress)
@@ -281,14 +341,17 @@ class CatalogWriter:
         ]
 
         async def catch_up(head: CatalogHead) -> CatalogHead:
-            later_entries = await self._load_later_entries(base, head)
+            later_entries = [
+                rebase_entry(entry, base.entries.get(entry.item_id), stored.get(entry.item_id))
+                for entry in await self._load_later_entries(base, head)
+            ]
             revision = head.revision + is_import
             return replace(
                 head,
                 revision=revision,
+                import_count=head.import_count + is_import,
                 change_log=ChangeLog(revision) if is_import else head.change_log,
-                item_count=len(entries)
-                + sum(bool(entry.item) - (entry.item_id in base.entries) for entry in later_entries),
+                item_count=count_listing_changes({}, entries) + count_listing_changes(stored, later_entries),
                 snapshot_item_number=head.next_item_number if is_import else base.head.next_item_number,
                 changed_item_count=len(later_entries),
                 source=await self._builder.append_source((source,), later_entries),
@@ -303,11 +366,11 @@ class CatalogWriter:
 
         return await self._update_head(catch_up)
 
-    async def _apply_differences(self, head: CatalogHead, differences: Differences) -> CatalogHead:
-        if not differences.change_count:
+    async def _apply_entries(
+        self, head: CatalogHead, stored_entries: Mapping[str, SourceEntry], entries: Sequence[SourceEntry]
+    ) -> CatalogHead:
+        if not entries:
             return head
-        additions = await asyncio.to_thread(number_items, differences.added_items, head.next_item_number)
-        entries = differences.removals + differences.updates + additions
         pool_changes = PoolChanges()
         spaces = [await self._builder.update_space(space, entries, pool_changes) for space in head.spaces]
         evicted, prices = pool_changes.evicted_item_numbers, pool_changes.price_changes
@@ -315,8 +378,8 @@ class CatalogWriter:
         return replace(
             head,
             revision=change_entry.revision,
-            item_count=head.item_count + len(additions) - len(differences.removals),
-            next_item_number=head.next_item_number + len(additions),
+            item_count=head.item_count + count_listing_changes(stored_entries, entries),
+            next_item_number=max(head.next_item_number, max(entry.item_number for entry in entries) + 1),
             changed_item_count=head.changed_item_count + len(entries),
             source=await self._builder.append_source(head.source, entries),
             spaces=tuple(spaces),

@@ -29,9 +29,8 @@ from splitrank.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from splitrank.admin.operator import Operator
+    from splitrank.catalog.differences import ChangeResult
     from splitrank.catalog.readers.files import CatalogFile
-    from splitrank.catalog.writer import CatalogSummary
 
 app = typer.Typer(
     name="catalog",
@@ -58,6 +57,21 @@ def _describe_counts(counts: Counter[str]) -> str:
     return ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.most_common()) or "none"
 
 
+def _print_result(result: "ChangeResult") -> None:
+    if result.added_count or result.updated_count or result.removed_count:
+        console.print(
+            f"Revision {result.revision}: added {result.added_count}, updated {result.updated_count},"
+            f" removed {result.removed_count}, unchanged {result.unchanged_count}."
+        )
+    else:
+        console.print(f"Nothing changed; the catalog stays at revision {result.revision}.")
+
+
+def _describe_ids(item_ids: list[str]) -> str:
+    other_count = len(item_ids) - _SAMPLE_SIZE
+    return ", ".join(map(repr, item_ids[:_SAMPLE_SIZE])) + f" and {other_count} more" * (other_count > 0)
+
+
 @app.command("check")
 def check_catalog(
     path: FileArgument,
@@ -71,7 +85,7 @@ def check_catalog(
 
     Example: splitrank catalog check products.csv --json
     """
-    from splitrank.catalog.grouping import check_items
+    from splitrank.catalog.validation import check_item
 
     with show_progress() as report_progress:
         catalog = _read_file(
@@ -79,7 +93,8 @@ def check_catalog(
             create_catalog_options(catalog_format, columns, decimal_separator, encoding),
             report_progress,
         )
-        check_items(catalog.items)
+        for item in catalog.items + catalog.unavailable_items:
+            check_item(item)
     exclusion_counts = Counter(map(str, catalog.exclusions.values()))
     missing_counts = +Counter(
         {name: sum(not getattr(item, name) for item in catalog.items) for name in (*_SAMPLE_COLUMNS, "image")}
@@ -134,23 +149,31 @@ def import_catalog(
             report_progress,
         )
 
-        async def import_items(operator: "Operator") -> "tuple[CatalogSummary | None, CatalogSummary]":
-            current = await operator.catalog.get_summary()
-            if current is not None and 2 * len(catalog.items) < current.item_count and not allow_shrink:
+        items = catalog.items + catalog.unavailable_items
+        previous_count = len(catalog.items)
+
+        def check_replacement(item_count: int) -> None:
+            nonlocal previous_count
+            previous_count = item_count
+            if 2 * len(catalog.items) < item_count and not allow_shrink:
                 raise CatalogError(
-                    f"{path} has {len(catalog.items)} items and would replace {current.item_count}; use "
+                    f"{path} has {len(catalog.items)} items and would replace {item_count}; use "
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
-            return current, await operator.import_catalog(catalog.items, report_progress)
 
-        previous, summary = run_operator(config, import_items)
+        result = run_operator(
+            config,
+            lambda operator: operator.import_catalog(
+                items, report_progress, field_paths=catalog.field_paths, check_replacement=check_replacement
+            ),
+        )
     console.print(
-        f"Imported {summary.item_count} items (revision {summary.revision});"
-        f" left out {catalog.excluded_count}"
+        f"Imported {len(catalog.items)} items (revision {result.revision}); left out {catalog.excluded_count}"
     )
-    if previous is not None and summary.item_count > 2 * previous.item_count:
+    _print_result(result)
+    if len(catalog.items) > 2 * previous_count:
         console.print(
-            f"The catalog grew from {previous.item_count} items, and its feature space predates the new ones:"
+            f"The catalog grew from {previous_count} items, and its feature space predates the new ones:"
             " run `splitrank catalog reencode`."
         )
 
@@ -164,10 +187,12 @@ def update_items(
     encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
-    """Add or replace the file's available products, remove its unavailable ones, and keep all others.
+    """Add, change or unlist the file's products. Other products and absent columns keep their values.
 
     Example: splitrank catalog update changed-products.csv
     """
+    from splitrank.catalog.patches import create_patch
+
     with show_progress() as report_progress:
         catalog = _read_file(
             path,
@@ -175,15 +200,19 @@ def update_items(
             report_progress,
         )
         report_progress("Applying the changes", 0)
-        revision = run_operator(
-            config,
-            lambda operator: operator.apply_catalog_changes(
-                upserts=catalog.items, removed_item_ids=list(catalog.exclusions)
-            ),
+        items = catalog.items + catalog.unavailable_items
+        patches = [create_patch(item, catalog.field_paths) for item in items]
+        removed_ids = catalog.exclusions.keys() - {item.item_id for item in catalog.unavailable_items}
+        result = run_operator(
+            config, lambda operator: operator.apply_catalog_changes(patches, [*removed_ids])
         )
-    console.print(
-        f"Revision {revision} holds the {len(catalog.items)} items; left out {catalog.excluded_count}"
-    )
+    _print_result(result)
+    if skipped_ids := [item_id for item_id in result.unknown_item_ids if item_id not in removed_ids]:
+        console.print(
+            f"Skipped {_describe_ids(skipped_ids)}: a new item needs a title, category or image column."
+        )
+    if catalog.ignored_columns and not catalog.field_paths:
+        console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")
 
 
 @app.command("remove")
@@ -192,10 +221,10 @@ def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
 
     Example: splitrank catalog remove sku-1 sku-2
     """
-    revision = run_operator(
-        config, lambda operator: operator.apply_catalog_changes(removed_item_ids=item_ids)
-    )
-    console.print(f"Revision {revision} lists none of these items.")
+    result = run_operator(config, lambda operator: operator.apply_catalog_changes(removed_item_ids=item_ids))
+    _print_result(result)
+    if result.unknown_item_ids:
+        console.print(f"Not in the catalog: {_describe_ids(result.unknown_item_ids)}")
 
 
 @app.command("reencode")

@@ -21,7 +21,8 @@ from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.signals import run_until_terminated
 
 if TYPE_CHECKING:
-    from splitrank.catalog.item import CatalogItem
+    from splitrank.admin.operator import Operator, ProgressCallback
+    from splitrank.catalog.readers.files import CatalogFile
     from splitrank.cluster.launcher import LocalCluster
 
 app = typer.Typer()
@@ -40,15 +41,35 @@ SettingsOption = Annotated[
 ]
 
 
-async def _run_local_cluster(cluster: "LocalCluster", items: "list[CatalogItem] | None") -> None:
+async def _import_first_catalog(
+    operator: "Operator", catalog: "CatalogFile", report_progress: "ProgressCallback"
+) -> None:
+    if await operator.get_latest_version():
+        console.print(
+            "The cluster keeps its catalog and the changes made to it, so --catalog was not imported;"
+            " run `splitrank catalog import FILE` to replace it."
+        )
+        return
+
+    def refuse_replacement(item_count: int) -> None:
+        raise SplitRankError(
+            f"another import has stored {item_count} items; start without --catalog, "
+            "and run `splitrank catalog import FILE` to replace them"
+        )
+
+    items = catalog.items + catalog.unavailable_items
+    await operator.import_catalog(items, report_progress, check_replacement=refuse_replacement)
+
+
+async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | None") -> None:
     from splitrank.admin.operator import open_operator
 
     async with cluster:
         with show_progress() as report_progress:
             report_progress("Starting nodes", 0)
             async with cluster.watch_nodes(), open_operator(cluster.config) as operator:
-                if items is not None:
-                    await operator.import_catalog(items, report_progress)
+                if catalog is not None:
+                    await _import_first_catalog(operator, catalog, report_progress)
                 has_catalog = await operator.get_latest_version() > 0
             if has_catalog:
                 report_progress("Waiting for gateways", 1)
@@ -70,7 +91,9 @@ def start_local_cluster(
     nodes: Annotated[
         int | None, typer.Option(min=1, help="1 uses SQLite; 3 or more use etcd.  [default: 1]")
     ] = None,
-    catalog: Annotated[Path | None, typer.Option(help="A catalog file to import.")] = None,
+    catalog: Annotated[
+        Path | None, typer.Option(help="A catalog file to import, unless the cluster has a catalog.")
+    ] = None,
     directory: Annotated[Path, typer.Option(help="Holds each node's files.")] = DEFAULT_CLUSTER_DIRECTORY,
     base_port: Annotated[
         int | None, typer.Option(help=f"The first node's first port.  [default: {DEFAULT_BASE_PORT}]")
@@ -90,7 +113,7 @@ def start_local_cluster(
     from splitrank.cluster.launcher import LocalCluster
 
     options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
-    items = None if catalog is None else read_catalog(catalog, options).items
+    catalog_file = None if catalog is None else read_catalog(catalog, options)
     if has_cluster_files(directory):
         cluster = LocalCluster(directory)
         first_port = cluster.config.address.base_port
@@ -106,7 +129,7 @@ def start_local_cluster(
             base_port=DEFAULT_BASE_PORT if base_port is None else base_port,
             settings=parse_settings(settings or ()),
         )
-    asyncio.run(run_until_terminated(_run_local_cluster(cluster, items)))
+    asyncio.run(run_until_terminated(_run_local_cluster(cluster, catalog_file)))
 
 
 @app.command("node")

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.delimited import MAX_LINE_CHARACTERS
 from splitrank.catalog.readers.files import read_catalog
-from splitrank.catalog.readers.validation import validate_item
+from splitrank.catalog.validation import validate_item
 
 PLAIN = 'item_id,title,category,brand,price\n007,"Rain jacket, blue",Apparel > Jackets,Nörd,129.99\nNA,,,,\n'
 PLAIN_ITEMS = [

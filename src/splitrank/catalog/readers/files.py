@@ -1,5 +1,6 @@
 """Reading a catalog file of any supported format."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -41,11 +42,32 @@ _SIGNATURES = {
 }
 _ITEM_ID_NAMES = {normalize_name(name) for name in ("item_id", "URL handle", *flat.COLUMN_NAMES["item_id"])}
 
+# The field of CatalogItem that a reader's field supplies, where their names differ.
+_ITEM_FIELDS = {
+    "google_product_category": "category",
+    "variant_image": "image",
+    "availability": "available",
+    "inventory_quantity": "available",
+}
+_READ_FIELDS = {
+    "title",
+    "category",
+    "brand",
+    "price",
+    "image",
+    "sales_rank",
+    "vector",
+    "regions",
+    "available",
+}
+
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class CatalogFile:
     format: CatalogFormat
     items: list[CatalogItem]
+    unavailable_items: list[CatalogItem]  # Out of stock. They are in `exclusions` too.
+    field_paths: frozenset[str]  # The item fields that the file has, as `create_patch` takes them.
     exclusions: dict[str, Exclusion]  # Why each product was left out, by item_id.
     columns: dict[str, str]  # The column that supplied each field.
     ignored_columns: list[str]
@@ -70,15 +92,23 @@ def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFi
     return catalog
 
 
+def _list_field_paths(catalog_format: CatalogFormat, reader_fields: Iterable[str]) -> frozenset[str]:
+    item_fields = _ITEM_FIELDS | ({"type": "category"} if catalog_format == CatalogFormat.SHOPIFY else {})
+    return frozenset(item_fields.get(field, field) for field in reader_fields) & _READ_FIELDS
+
+
 def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
     if options.columns:
         raise CatalogError("--column applies to delimited files, not to XML")
-    listings = flat.read_listings(merchant_xml.read_rows(path))
-    items, exclusions = fold_listings(listings, options.decimal_separator)
+    present_fields: set[str] = set()
+    listings = flat.read_listings(merchant_xml.read_rows(path, present_fields))
+    items, unavailable_items, exclusions = fold_listings(listings, options.decimal_separator)
     return CatalogFile(
         format=CatalogFormat.MERCHANT_XML,
         items=items,
         exclusions=exclusions,
+        unavailable_items=unavailable_items,
+        field_paths=_list_field_paths(CatalogFormat.MERCHANT_XML, present_fields),
         columns={},
         ignored_columns=[],
     )
@@ -114,12 +144,14 @@ def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
         if "item_id" not in indexes and "sku" not in indexes:
             raise CatalogError(f"no column identifies a {catalog_format} product; pass --column item_id=NAME")
         listings = read_listings(select_columns(table, column_names, indexes, defaults))
-        items, exclusions = fold_listings(listings, options.decimal_separator)
+        items, unavailable_items, exclusions = fold_listings(listings, options.decimal_separator)
     used_indexes = set(indexes.values())
     return CatalogFile(
         format=catalog_format,
         items=items,
         exclusions=exclusions,
+        unavailable_items=unavailable_items,
+        field_paths=_list_field_paths(catalog_format, indexes),
         columns={name: table.header[index].strip() for name, index in indexes.items()},
         ignored_columns=[
             name for index, name in enumerate(table.header) if name and index not in used_indexes

@@ -6,7 +6,6 @@ from functools import lru_cache
 from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.validation import clean_text
 from splitrank.catalog.readers.values import (
     choose_category,
     choose_price,
@@ -16,6 +15,7 @@ from splitrank.catalog.readers.values import (
     parse_sales_rank,
     parse_vector,
 )
+from splitrank.catalog.validation import clean_text
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {

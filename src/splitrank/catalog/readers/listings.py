@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 
 import msgspec
+from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.prices import parse_prices
@@ -30,11 +31,12 @@ class Listing(msgspec.Struct, gc=False):
 
 def fold_listings(
     listings: Iterable[Listing], decimal_separator: str | None
-) -> tuple[list[CatalogItem], dict[str, Exclusion]]:
-    """Return the available products in file order, and the reason for leaving out each other one."""
+) -> tuple[list[CatalogItem], list[CatalogItem], dict[str, Exclusion]]:
+    """Return the available products, those that are out of stock, and why each product is not available."""
     first_listings: dict[str, Listing] = {}
     groups: dict[str, list[Listing]] = {}  # Only products with several rows, which saves a list per item.
     price_lines: dict[str, int] = {}
+    out_of_stock_price_lines: dict[str, int] = {}
     vector_size = 0
     for row_count, listing in enumerate(listings, 1):
         item = listing.item
@@ -48,23 +50,34 @@ def fold_listings(
             )
         if listing.exclusion is None:
             price_lines.setdefault(item.price, listing.line_number)
+        elif listing.exclusion is Exclusion.OUT_OF_STOCK:
+            out_of_stock_price_lines.setdefault(item.price, listing.line_number)
         first_listing = first_listings.setdefault(item.item_id, listing)
         if first_listing is not listing:
             groups.setdefault(item.item_id, [first_listing]).append(listing)
 
-    prices = parse_prices(price_lines, decimal_separator)
+    prices = parse_prices(price_lines, decimal_separator, out_of_stock_price_lines)
     items: list[CatalogItem] = []
     exclusions: dict[str, Exclusion] = {}
     for item_id, listing in first_listings.items():
         product = _fold_group(groups[item_id], prices) if item_id in groups else listing.exclusion
         if product is None:
             item, price = listing.item, prices[listing.item.price]
-            items.append(item if price == item.price else msgspec.structs.replace(item, price=price))
+            items.append(item if price == item.price else replace(item, price=price))
         elif isinstance(product, Exclusion):
             exclusions[item_id] = product
         else:
             items.append(product)
-    return items, exclusions
+    unavailable_items = []
+    for item_id, exclusion in exclusions.items():
+        if exclusion is Exclusion.OUT_OF_STOCK:
+            group = [
+                replace(listing, exclusion=None) if listing.exclusion is exclusion else listing
+                for listing in groups.get(item_id, [first_listings[item_id]])
+            ]
+            if isinstance(product := _fold_group(group, prices), CatalogItem):
+                unavailable_items.append(replace(product, available=False))
+    return items, unavailable_items, exclusions
 
 
 def _check_duplicate_rows(group: list[Listing]) -> None:

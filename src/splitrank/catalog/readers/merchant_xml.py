@@ -25,7 +25,8 @@ del _FIELDS["category"], _FIELDS["image"], _FIELDS["published"]
 class _FeedParser:
     """Collects the direct children of each item, so that `g:price` inside `g:shipping` is ignored."""
 
-    def __init__(self) -> None:
+    def __init__(self, present_fields: set[str]) -> None:
+        self._present_fields = present_fields
         self.rows: list[tuple[int, Row]] = []
         self.parser = expat.ParserCreate(namespace_separator=" ")
         self.parser.StartElementHandler = self._start_element
@@ -57,6 +58,7 @@ class _FeedParser:
             key = (_FIELDS[local_name], "base.google.com" in namespace)
             if key not in self._values:  # The first of a repeated attribute is the primary one.
                 self._key, self._values[key] = key, ""
+                self._present_fields.add(key[0])
 
     def _add_text(self, text: str) -> None:
         if self._key is not None:
@@ -80,8 +82,9 @@ def is_xml_file(path: Path) -> bool:
         return file.read(256).lstrip(b"\xef\xbb\xbf\xff\xfe\0 \t\r\n").startswith(b"<")
 
 
-def read_rows(path: Path) -> Iterator[tuple[int, Row]]:
-    feed = _FeedParser()
+def read_rows(path: Path, present_fields: set[str]) -> Iterator[tuple[int, Row]]:
+    """Add each field that some item has to `present_fields`."""
+    feed = _FeedParser(present_fields)
     with open_bytes(path) as file:
         while True:
             chunk = file.read(_CHUNK_SIZE)

@@ -20,16 +20,19 @@ _CURRENCY_ABBREVIATIONS = frozenset(
 _UNKNOWN_PRICES = frozenset({"", "-", "n/a", "na", "null", "none"})
 
 
-def parse_prices(first_lines: Mapping[str, int], decimal_separator: str | None) -> dict[str, str]:
+def parse_prices(
+    first_lines: Mapping[str, int], decimal_separator: str | None, optional_lines: Mapping[str, int] = {}
+) -> dict[str, str]:
     """Return the plain decimal number of each price text in `first_lines`, which gives its line number.
 
     `1.299` and `1,299` are read with `decimal_separator` or, without it, with the separator on which all
-    other prices of the file agree. Otherwise they are refused.
+    other prices of the file agree. Otherwise they are refused. A text of `optional_lines` is read in the
+    same way, but gives an unknown price instead of an error.
     """
-    prices, ambiguous_numbers = {}, {}
+    prices, ambiguous_numbers = dict.fromkeys(optional_lines, ""), {}
     observed_separators: set[str] = set()
     currencies: dict[bool, str] = {}  # Codes and symbols are compared separately: `$` can mean USD.
-    for text, line_number in first_lines.items():
+    for text, line_number in [*first_lines.items(), *optional_lines.items()]:
         if text.strip().casefold() in _UNKNOWN_PRICES:
             prices[text] = ""
             continue
@@ -45,16 +48,19 @@ def parse_prices(first_lines: Mapping[str, int], decimal_separator: str | None) 
             separator = decimal_separator or _infer_decimal_separator(number)
             prices[text] = _format_number(number, separator)
         except CatalogError as error:
+            if text not in first_lines:
+                continue
             raise CatalogError(f"line {line_number}: price {text[:60]!r} {error}") from None
-        if "." in number or "," in number:
+        if text in first_lines and ("." in number or "," in number):
             observed_separators.add(separator)
     for text, number in ambiguous_numbers.items():
-        if len(observed_separators) != 1:
+        if len(observed_separators) == 1:
+            prices[text] = _format_number(number, *observed_separators)
+        elif text in first_lines:
             raise CatalogError(
                 f"line {first_lines[text]}: price {text!r} is ambiguous: it has a thousands separator or"
                 " three decimals; pass --decimal-separator . or --decimal-separator ,"
             )
-        prices[text] = _format_number(number, *observed_separators)
     return prices
 
 

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.validation import clean_text
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+from splitrank.catalog.validation import clean_text
 
 COLUMN_NAMES: ColumnNames = {
     "item_id": ("Handle", "URL handle"),

@@ -9,7 +9,7 @@ import numpy as np
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers.delimited import normalize_name
-from splitrank.catalog.readers.validation import (
+from splitrank.catalog.validation import (
     check_sales_rank,
     check_vector,
     clean_category,

@@ -9,8 +9,8 @@ import msgspec
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.validation import clean_text
 from splitrank.catalog.readers.values import choose_category, choose_price, parse_flag, parse_item_id
+from splitrank.catalog.validation import clean_text
 
 _ATTRIBUTE_COUNT = 8  # A brand is looked for among this many product attributes.
 

@@ -134,5 +134,5 @@ class Operations:
             self._is_listed[inserted] = True
             upserts = repriced + self._catalog.create_items(inserted)
             removed_ids = list(map(self._catalog.inventory.get_item_id, removed.tolist()))
-            revision = await self._retry(lambda: self._operator.apply_catalog_changes(upserts, removed_ids))
-        return CatalogNotice(time.time(), revision, len(inserted), removed.tolist())
+            result = await self._retry(lambda: self._operator.apply_catalog_changes(upserts, removed_ids))
+        return CatalogNotice(time.time(), result.revision, len(inserted), removed.tolist())

@@ -1,0 +1,211 @@
+"""Normalization and limits of one item, for files and for the admin API."""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+from functools import lru_cache, partial
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import ItemPatch, apply_patch
+from splitrank.protocol.digests import normalize_text
+from splitrank.protocol.tokens import MAX_REGION_BYTES
+
+MAX_TEXT_LENGTHS = {
+    "item_id": 255,
+    "title": 500,
+    "category": 750,
+    "brand": 255,
+    "image": 2048,
+    "url": 2048,
+    "attribute name": 40,
+    "attribute value": 200,
+}
+MAX_ITEM_DISPLAY_BYTES = 3000  # Keeps a slate of the largest items within the response size limit.
+MAX_ATTRIBUTE_COUNT = 16
+MAX_SALES_RANK = 2**31 - 1
+MAX_SALE_TIME = 2**32 - 1
+MAX_VECTOR_DIMENSION = 4096
+MAX_REGION_COUNT = 256
+
+_PLAIN_PRICE = re.compile(r"[0-9]{1,12}(\.[0-9]{1,6})?")
+_CURRENCY_CODE = re.compile(r"[A-Z]{3}")
+_SCRIPT_SCHEMES = ("javascript:", "vbscript:", "data:")
+
+
+def clean_text(field: str, text: str) -> str:
+    text = normalize_text(text)
+    if len(text) > MAX_TEXT_LENGTHS[field]:
+        raise CatalogError(f"{field} must have at most {MAX_TEXT_LENGTHS[field]} characters, got {len(text)}")
+    return text
+
+
+def clean_item_id(text: str) -> str:
+    item_id = clean_text("item_id", text)
+    if not item_id:
+        raise CatalogError("item_id is empty")
+    return item_id
+
+
+def clean_url(text: str) -> str:
+    """Any other scheme is accepted, because apps open deep links and relative paths."""
+    url = clean_text("url", text)
+    if url.lower().startswith(_SCRIPT_SCHEMES):
+        raise CatalogError(f"url must not have the scheme {url.partition(':')[0]!r}")
+    return url
+
+
+def clean_price(field: str, text: str) -> str:
+    price = text.strip()
+    if price and not _PLAIN_PRICE.fullmatch(price):
+        raise CatalogError(f"{field} must be a plain decimal number such as 1299.00, got {price[:40]!r}")
+    return price
+
+
+def clean_sale_price(text: str) -> str:
+    """Shop systems write 0 for an item that is not on sale."""
+    price = clean_price("sale_price", text)
+    return price if price.strip("0.") else ""
+
+
+def clean_currency(text: str) -> str:
+    currency = text.strip().upper()
+    if currency and not _CURRENCY_CODE.fullmatch(currency):
+        raise CatalogError(f"currency must be an ISO 4217 code such as EUR, got {text[:40]!r}")
+    return currency
+
+
+def check_sale_time(field: str, unix_time: int) -> int:
+    if not 1 <= unix_time <= MAX_SALE_TIME:
+        raise CatalogError(f"{field} must lie between 1970 and 2106, got Unix time {unix_time} seconds")
+    return unix_time
+
+
+@lru_cache(maxsize=1 << 14)
+def clean_category(text: str) -> str:
+    levels = [level.strip() for level in text.split(CATEGORY_SEPARATOR.strip())]
+    return clean_text("category", CATEGORY_SEPARATOR.join(filter(None, levels)))
+
+
+def check_sales_rank(sales_rank: int | None) -> int | None:
+    if sales_rank is not None and not 1 <= sales_rank <= MAX_SALES_RANK:
+        raise CatalogError(f"sales_rank must be in [1, {MAX_SALES_RANK}], got {sales_rank}")
+    return sales_rank
+
+
+def check_vector(vector: bytes) -> bytes:
+    if len(vector) % 4 or len(vector) > 4 * MAX_VECTOR_DIMENSION:
+        raise CatalogError(
+            f"vector must hold at most {MAX_VECTOR_DIMENSION} float32 values, got {len(vector)} bytes"
+        )
+    if vector and not np.isfinite(np.frombuffer(vector, "<f4")).all():
+        raise CatalogError("vector must hold finite float32 values only")
+    return vector
+
+
+def clean_regions(regions: tuple[str, ...]) -> tuple[str, ...]:
+    codes = tuple(dict.fromkeys(region.strip().upper() for region in regions))
+    if len(codes) > MAX_REGION_COUNT:
+        raise CatalogError(f"regions must have at most {MAX_REGION_COUNT} codes, got {len(codes)}")
+    for code in codes:
+        if not (code.isprintable() and 0 < len(code.encode()) <= MAX_REGION_BYTES):
+            raise CatalogError(f"a region must have 1 to {MAX_REGION_BYTES} bytes, got {code[:40]!r}")
+    return codes
+
+
+def clean_attributes(attributes: Mapping[str, object]) -> dict[str, str]:
+    """An empty value clears the attribute."""
+    cleaned = {
+        clean_text("attribute name", name): "" if value is None else clean_text("attribute value", str(value))
+        for name, value in attributes.items()
+    }
+    if "" in cleaned or len(cleaned) < len(attributes):
+        raise CatalogError("attribute names must be distinct and not empty")
+    return cleaned
+
+
+def _clean_offers(offers: Mapping[str, Mapping[str, Any] | None]) -> dict[str, Mapping[str, Any] | None]:
+    regions = clean_regions(tuple(offers))
+    if len(regions) < len(offers):
+        raise CatalogError("offers names a region twice; region codes ignore letter case")
+    return {
+        region: values and _clean_values(values)
+        for region, values in zip(regions, offers.values(), strict=True)
+    }
+
+
+_CLEANERS: dict[str, Callable[[Any], Any]] = {
+    **{field: partial(clean_text, field) for field in ("title", "brand", "image")},
+    **{field: partial(check_sale_time, field) for field in ("sale_start", "sale_end")},
+    "category": clean_category,
+    "price": partial(clean_price, "price"),
+    "sales_rank": check_sales_rank,
+    "vector": check_vector,
+    "regions": clean_regions,
+    "url": clean_url,
+    "currency": clean_currency,
+    "sale_price": clean_sale_price,
+    "available": bool,
+    "attributes": clean_attributes,
+    "offers": _clean_offers,
+}
+
+
+def _clean_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    return {field: None if value is None else _CLEANERS[field](value) for field, value in values.items()}
+
+
+def validate_patch(item_id: str, values: Mapping[str, Any]) -> ItemPatch:
+    """Return a patch in normal form, or raise a CatalogError that names the item and the field."""
+    item_id = clean_item_id(item_id)
+    try:
+        return ItemPatch(item_id, _clean_values(values))
+    except CatalogError as error:
+        raise CatalogError(f"item {item_id[:80]!r}: {error}") from None
+
+
+def validate_item(item: CatalogItem) -> CatalogItem:
+    """Return `item` in normal form, or raise a CatalogError that names the field."""
+    values = msgspec.structs.asdict(item)
+    values["attributes"] = dict(item.attributes)
+    values["offers"] = {offer.pop("region"): offer for offer in map(msgspec.structs.asdict, item.offers)}
+    patch = validate_patch(values.pop("item_id"), values)
+    return check_item(apply_patch(CatalogItem(patch.item_id), patch))
+
+
+def check_item(item: CatalogItem) -> CatalogItem:
+    """Return `item` if it meets the limits that span several fields, which a patch alone cannot show."""
+    if cause := _find_violation(item):
+        raise CatalogError(f"item {item.item_id[:80]!r}: {cause}")
+    return item
+
+
+def _find_violation(item: CatalogItem) -> str | None:
+    text = "".join((item.item_id, item.title, item.category, item.brand, item.price, item.image, item.url))
+    text += "".join(map("".join, item.attributes))
+    if "\n" in text or len(text.encode()) > MAX_ITEM_DISPLAY_BYTES:
+        return (
+            f"its text fields must have no line feed and at most {MAX_ITEM_DISPLAY_BYTES} bytes in total, "
+            f"got {len(text.encode())}"
+        )
+    if len(item.attributes) > MAX_ATTRIBUTE_COUNT:
+        return f"attributes must have at most {MAX_ATTRIBUTE_COUNT} names, got {len(item.attributes)}"
+    if len(item.offers) > MAX_REGION_COUNT:
+        return f"offers must have at most {MAX_REGION_COUNT} regions, got {len(item.offers)}"
+    for offer in item.offers:
+        if offer.currency and not offer.price:
+            return f"the offer for {offer.region} has a currency, so it needs a price of its own"
+    sales: tuple[CatalogItem | Offer, ...] = (item, *item.offers)
+    for sale in sales:
+        if sale.sale_start and sale.sale_end and sale.sale_start >= sale.sale_end:
+            return f"sale_start must precede sale_end, got Unix times {sale.sale_start} and {sale.sale_end}"
+    return None
+
+
+def check_unique_ids(item_ids: Iterable[str]) -> None:
+    for item_id, count in Counter(item_ids).most_common(1):
+        if count > 1:
+            raise CatalogError(f"item_id {item_id!r} occurs {count} times; each must be unique")

@@ -1,0 +1,131 @@
+import json
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fixtures.catalog import create_item, open_catalog
+from splitrank.admin.catalog_changes import UpsertBody
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.patches import apply_patch, compute_patch
+from splitrank.catalog.validation import check_item, validate_item
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.tokens import TokenKeys, TokenVerifier, issue_token
+
+KNIFE = create_item(
+    0,
+    item_id="knife",
+    regions=("US", "CA"),
+    currency="USD",
+    sale_price="5.00",
+    sale_end=2_000_000_000,
+    attributes=(("badge", "New"), ("rating", "4.5")),
+    offers=(Offer("CA", price="14.00", currency="CAD"),),
+)
+
+
+def parse_upsert(item_id="knife", **fields):
+    return msgspec.json.decode(json.dumps({"item_id": item_id, **fields}), type=UpsertBody).create_patch()
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_changes"),
+    [
+        ({}, {}),
+        ({"price": " 35.00"}, {"price": "35.00"}),
+        (
+            {"regions": None, "brand": "", "sales_rank": None},
+            {"regions": (), "brand": "", "sales_rank": None},
+        ),
+        ({"sale_price": None}, {"sale_price": "", "sale_end": None}),
+        ({"sale_price": "0.00"}, {"sale_price": "", "sale_end": None}),
+        ({"sale_start": "2027-01-01T01:00:00+01:00"}, {"sale_start": 1_798_761_600}),
+        ({"attributes": {"badge": None, "size": 7}}, {"attributes": (("rating", "4.5"), ("size", "7"))}),
+        ({"attributes": None, "offers": None}, {"attributes": (), "offers": ()}),
+        ({"offers": {"ca": None}}, {"offers": ()}),
+        ({"offers": {"ca": {"available": False}}}, {"offers": (replace(KNIFE.offers[0], available=False),)}),
+    ],
+)
+def test_upsert_changes_only_its_fields(fields, expected_changes):
+    assert apply_patch(KNIFE, parse_upsert(**fields)) == replace(KNIFE, **expected_changes)
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"currency": "euro"}, "ISO 4217"),
+        ({"url": " JavaScript:alert(1)"}, "scheme"),
+        ({"url": "x" * 2049}, "2048"),
+        ({"sale_price": "-1"}, "sale_price"),
+        ({"sale_start": 1_800_000_000_000}, "seconds"),
+        ({"sale_start": 2_000_000_000}, "must precede"),
+        ({"attributes": {f"name {index}": "a" for index in range(15)}}, "at most 16"),
+        ({"attributes": {" ": "a"}}, "not empty"),
+        ({"offers": {"DE": {"currency": "EUR"}}}, "price of its own"),
+        ({"offers": {"DE": {}, "de": {}}}, "twice"),
+    ],
+)
+def test_invalid_upsert_names_the_item_and_the_cause(fields, cause):
+    with pytest.raises(CatalogError, match=f"'knife'.*{cause}"):
+        check_item(apply_patch(KNIFE, parse_upsert(**fields)))
+
+
+def test_regional_price_does_not_inherit_a_sale_in_another_currency():
+    assert KNIFE.resolve_offer("US") == Offer("US", "10.00", "USD", "5.00", None, 2_000_000_000, True)
+    assert KNIFE.resolve_offer("CA") == Offer("CA", "14.00", "CAD", available=True)
+    assert not KNIFE.resolve_offer("DE").available
+
+
+PRICES = st.sampled_from(["", "1", "2.50"])
+SALE = {"price": PRICES, "sale_price": PRICES, "sale_end": st.sampled_from([None, 5, 9])}
+OFFERS = st.builds(Offer, st.sampled_from(["DE", "A.B"]), available=st.none() | st.booleans(), **SALE)
+ITEMS = st.builds(
+    CatalogItem,
+    st.just("a"),
+    available=st.booleans(),
+    attributes=st.lists(st.tuples(st.sampled_from(["a", "b.c"]), PRICES)),
+    offers=st.lists(OFFERS, max_size=2),
+    **SALE,
+).map(validate_item)
+
+
+@given(ITEMS, ITEMS)
+def test_computed_patch_turns_one_item_into_the_other(old_item, new_item):
+    assert apply_patch(old_item, compute_patch(old_item, new_item)) == new_item
+
+
+async def test_partial_upsert_keeps_fields_across_a_stockout_and_reports_what_it_skipped(tmp_path):
+    async with open_catalog(tmp_path, [KNIFE, create_item(1)]) as catalog:
+        await catalog.writer.apply_changes([parse_upsert(available=False)], [])
+        assert "knife" not in await catalog.get_served_items(1, region="US")
+        await catalog.writer.compact()
+        upserts = [
+            parse_upsert(available=True, price="35.00"),
+            parse_upsert("item-1", price="11.00"),
+            parse_upsert("draft", price="1.00"),
+        ]
+        result = await catalog.writer.apply_changes(upserts, ["absent"])
+        assert (result.added_count, result.updated_count, result.unchanged_count) == (0, 1, 1)
+        assert result.unknown_item_ids == ["absent", "draft"]
+        display = (await catalog.get_served_items(1, region="US"))["knife"].display
+        assert (display.title, display.price) == (KNIFE.title, "35.00")
+        assert (await catalog.get_served_items(1, region="DE")).keys() == {"item-1"}
+
+
+async def test_catalog_of_identifiers_accepts_an_item_without_a_description(tmp_path):
+    async with open_catalog(tmp_path, [CatalogItem("a")]) as catalog:
+        assert (await catalog.writer.apply_changes([parse_upsert("b")], [])).added_count == 1
+
+
+async def test_identifier_is_normalized_alike_in_upserts_removals_and_tokens(tmp_path):
+    spelling = " AB\N{NO-BREAK SPACE} 12\n"
+    async with open_catalog(tmp_path, [KNIFE]) as catalog:
+        await catalog.writer.apply_changes([parse_upsert(spelling, title="Recalled")], [])
+        assert "AB 12" in await catalog.get_served_items(1)
+        assert (await catalog.writer.apply_changes([], [spelling])).removed_count == 1
+        assert not await catalog.get_served_items(1)
+    keys = TokenKeys(1, {1: bytes(32)})
+    tokens = [parse_token(issue_token(keys, "a", recent_orders=[item_id])) for item_id in (spelling, "AB 12")]
+    assert len({TokenVerifier(keys).verify_token(token, 0) for token in tokens}) == 1
