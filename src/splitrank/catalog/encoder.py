@@ -19,19 +19,20 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.protocol.items import (
     ITEM_DTYPE,
-    PRICE_BUCKETS_PER_DOUBLING,
+    POPULARITY_PER_DOUBLING,
+    UNRANKED_POPULARITY,
     VECTOR_DIMENSION,
     ItemArray,
+    compute_bucket,
+    compute_department,
+    compute_identifier_code,
+    compute_price_bucket,
     pack_vectors,
 )
 
-POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
-UNRANKED_POPULARITY = 128
-
-_PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
 _SAMPLE_SIZE = 50_000
 _BATCH_SIZE = 20_000
 _MAX_VOCABULARY_SIZE = 20_000
@@ -61,10 +62,11 @@ class ItemEncoder:
         records = np.zeros(len(items), ITEM_DTYPE)
         for start in range(0, len(items), _BATCH_SIZE):
             batch, batch_records = items[start : start + _BATCH_SIZE], records[start : start + _BATCH_SIZE]
+            batch_records["identifier_code"] = [compute_identifier_code(item.item_id) for item in batch]
             batch_records["category"] = [compute_bucket(item.category) for item in batch]
-            batch_records["department"] = [_compute_department(item.category) for item in batch]
+            batch_records["department"] = [compute_department(item.category) for item in batch]
             batch_records["brand"] = [compute_bucket(item.brand) for item in batch]
-            batch_records["price_bucket"] = [_compute_price_bucket(item.price) for item in batch]
+            batch_records["price_bucket"] = [compute_price_bucket(item.price) for item in batch]
             batch_records["popularity"] = [_compute_popularity(item.sales_rank) for item in batch]
             batch_records["typical_price_bucket"] = [
                 self.typical_price_buckets.get(category, 0) for category in batch_records["category"].tolist()
@@ -137,10 +139,7 @@ def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray
 
 
 def compute_numbering_key(item: CatalogItem) -> str:
-    """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers.
-
-    Neighbours in a shop's own numbering are often browsed together, and the re-ranker uses that.
-    """
+    """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers."""
     return _DIGITS_PATTERN.sub(lambda match: match[0].zfill(20), item.item_id)
 
 
@@ -167,30 +166,11 @@ def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
     return encoder
 
 
-@lru_cache(maxsize=1 << 16)
-def compute_bucket(name: str) -> int:
-    """Return the 16-bit bucket of a category or brand; 0 if `name` is empty."""
-    return 1 + zlib.crc32(name.casefold().encode()) % 0xFFFF if name else 0
-
-
-@lru_cache(maxsize=1 << 16)
-def _compute_department(category: str) -> int:
-    parent = category.rpartition(CATEGORY_SEPARATOR)[0]
-    return 1 + compute_bucket(parent) % 0xFF if parent else 0
-
-
-def _compute_price_bucket(price: str) -> int:
-    if not price:
-        return 0
-    doublings = math.log2(min(max(float(price), 1e-3), 1e9))
-    return min(max(_PRICE_BUCKET_OF_ONE + round(doublings * PRICE_BUCKETS_PER_DOUBLING), 1), 255)
-
-
 def _fit_typical_price_buckets(sample: Sequence[CatalogItem]) -> dict[int, int]:
     price_buckets = defaultdict(list)
     for item in sample:
         if item.category and item.price:
-            price_buckets[compute_bucket(item.category)].append(_compute_price_bucket(item.price))
+            price_buckets[compute_bucket(item.category)].append(compute_price_bucket(item.price))
     return {category: median_low(buckets) for category, buckets in price_buckets.items()}
 
 

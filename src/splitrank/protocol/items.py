@@ -1,13 +1,23 @@
-"""The fixed-size feature record that a slate carries for each item."""
+"""The fixed-size feature record of an item, and how its fields follow from the catalog."""
+
+import math
+import re
+import zlib
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 VECTOR_DIMENSION = 24
+CATEGORY_SEPARATOR = " > "
+NO_ITEM_NUMBER = 2**32 - 1  # Of an item that the device does not hold. No catalog assigns this many numbers.
+POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
+UNRANKED_POPULARITY = 128
 
 # A value of 0 in `category`, `department`, `brand` or a price bucket means unknown, and matches nothing.
 # `vector` has a meaning only within one feature space; the other fields are stable across spaces.
-ITEM_DTYPE = np.dtype(
+# A `vector` of zero bytes, which no unit vector is quantized to, means that the item has none.
+FORMAT_1_ITEM_DTYPE = np.dtype(
     [
         ("item_number", "<u4"),  # Assigned once by the catalog and never reused for another item.
         ("category", "<u2"),  # Hash bucket of the full category path.
@@ -19,6 +29,7 @@ ITEM_DTYPE = np.dtype(
         ("vector", "u1", (VECTOR_DIMENSION // 2,)),  # Two 4-bit coordinates a byte, low nibble first.
     ]
 )
+ITEM_DTYPE = np.dtype([*FORMAT_1_ITEM_DTYPE.descr, ("identifier_code", "<u4")])
 PRICE_BUCKETS_PER_DOUBLING = 8
 
 ItemArray = NDArray[np.void]
@@ -26,6 +37,48 @@ ItemArray = NDArray[np.void]
 _LEVEL_OFFSET = 7.5
 _LEVELS_BY_BYTE = np.array([(byte & 15, byte >> 4) for byte in range(256)], np.float32) - _LEVEL_OFFSET
 _LEVELS_PER_STANDARD_DEVIATION = 3.0  # Near the minimum-error uniform 4-bit quantizer of a Gaussian.
+_PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
+_DIGITS_PATTERN = re.compile(r"([0-9]+)")
+
+
+@lru_cache(maxsize=1 << 16)
+def compute_bucket(name: str) -> int:
+    """Return the 16-bit bucket of a category or brand; 0 if `name` is empty."""
+    return 1 + zlib.crc32(name.casefold().encode()) % 0xFFFF if name else 0
+
+
+@lru_cache(maxsize=1 << 16)
+def compute_department(category: str) -> int:
+    parent = category.rpartition(CATEGORY_SEPARATOR)[0]
+    return 1 + compute_bucket(parent) % 0xFF if parent else 0
+
+
+def compute_price_bucket(price: str) -> int:
+    if not price:
+        return 0
+    doublings = math.log2(min(max(float(price), 1e-3), 1e9))
+    return min(max(_PRICE_BUCKET_OF_ONE + round(doublings * PRICE_BUCKETS_PER_DOUBLING), 1), 255)
+
+
+def compute_identifier_code(item_id: str) -> int:
+    """Return a hash that is close for identifiers that differ only from their last number on.
+
+    Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery.
+    """
+    *parts, suffix = _DIGITS_PATTERN.split(item_id)
+    if not parts:
+        return zlib.crc32(suffix.encode())
+    return (zlib.crc32("".join(parts[:-1]).encode()) + int(parts[-1][-9:])) % 2**32
+
+
+def create_external_item(item_id: str, category: str = "", brand: str = "", price: str = "") -> np.void:
+    """Return the record of an item that the device does not hold, from the fields that the app knows."""
+    item: np.void = np.zeros(1, ITEM_DTYPE)[0]
+    item["item_number"], item["identifier_code"] = NO_ITEM_NUMBER, compute_identifier_code(item_id)
+    item["category"], item["department"] = compute_bucket(category), compute_department(category)
+    item["brand"], item["price_bucket"] = compute_bucket(brand), compute_price_bucket(price)
+    item["popularity"] = UNRANKED_POPULARITY
+    return item
 
 
 def pack_vectors(unit_vectors: NDArray[np.floating]) -> NDArray[np.uint8]:
@@ -36,7 +89,8 @@ def pack_vectors(unit_vectors: NDArray[np.floating]) -> NDArray[np.uint8]:
 
 
 def unpack_vectors(packed_vectors: NDArray[np.uint8]) -> NDArray[np.float32]:
-    """Return the unit vectors of the `vector` field."""
+    """Return the unit vectors of the `vector` field, with zeros for an item that has none."""
     levels = _LEVELS_BY_BYTE.take(packed_vectors, axis=0).reshape(-1, VECTOR_DIMENSION)
-    levels /= np.sqrt(np.einsum("ij,ij->i", levels, levels))[:, None]
+    has_vector = packed_vectors.reshape(-1, VECTOR_DIMENSION // 2).any(axis=1)
+    levels *= (has_vector / np.sqrt(np.einsum("ij,ij->i", levels, levels)))[:, None]
     return levels

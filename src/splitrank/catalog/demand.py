@@ -1,0 +1,55 @@
+"""Expected demand from an order history, and the order of a library. See journal/library-retrieval.md."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.arrays import IndexArray, count_earlier_occurrences
+from splitrank.protocol.items import POPULARITY_PER_DOUBLING, UNRANKED_POPULARITY, ItemArray
+
+BEST_SELLER_COUNT = 2048
+CATEGORY_ITEM_COUNT = 12
+_CATEGORY_ROUND_SIZE = 4  # One item to dwell on, and the three tiles that are then reserved for its category.
+_IDENTIFIER_RUN_LENGTHS = (256, 32)
+_GROUP_PSEUDO_COUNT = 2.0
+_BUYER_COUNT_CAP_QUANTILE = 0.85  # Of sold items. One best seller must not lift its whole group.
+_HASH_MULTIPLIER = np.uint32(2654435761)
+
+
+def estimate_demand(records: ItemArray, buyer_counts: NDArray[np.number]) -> NDArray[np.float64]:
+    """Return each item's buyer count, plus less than 1 that grows with the sales of similar items.
+
+    Most items have no sale, so the fraction decides their order. Similar items have the same category,
+    the same brand or a nearby identifier; each of these groups contributes one shrunken factor.
+    """
+    if not buyer_counts.any():
+        return np.zeros(len(records))
+    counts = np.minimum(buyer_counts, np.quantile(buyer_counts[buyer_counts > 0], _BUYER_COUNT_CAP_QUANTILE))
+    identifier_ranks = np.unique(records["identifier_code"], return_inverse=True)[1]
+    identifier_runs = [identifier_ranks // length for length in _IDENTIFIER_RUN_LENGTHS]
+    rates = np.full(len(records), counts.mean())
+    for groups in (records["category"], records["brand"], *identifier_runs):
+        observed, expected = (np.bincount(groups, each)[groups] - each for each in (counts, rates))
+        rates *= (observed + _GROUP_PSEUDO_COUNT) / (expected + _GROUP_PSEUDO_COUNT)
+    return np.asarray(buyer_counts + rates / (1 + rates), np.float64)
+
+
+def compute_popularities(demand: NDArray[np.floating]) -> NDArray[np.uint8]:
+    """Return the `popularity` field for the ranks of `demand`. Tied items share their lowest rank."""
+    if not demand.any():
+        return np.full(len(demand), UNRANKED_POPULARITY, np.uint8)
+    ranks = np.searchsorted(np.sort(-demand), -demand, side="right")
+    return np.asarray(255 - np.rint(np.log2(ranks) * POPULARITY_PER_DOUBLING), np.uint8)
+
+
+def order_library(records: ItemArray, slot_count: int) -> IndexArray:
+    """Return the indexes of up to `slot_count` of `records`, in the order in which a device receives them.
+
+    The best sellers come first. Rounds over all categories then bring each to CATEGORY_ITEM_COUNT items.
+    The rest follow by popularity. A hash of `item_number` breaks ties, so that no part of the catalog
+    is favoured and a plan changes little when items are added.
+    """
+    order = np.lexsort((records["item_number"] * _HASH_MULTIPLIER, ~records["popularity"]))
+    category_ranks = count_earlier_occurrences(records["category"][order])
+    rounds = 1 + np.minimum(category_ranks, CATEGORY_ITEM_COUNT) // _CATEGORY_ROUND_SIZE
+    rounds[:BEST_SELLER_COUNT] = 0
+    return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")[:slot_count]])

@@ -1,0 +1,95 @@
+import itertools
+import math
+import zlib
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from splitrank.catalog.demand import BEST_SELLER_COUNT, compute_popularities, estimate_demand, order_library
+from splitrank.catalog.encoder import encode_catalog
+from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.related_items import MAX_BASKET_SIZE, find_related_items
+from splitrank.protocol.items import (
+    ITEM_DTYPE,
+    UNRANKED_POPULARITY,
+    compute_identifier_code,
+    create_external_item,
+    unpack_vectors,
+)
+
+
+def create_records(count):
+    records = np.zeros(count, ITEM_DTYPE)
+    records["item_number"] = np.arange(count)
+    return records
+
+
+@pytest.mark.parametrize("field", ["category", "brand", "identifier_code"])
+def test_unsold_items_are_ordered_by_the_sales_of_their_group(field):
+    records = create_records(512)
+    records[field] = np.arange(512) if field == "identifier_code" else 1 + np.arange(512) // 256
+    buyer_counts = np.zeros(512, int)
+    buyer_counts[256::8] = buyer_counts[0] = 1
+    demand = estimate_demand(records, buyer_counts)
+    assert demand[1:256].max() < demand[256:].min()
+    assert demand[buyer_counts == 0].max() < demand[buyer_counts == 1].min()
+
+
+@pytest.mark.parametrize("item_count", [0, 5])
+def test_items_are_unranked_without_orders(item_count):
+    demand = estimate_demand(create_records(item_count), np.zeros(item_count))
+    assert compute_popularities(demand).tolist() == [UNRANKED_POPULARITY] * item_count
+
+
+def test_popularity_falls_by_8_when_the_rank_doubles():
+    assert compute_popularities(np.array([1.0, 9.0, 1.0, 5.0])).tolist() == [239, 255, 239, 247]
+
+
+def test_library_has_best_sellers_then_every_category_then_the_rest_by_popularity():
+    records = create_records(30_000)
+    records["category"] = np.arange(30_000) // 100
+    records["popularity"] = compute_popularities(np.arange(30_000.0))
+    library = records[order_library(records, 10_000)]
+    assert len(set(library["item_number"].tolist())) == 10_000
+    assert library["popularity"][:BEST_SELLER_COUNT].min() >= library["popularity"][BEST_SELLER_COUNT:].max()
+    for item_count in (4, 12):
+        categories = library["category"][: BEST_SELLER_COUNT + 300 * item_count]
+        assert np.bincount(categories, minlength=300).min() >= item_count
+    assert (np.diff(library["popularity"][6000:].astype(int)) <= 0).all()
+
+
+@given(st.lists(st.tuples(st.integers(0, 6), st.integers(0, 14)), max_size=80))
+def test_related_items_match_a_direct_computation(purchases):
+    buyers = [{buyer for buyer, item in purchases if item == index} for index in range(15)]
+    related_items = find_related_items(*np.array(purchases, int).reshape(-1, 2).T, 15)
+    for item, row in enumerate(related_items.tolist()):
+        expected = sorted(
+            (-len(buyers[item] & buyers[other]) / math.sqrt(len(buyers[other]) + 5), other)
+            for other in range(15)
+            if other != item and buyers[item] & buyers[other]
+        )
+        assert row == [*(other for _, other in expected), *itertools.repeat(-1, 8)][:8]
+
+
+def test_a_buyer_of_everything_relates_only_items_bought_at_about_the_same_time():
+    items = np.arange(120_000)
+    related_items = find_related_items(np.zeros_like(items), items, len(items))
+    assert (related_items // MAX_BASKET_SIZE == items[:, None] // MAX_BASKET_SIZE).all()
+
+
+@pytest.mark.parametrize(
+    ("item_id", "prefix", "number"),
+    [("17", "", 17), ("A2-010-red", "A2-", 10), ("jäcke", "jäcke", 0), ("12000000005", "", 5)],
+)
+def test_identifier_code_adds_the_last_number_to_a_hash_of_the_text_before_it(item_id, prefix, number):
+    assert compute_identifier_code(item_id) == zlib.crc32(prefix.encode()) + number
+
+
+def test_external_item_has_the_attributes_that_the_catalog_gives_it_and_no_vector():
+    fields = {"item_id": "J-7", "category": "Apparel > Jackets", "brand": "Acme", "price": "59.00"}
+    item, expected = create_external_item(**fields), encode_catalog([CatalogItem(**fields)])[0]
+    for name in ("category", "department", "brand", "price_bucket", "identifier_code"):
+        assert item[name] == expected[name] != 0
+    assert not unpack_vectors(item["vector"]).any()
