@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-typescript lint bench bench-setup etcd
+.PHONY: install demo test test-store test-typescript lint bench bench-setup etcd
 
 install: .venv/installed
 
@@ -28,6 +28,13 @@ bench-setup: .venv/installed .venv-peers/installed etcd
 
 etcd:
 	@scripts/install-program etcd etcd=3.4 etcd-server
+
+# The store's tests again on the maintained etcd 3.5, and the upgrade to it from the etcd on PATH.
+test-store: .venv/installed-dev etcd
+	@TOOLS_DIRECTORY=$(CURDIR)/.tools/etcd-3.5 DEBIAN_SUITES="trixie forky" \
+		scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*'
+	OLDER_ETCD=$$(command -v etcd) PATH="$(CURDIR)/.tools/etcd-3.5/bin:$$PATH" .venv/bin/pytest \
+		--numprocesses 4 --dist worksteal tests/store tests/cluster/etcd $(ARGS)
 
 .venv/bin/pip:
 	$(PYTHON) -m venv .venv
