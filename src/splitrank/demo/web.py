@@ -39,7 +39,8 @@ async def run_web_demo(
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="splitrank-demo-")))
             cluster = LocalCluster.create(directory, node_count=node_count, settings=_SETTINGS)
             await stack.enter_async_context(cluster)
-            operator = await stack.enter_async_context(open_operator(cluster.config))
+            async with cluster.watch_nodes():
+                operator = await stack.enter_async_context(open_operator(cluster.config))
             recent_orders = [*skipped.item_ids[:3], *dwelled.item_ids[:1]]
             url = await stack.enter_async_context(
                 serve_storefront(operator, cluster.gateways, port, recent_orders)

@@ -188,7 +188,8 @@ async def open_simulation(
                     phases.open_parts(plan, range(process_count), cores.simulator_cores)
                 )
                 report_progress("Importing the catalog", 0.0)
-                await operations.call(Operations.import_catalog, options.shop_items)
+                async with faults.cluster.watch_nodes():
+                    await operations.call(Operations.import_catalog, options.shop_items)
                 await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
                 await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
         except TimeoutError:
