@@ -1,7 +1,7 @@
 """Group placement, an external etcd, access control and silent members."""
 
-import asyncio
 import contextlib
+import json
 from collections import Counter
 
 import pytest
@@ -19,6 +19,7 @@ from splitrank.membership.placement import get_client_url, get_group_nodes, get_
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.sqlite import SqliteStore
 
 
 def create_config(directory, node_count, **store_settings):
@@ -38,6 +39,35 @@ async def test_missing_etcd_names_the_remedy(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", "")
     with pytest.raises(SplitRankError, match="apt install etcd-server"):
         await run_etcd_members(create_config(tmp_path, 3))
+
+
+@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.40.0", "unknown flag"])
+def test_etcd_with_an_unverified_log_format_is_refused(tmp_path, monkeypatch, output):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho {output}")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(SplitRankError, match=r"log format is unverified; install etcd 3\.4 or 3\.5"):
+        create_config(tmp_path / "cluster", 3)
+
+
+async def test_sqlite_files_are_private_whether_new_or_existing(tmp_path):
+    for _ in range(2):
+        async with SqliteStore(tmp_path / "store.sqlite3") as store:
+            await store.commit(expected={}, puts={"key": b"device identifier"})
+            paths = [path for path in tmp_path.iterdir() if path.stat().st_size]
+            assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 3
+        (tmp_path / "store.sqlite3").chmod(0o644)
+
+
+@pytest.mark.slow
+async def test_failed_handshakes_leave_only_json_in_the_log(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", node_count=3)
+    other_files = SecretFiles(create_config(tmp_path / "other", 1).secrets_directory)
+    cluster.secret_files.ca_certificate.write_bytes(other_files.ca_certificate.read_bytes())
+    async with cluster:
+        await wait_until(lambda: "no etcd member answered" in cluster.nodes[0].log_path.read_text())
+    lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]
+    assert all(json.loads(line)["node"] for line in lines)
 
 
 async def test_log_groups_are_separate_from_the_control_group(tmp_path):
@@ -95,17 +125,3 @@ async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_pa
         await cluster.kill(1, 2)
         with pytest.raises(StoreUnavailableError, match="splitrank store status"):
             await store.get_value("head")
-
-
-async def test_group_at_its_quota_refuses_writes_and_still_admits_a_member(tmp_path):
-    async with EtcdCluster(tmp_path, settings={"store": {"quota_bytes": 4 << 20}}) as cluster:
-        store = cluster.stores.control
-        with pytest.raises(StoreUnavailableError, match="space exceeded"):
-            for index in range(1000):
-                await store.commit(expected={}, puts={f"{index:03}": bytes(1 << 18)})
-                await asyncio.sleep(0.02)
-        assert await store.get_usage_fraction() > 0.7
-        await cluster.kill(2)
-        cluster.start(2)
-        await cluster.wait_until_healthy()
-        assert await store.get_value("000") == bytes(1 << 18)

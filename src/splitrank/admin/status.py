@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import msgspec
 
 from splitrank.admin.reports import NodeReport, read_reports
+from splitrank.admin.store_format import check_store_format
 from splitrank.aggregation.status import ShardStatus, get_shard_statuses
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.writer import CatalogWriter
@@ -15,6 +16,7 @@ from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls
 from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
+from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_manifests
 
@@ -55,7 +57,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     buffer_size: int
     pending_upload_count: int
     shards: list[ShardStatus]
-    store_usage_fractions: list[float | None]  # One for each group; None if it is unavailable.
+    store_usage_fractions: list[float | None]  # Each group's file size over the quota; None if unavailable.
     recent_versions: list[VersionSummary]
     quality: QualitySignal | None
     warnings: tuple[str, ...] = ()
@@ -102,6 +104,8 @@ def _list_warnings(status: ClusterStatus) -> Iterator[str]:
         yield f"Down, or cut off from the store: {', '.join(down_nodes)}."
     if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
         yield f"Shards {unavailable_shards} are unavailable, so their devices' uploads wait."
+    if any(fraction and fraction >= UPLOAD_QUOTA_SHARE for fraction in status.store_usage_fractions):
+        yield "The store is nearly full and may refuse uploads and imports: raise store.quota_bytes."
     if not status.controls.is_training_enabled:
         yield "Training is paused: `splitrank training on` resumes it."
     if not status.controls.is_reranking_enabled:
@@ -110,7 +114,7 @@ def _list_warnings(status: ClusterStatus) -> Iterator[str]:
 
 async def _get_usage_fraction(store: Store) -> float | None:
     try:
-        return await store.get_usage_fraction()
+        return await store.get_file_size_fraction()
     except StoreUnavailableError:
         return None
 
@@ -132,6 +136,7 @@ class StatusReader:
 
     async def read_status(self) -> ClusterStatus:
         config, store = self._config, self._stores.control
+        await check_store_format(config, self._stores)
         membership = await self._read_membership()
         reports = await read_reports(store)
         manifests = await read_recent_manifests(store, QUALITY_WINDOW)

@@ -28,6 +28,7 @@ from splitrank.store.interface import (
     StoreUnavailableError,
     get_prefix_range,
 )
+from splitrank.store.quota import wait_for_space
 
 MARKER_PREFIX = "catalog/blobs/"
 PENDING = b"pending"
@@ -98,10 +99,13 @@ class BlobStore:
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, os.urandom(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
+        await _retry_call(partial(wait_for_space, self._store, len(content)))
         # A failed comparison here means that an attempt with an unknown outcome has created the marker.
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         offsets = range(0, len(content), _CHUNK_BYTES)
         for index in range(0, len(offsets), _CHUNKS_PER_COMMIT):
+            if index:  # Other writers may have taken the space meanwhile.
+                await _retry_call(partial(wait_for_space, self._store, len(content) - offsets[index]))
             chunks = {
                 _get_chunk_key(reference, offset): content[offset : offset + _CHUNK_BYTES]
                 for offset in offsets[index : index + _CHUNKS_PER_COMMIT]

@@ -87,7 +87,10 @@ def decode_head(encoded: bytes) -> CatalogHead:
             f"the stored catalog has format {encoded[0]}, but this release reads format {FORMAT_VERSION}; "
             "run the same SplitRank release on every node"
         )
-    return msgspec.msgpack.decode(encoded[1:], type=CatalogHead)
+    try:
+        return msgspec.msgpack.decode(encoded[1:], type=CatalogHead)
+    except msgspec.DecodeError as error:
+        raise CatalogError(f"the stored catalog does not match format {encoded[0]}: {error}") from error
 
 
 async def read_head(store: Store) -> CatalogHead | None:

@@ -12,12 +12,14 @@ from splitrank.admin.api import run_admin_listener
 from splitrank.admin.operator import Operator
 from splitrank.admin.reports import ReportBuilder, write_report
 from splitrank.admin.status import read_recent_manifests
+from splitrank.admin.store_format import check_store_format
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
 from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
-from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.runtime.files import write_atomically
+from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.publisher import run_publisher
@@ -75,9 +77,18 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     async def maintain_stores() -> None:
         for group_index, store in enumerate(stores.groups):
             with contextlib.suppress(StoreUnavailableError):
-                if config.store.backend == "sqlite" or config.store.external_endpoints:
-                    await store.reclaim_space()  # The node supervisor does this for its own etcd members.
-                STORE_USAGE.labels(group_index).set(await store.get_usage_fraction())
+                if config.store.backend == "sqlite":
+                    await store.reclaim_space()
+                STORE_USAGE.labels(group_index).set(await store.get_file_size_fraction())
+
+    async def report_format_error() -> None:
+        try:
+            await check_store_format(config, stores)
+        except StoreFormatError as error:
+            logger.error("%s", error)
+            write_atomically(config.format_error_path, str(error).encode())
+        else:
+            config.format_error_path.unlink(missing_ok=True)
 
     async def watch_quality() -> None:
         nonlocal assessed_version
@@ -88,6 +99,13 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         QUALITY_ROLLBACK_VERSION.set(alert.rollback_version if alert else 0)
         if alert:
             logger.error("quality has fallen; run `splitrank rollback %d`", alert.rollback_version)
+
+    async def run_service(service: Awaitable[None]) -> None:
+        try:
+            await service
+        except Exception:
+            await report_format_error()
+            raise
 
     async with asyncio.TaskGroup() as group:
         for service in (
@@ -100,6 +118,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             run_admin_listener(Operator(config, stores), registry),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
+            _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
             _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
         ):
-            group.create_task(service)
+            group.create_task(run_service(service))

@@ -28,6 +28,7 @@ from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import StoreFormatError
 
 _STOP_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.1
@@ -59,6 +60,7 @@ class LocalNode:
         return []
 
     async def start(self) -> None:
+        self.config.format_error_path.unlink(missing_ok=True)
         with self.log_path.open("ab") as log_file:
             self.process = await start_child(
                 Role.SUPERVISOR,
@@ -194,7 +196,10 @@ class LocalCluster:
         deadline = asyncio.get_running_loop().time() + timeout
         for node in self.nodes:
             while node.process is not None and not await is_gateway_ready(node.config):
-                node.check_running()
+                for other_node in self.nodes:  # A new store waits for all its members.
+                    other_node.check_running()
+                with contextlib.suppress(FileNotFoundError):
+                    raise StoreFormatError(node.config.format_error_path.read_text())
                 if asyncio.get_running_loop().time() > deadline:
                     raise SplitRankError(
                         f"{node.config.name} not ready after {timeout} s; see {node.log_path}"

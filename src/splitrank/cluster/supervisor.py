@@ -75,6 +75,7 @@ async def run_node(config: NodeConfig, config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise SplitRankError(f"a running node uses {config.data_directory}; stop it first") from None
+        config.format_error_path.unlink(missing_ok=True)
         check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
         tasks = [asyncio.create_task(_supervise_children(config, config_path))]

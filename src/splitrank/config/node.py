@@ -93,6 +93,11 @@ class NodeConfig(Section, frozen=True):
         return next(node for node in self.nodes if node.name == self.name)
 
     @property
+    def format_error_path(self) -> Path:
+        """Exists while the store cannot be decoded, and holds the message for readiness probes."""
+        return self.data_directory / "store-format-error"
+
+    @property
     def gateway_scheme(self) -> str:
         return "https" if self.gateway.tls_enabled else "http"
 

@@ -1,5 +1,6 @@
 """The answer to a sync: a model and a slate of one feature space, catalog changes and upload outcomes."""
 
+import contextlib
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -41,11 +42,14 @@ class SyncService:
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
         self._get_outcome = get_outcome
+        self._format_error_path = config.format_error_path
         self._time_scale = config.time_scale
         self._sync_interval_ms = int(config.gateway.sync_interval_seconds * 1000)
 
     def get_release(self) -> Release:
         if self.release is None:
+            with contextlib.suppress(OSError):
+                raise RefusalError(RefusalCode.RETRY_ELSEWHERE, self._format_error_path.read_text())
             raise RefusalError(
                 RefusalCode.RETRY_ELSEWHERE,
                 "this gateway is not ready: it is catching up with the store, or no catalog was imported",

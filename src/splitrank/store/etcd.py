@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from aetcd import rpc
@@ -19,12 +19,14 @@ from splitrank.store.etcd_client import (
     RpcError,
 )
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+from splitrank.store.quota import BULK_QUOTA_SHARE, RESERVED_QUOTA_SHARE
 from splitrank.store.records import SNAPSHOT_PAGE_SIZE, decode_record, encode_record, validate_commit
 
 # Set from a group's recovery until it has enough voters again. Every commit requires its absence.
 WRITE_BARRIER_KEY = b"splitrank-internal/write-barrier"
 _COMPACTION_HOLD_PREFIX = b"splitrank-internal/compaction-hold/"
-_COMPACTION_HOLD_SECONDS = 3600
+_COMPACTION_HOLD_SECONDS = 120  # Renewed with each page of the snapshot.
+_COMPACTION_MARKER_KEY = b"splitrank-internal/compaction"
 _KEY_PREFIX = b"splitrank/"
 _WATCH_SECONDS = 2.0  # A watch on a silent member reports nothing, so it is renewed at this interval.
 _MAX_CACHED_ENTRIES = 256
@@ -65,14 +67,23 @@ def _compare_revision(key: bytes, mod_revision: int) -> Any:
     return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=mod_revision)
 
 
+@contextlib.contextmanager
+def _ignore_rpc_error(details: str) -> Iterator[None]:
+    try:
+        yield
+    except RpcError as error:
+        if details not in error.details():
+            raise
+
+
 class EtcdStore(Store):
     """Commits compare revisions, not values: every member evaluates a transaction on its own copy, so a
     comparison with a corrupt value would make that member diverge. See journal/store-etcd-client.md.
     """
 
     def __init__(self, client: EtcdClient, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
-        self._client = client
-        self._quota_bytes = quota_bytes
+        self.client = client
+        self.quota_bytes = quota_bytes
         self._raft_term = 0
         self._compared_entries: dict[str, _Entry] = {}  # Saves the read before a chain of commits.
 
@@ -82,7 +93,7 @@ class EtcdStore(Store):
             self._raft_term = response.header.raft_term
             return response.header.revision, [_decode_item(member, item) for item in response.kvs]
 
-        member, (revision, entries) = await self._client.call_any_member(read_from)
+        member, (revision, entries) = await self.client.call_any_member(read_from)
         return member, revision, entries
 
     async def get_value(self, key: str) -> bytes | None:
@@ -111,7 +122,7 @@ class EtcdStore(Store):
             }
             return entries, bool(barrier_items)
 
-        member, (entries, has_barrier) = await self._client.call_any_member(read_from)
+        member, (entries, has_barrier) = await self.client.call_any_member(read_from)
         return member, entries, has_barrier
 
     async def commit(
@@ -129,7 +140,7 @@ class EtcdStore(Store):
             {"request_put": {"key": _encode_key(key), "value": encode_record(key, value)}}
             for key, value in puts.items()
         ]
-        member = self._client.get_responsive_member() if writes else None
+        member = self.client.get_responsive_member() if writes else None
         entries = {key: self._compared_entries.pop(key, _ABSENT) for key in expected}
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
         while True:
@@ -146,7 +157,7 @@ class EtcdStore(Store):
                 _compare_revision(_encode_key(key), entry.mod_revision) for key, entry in entries.items()
             ]
             request = rpc.TxnRequest(compare=comparisons, success=writes)
-            response = await self._client.call_once(member, request, self._raft_term)
+            response = await self.client.call_once(member, request, self._raft_term)
             self._raft_term = response.header.raft_term
             if response.succeeded:
                 break
@@ -179,7 +190,11 @@ class EtcdStore(Store):
             )
             return int(lease.ID)
 
-        _, lease_id = await self._client.call_any_member(hold_compaction)
+        async def renew_hold(member: MemberConnection) -> None:
+            async for _ in member.lease.LeaseKeepAlive(iter([rpc.LeaseKeepAliveRequest(ID=lease_id)])):
+                pass
+
+        _, lease_id = await self.client.call_any_member(hold_compaction)
         request = rpc.RangeRequest(
             key=_KEY_PREFIX, range_end=_increment_key(_KEY_PREFIX), limit=SNAPSHOT_PAGE_SIZE
         )
@@ -193,38 +208,48 @@ class EtcdStore(Store):
                     request.revision or revision,
                 )
                 yield entries
+                await self.client.call_any_member(renew_hold)
         finally:
             revocation = rpc.LeaseRevokeRequest(ID=lease_id)
             with contextlib.suppress(StoreUnavailableError):  # The lease expires by itself.
-                await self._client.call_any_member(lambda member: member.lease.LeaseRevoke(revocation))
+                await self.client.call_any_member(lambda member: member.lease.LeaseRevoke(revocation))
 
     async def get_usage_fraction(self) -> float:
-        # A status alone would also come from an isolated member, and a transaction fails at the quota.
-        member, _, _ = await self._read_range(rpc.RangeRequest(key=_KEY_PREFIX))
-        try:
-            status = await member.get_status()
-        except RpcError as error:
-            raise StoreUnavailableError(f"{member.url} gave no status: {error.details()}") from error
-        return int(status.dbSizeInUse) / self._quota_bytes
+        async def get_status(member: MemberConnection) -> Any:
+            await member.kv.Range(rpc.RangeRequest(key=_KEY_PREFIX), metadata=REQUIRE_LEADER)
+            return await member.get_status()
+
+        _, status = await self.client.call_any_member(get_status)
+        used_share, file_share = status.dbSizeInUse / self.quota_bytes, status.dbSize / self.quota_bytes
+        # A file that has outgrown the quota stops bulk writers too, until it has been defragmented.
+        return float(max(used_share, file_share * BULK_QUOTA_SHARE) if file_share > 1 else used_share)
+
+    async def get_file_size_fraction(self) -> float:
+        await self.get_usage_fraction()  # Requires a quorum; an isolated member would give a status too.
+        statuses = await self.client.fetch_statuses()
+        return int(max(status.dbSize for status in statuses.values())) / self.quota_bytes
 
     async def reclaim_space(self) -> None:
         holds = rpc.RangeRequest(
             key=_COMPACTION_HOLD_PREFIX, range_end=_increment_key(_COMPACTION_HOLD_PREFIX), count_only=True
         )
+        # A backup can be repeated, so its snapshot must not take the space that is reserved for removals.
+        is_urgent = await self.get_usage_fraction() >= (BULK_QUOTA_SHARE + RESERVED_QUOTA_SHARE) / 2
 
         async def compact_history(member: MemberConnection) -> None:
             response = await member.kv.Range(holds, metadata=REQUIRE_LEADER)
-            try:
-                if not response.count:
-                    await member.kv.Compact(rpc.CompactionRequest(revision=response.header.revision))
-            except RpcError as error:
-                if "has been compacted" not in error.details():
-                    raise
+            if response.count and not is_urgent:
+                return
+            with _ignore_rpc_error("has been compacted"):
+                await member.kv.Compact(rpc.CompactionRequest(revision=response.header.revision))
+            # Pages become free only with later writes, which a group that refuses uploads may never get.
+            with _ignore_rpc_error("space exceeded"):
+                await member.kv.Put(rpc.PutRequest(key=_COMPACTION_MARKER_KEY))
 
-        await self._client.call_any_member(compact_history)
+        await self.client.call_any_member(compact_history)
 
     async def close(self) -> None:
-        await self._client.close()
+        await self.client.close()
 
 
 async def _wait_for_event(member: MemberConnection, key: bytes, start_revision: int) -> None:

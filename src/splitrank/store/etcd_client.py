@@ -14,6 +14,8 @@ from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
 # gRPC reads this at its first channel. Its fork handlers stall and log at each subprocess start, for no gain.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+# Its own log lines are not JSON, and each failure also reaches the caller as an RpcError.
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -152,6 +154,19 @@ class EtcdClient:
             return attempt.result()
         self._responsive_member = None
         raise StoreUnavailableError(f"the outcome of a commit is unknown ({member.url}: {cause})")
+
+    async def fetch_statuses(self) -> dict[MemberConnection, Any]:
+        """Return the status of each member that answers, of which there is at least one."""
+        members = self.members
+        results = await asyncio.gather(*(member.get_status() for member in members), return_exceptions=True)
+        statuses = {
+            member: result
+            for member, result in zip(members, results, strict=True)
+            if not isinstance(result, BaseException)
+        }
+        if not statuses:
+            raise StoreUnavailableError("no etcd member gave its status; run `splitrank store status`")
+        return statuses
 
     async def close(self) -> None:
         for member in self.members:

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Self
 
+from splitrank.config.store import DEFAULT_QUOTA_BYTES
 from splitrank.errors import SplitRankError
 
 MAX_COMMIT_BYTES = 1 << 20
@@ -18,8 +19,14 @@ class CorruptRecordError(SplitRankError):
     """No reachable replica holds the record with a valid checksum."""
 
 
+class StoreFormatError(SplitRankError):
+    """A record has a valid checksum, but this release cannot decode it."""
+
+
 class Store(ABC):
     """A linearizable, durable map from keys to values. Every value read has passed a checksum."""
+
+    quota_bytes: int = DEFAULT_QUOTA_BYTES
 
     @abstractmethod
     async def get_value(self, key: str) -> bytes | None: ...
@@ -51,7 +58,11 @@ class Store(ABC):
 
     @abstractmethod
     async def get_usage_fraction(self) -> float:
-        """Return the share of the storage quota in use."""
+        """Return the share of the quota that is unavailable for new values. It limits bulk writers."""
+
+    async def get_file_size_fraction(self) -> float:
+        """Return the share of the quota by the backend's own measure, which may include free pages."""
+        return await self.get_usage_fraction()
 
     @abstractmethod
     async def reclaim_space(self) -> None:

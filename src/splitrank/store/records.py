@@ -4,8 +4,12 @@ import struct
 import zlib
 from collections.abc import Mapping, Sequence
 
-from splitrank.errors import SplitRankError
-from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, CorruptRecordError
+from splitrank.store.interface import (
+    MAX_COMMIT_BYTES,
+    MAX_COMMIT_OPERATIONS,
+    CorruptRecordError,
+    StoreFormatError,
+)
 
 STORE_FORMAT_VERSION = 1
 SNAPSHOT_PAGE_SIZE = 64
@@ -28,7 +32,7 @@ def decode_record(key: str, record: bytes) -> bytes:
     if not body or record[: _CHECKSUM.size] != _compute_checksum(key, body):
         raise CorruptRecordError(f"the record {key!r} fails its checksum; see docs/guarantees.md")
     if body[0] != STORE_FORMAT_VERSION:
-        raise SplitRankError(
+        raise StoreFormatError(
             f"the record {key!r} has store format {body[0]}, but this release reads format "
             f"{STORE_FORMAT_VERSION}; upgrade SplitRank on this node"
         )

@@ -25,6 +25,7 @@ from splitrank.store.records import (
 
 _POLL_INTERVAL_SECONDS = 0.1  # Each watch costs about 0.4% of a core.
 _LOCK_TIMEOUT_SECONDS = 10.0
+_MAX_IDLE_WAL_BYTES = 16 << 20  # The log grows past this during a backup, and is truncated afterwards.
 
 _Result = TypeVar("_Result")
 
@@ -36,9 +37,16 @@ def _open_database(path: Path, is_read_only: bool) -> sqlite3.Connection:
     # The switch to WAL mode ignores the busy timeout, so processes take turns to open the file.
     with path.with_name(f"{path.name}.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
+        # The records hold device identifiers. SQLite gives its other files the mode of this one.
+        if not path.exists():
+            path.touch(0o600)
+        for suffix in ("", "-wal", "-shm"):
+            with contextlib.suppress(FileNotFoundError):
+                path.with_name(path.name + suffix).chmod(0o600)
         connection = sqlite3.connect(path, timeout=_LOCK_TIMEOUT_SECONDS, isolation_level=None)
         connection.executescript(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+            f"PRAGMA journal_size_limit = {_MAX_IDLE_WAL_BYTES};"
             "CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, record BLOB NOT NULL);"
             # This write synchronizes the WAL, which may hold a killed process's unsynchronized commit.
             f"PRAGMA user_version = {STORE_FORMAT_VERSION};"
@@ -95,7 +103,7 @@ class SqliteStore(Store):
     ) -> None:
         """`is_read_only` is for a file that nothing writes, such as a backup."""
         self._create_thread = functools.partial(_ConnectionThread, path, is_read_only)
-        self._quota_bytes = quota_bytes
+        self.quota_bytes = quota_bytes
         # Reads have their own connection, so that they never wait behind an fsync.
         self._reader = self._create_thread()
         self._writer = self._create_thread()
@@ -159,7 +167,7 @@ class SqliteStore(Store):
             )
             return int(connection.execute(query).fetchone()[0])
 
-        return await self._reader.run_query(read_used_bytes) / self._quota_bytes
+        return await self._reader.run_query(read_used_bytes) / self.quota_bytes
 
     async def reclaim_space(self) -> None:
         """Freed pages are reusable at once; only the write-ahead log needs to be emptied."""

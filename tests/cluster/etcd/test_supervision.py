@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 
 import pytest
+from aetcd import rpc
 
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
@@ -14,6 +16,7 @@ from splitrank.cluster.etcd.process import EtcdProcess
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import override_waiting_members
 from splitrank.membership.connections import open_stores
+from splitrank.store.etcd_client import EtcdClient
 from splitrank.store.interface import StoreUnavailableError
 
 A, B, C = range(3)
@@ -333,6 +336,57 @@ async def test_override_recovers_from_one_running_node_and_acknowledges_nothing_
     cluster.start(B, C)
     await assert_on_every_member(cluster, "key")
     assert await cluster.stores.control.get_value("refused") is None
+
+
+async def test_crash_before_the_write_barrier_does_not_let_one_copy_acknowledge(tmp_path, monkeypatch):
+    call_any_member, reseeded = EtcdClient.call_any_member, asyncio.Event()
+
+    async def block_before_barrier(client, send_request, **options):
+        if not client.members[0].url.startswith("unix:"):
+            return await call_any_member(client, send_request, **options)
+        await call_any_member(client, lambda member: member.kv.Range(rpc.RangeRequest(key=b"key")))
+        reseeded.set()
+        return await asyncio.Future()
+
+    async with EtcdCluster(tmp_path, settings=REMOVE_ABSENT_MEMBERS) as cluster:
+        await cluster.kill(C)
+        await wait_for_voter_count(cluster, 2)
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        restore_disk = copy_disk(cluster, B)  # As if the disk had only been left unmounted.
+        cluster.erase_disk(B)
+        cluster.get_store_directory(B).mkdir()
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdClient, "call_any_member", block_before_barrier)
+            cluster.start(A, B)
+            await reseeded.wait()
+            await cluster.kill(A, B)
+        restore_disk()
+        with monkeypatch.context() as patch:
+            patch.setattr(EtcdGroup, "add_learner", lambda *_: asyncio.Future())
+            cluster.start(A, B)
+            assert await cluster.find_leader() == A
+            with pytest.raises(StoreUnavailableError):
+                await cluster.stores.control.commit(expected={}, puts={"one copy": b""})
+            await cluster.kill(B)
+        cluster.start(B, C)
+        await assert_on_every_member(cluster, "key")
+
+
+@pytest.mark.skipif("OLDER_ETCD" not in os.environ, reason="needs two etcd releases; run `make test-store`")
+async def test_members_are_upgraded_one_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.cluster.etcd.process.find_etcd", lambda: os.environ["OLDER_ETCD"])
+    async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        await write_value(cluster, "key")
+        member_ids = [await get_member_id(cluster, index) for index in (A, B, C)]
+        monkeypatch.undo()
+        for indexes in ([A], [B], [C], [A, B, C]):
+            await cluster.kill(*indexes)
+            cluster.start(*indexes)
+            await assert_on_every_member(cluster, "key")
+        assert [await get_member_id(cluster, index) for index in (A, B, C)] == member_ids
+        statuses = await cluster.stores.control.client.fetch_statuses()
+        assert {status.version[:4] for status in statuses.values()} == {"3.5."}
 
 
 async def test_disk_of_an_earlier_cluster_does_not_replace_a_new_one(cluster):

@@ -31,6 +31,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     members: tuple[GroupMember, ...] = ()  # The group as this node last saw it, from its disk.
     is_damaged: bool = False  # etcd exits at every start.
     has_free_space: bool = True
+    free_bytes: int | None = None  # None from release 0.1.0.
     group_token: str = ""  # Random. A new group takes its first node's, so it never repeats an old identity.
     state: str = ""  # For the operator.
 

@@ -74,15 +74,6 @@ class EtcdGroup:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
-    async def clear_quota_alarms(self) -> None:
-        """etcd keeps refusing writes after it reached its quota, also once there is room again."""
-        send_request = self.local_member.maintenance.Alarm
-        response = await send_request(rpc.AlarmRequest(action="GET"), timeout=REQUEST_TIMEOUT_SECONDS)
-        for alarm in response.alarms:
-            if alarm.alarm == rpc.NOSPACE:
-                request = rpc.AlarmRequest(action="DEACTIVATE", memberID=alarm.memberID, alarm=alarm.alarm)
-                await send_request(request, timeout=REQUEST_TIMEOUT_SECONDS)
-
     async def is_local_copy_corrupt(self) -> bool | None:
         """Compare the hash of all keys and values with the other members'. Return None if undecided.
 

@@ -1,19 +1,29 @@
 """One member's etcd process and its files."""
 
 import asyncio
+import functools
+import logging
 import os
 import platform
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from aetcd import rpc
 
 from splitrank.cluster.etcd.decision_table import GroupMember
-from splitrank.cluster.etcd.raft_log import RaftLog, commit_whole_log, list_segments, read_raft_log
+from splitrank.cluster.etcd.raft_log import (
+    VERIFIED_ETCD_SERIES,
+    RaftLog,
+    commit_whole_log,
+    list_segments,
+    read_raft_log,
+)
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_client_url, get_peer_url
@@ -22,13 +32,15 @@ from splitrank.runtime.processes import stop_process
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd import WRITE_BARRIER_KEY
-from splitrank.store.etcd_client import EtcdClient
+from splitrank.store.etcd_client import EtcdClient, MemberConnection
+from splitrank.store.etcd_maintenance import clear_quota_alarms, get_backend_limit
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.records import STORE_FORMAT_VERSION
 
 _STOP_TIMEOUT_SECONDS = 3.0
 _MAX_THREAD_COUNT = 2  # More only adds idle spinning; see journal/store-etcd-client.md.
-_MIN_FREE_BYTES = 160 << 20  # etcd preallocates two WAL segments of 64 MB.
+_MAX_LINE_BYTES = 16 << 20  # Above etcd's request limit, since an error may quote a request.
+MIN_FREE_BYTES = 160 << 20  # etcd preallocates two WAL segments of 64 MB.
 # Without it, etcd 3.4 refuses to run on ARM.
 _ARCHITECTURE_OPT_IN = (
     {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() in ("aarch64", "arm64") else {}
@@ -40,9 +52,12 @@ _TUNING_FLAGS = {
     "snapshot-count": 2000,  # Bounds the entries kept in memory.
     "max-wals": 2,
     "strict-reconfig-check": "false",  # The supervisor changes membership only after a committed write.
+    "enable-grpc-gateway": "false",
     "logger": "zap",
     "log-level": "error",
 }
+
+_etcd_logger = logging.getLogger("etcd")
 
 
 class _MembersFile(msgspec.Struct):
@@ -50,14 +65,40 @@ class _MembersFile(msgspec.Struct):
     members: tuple[GroupMember, ...]
 
 
+@functools.cache
+def _read_etcd_version(path: str, modification_time: int) -> str:
+    """`modification_time` is part of the cache key, since a package upgrade replaces the file."""
+    environment = os.environ | _ARCHITECTURE_OPT_IN
+    output = subprocess.run([path, "--version"], capture_output=True, text=True, env=environment).stdout
+    return output.partition("etcd Version: ")[2].partition("\n")[0]
+
+
 def find_etcd() -> str:
+    """Return the path of an etcd whose log format raft_log.py is known to read and write."""
     path = shutil.which("etcd")
     if path is None:
         raise SplitRankError(
             "etcd is not on PATH; install it (`apt install etcd-server`, or `etcd` from conda-forge), "
             "or run a single node, which uses SQLite"
         )
+    version = _read_etcd_version(path, os.stat(path).st_mtime_ns)
+    if ".".join(version.split(".")[:2]) not in VERIFIED_ETCD_SERIES:
+        raise SplitRankError(
+            f"{path} has version {version!r}, whose log format is unverified; install etcd "
+            f"{' or '.join(VERIFIED_ETCD_SERIES)}, or run it separately and set store.external_endpoints"
+        )
     return path
+
+
+async def _forward_output(output: asyncio.StreamReader) -> None:
+    """etcd's gRPC library and Go's runtime write plain lines, which would break the node's JSON log."""
+    while line := await output.readline():
+        _etcd_logger.warning("%s", line.decode(errors="replace").rstrip())
+
+
+async def _set_write_barrier(member: MemberConnection) -> Any:
+    await clear_quota_alarms(member)
+    return await member.kv.Put(rpc.PutRequest(key=WRITE_BARRIER_KEY))
 
 
 class EtcdProcess:
@@ -68,13 +109,19 @@ class EtcdProcess:
         self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
         self.directory = config.data_directory / "store" / f"group-{group_index}"
         self._members_path = self.directory / "members.json"
+        self._reseed_marker_path = self.directory / "member" / "reseeding"  # Erased together with the log.
+        self._output_task: asyncio.Task[None] | None = None
+
+    @property
+    def is_reseed_unfinished(self) -> bool:
+        return self._reseed_marker_path.exists()
 
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
-    def has_free_space(self) -> bool:
-        return shutil.disk_usage(self._config.data_directory).free >= _MIN_FREE_BYTES
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._config.data_directory).free
 
     async def read_log(self) -> RaftLog | None:
         """The scan can take seconds, so it outlives a caller's timeout and its result is cached."""
@@ -144,6 +191,7 @@ class EtcdProcess:
         Until others have joined, a write would be acknowledged with a single copy.
         """
         name = self._config.name
+        write_atomically(self._reseed_marker_path, b"")
         if log := await self.read_log():
             await asyncio.to_thread(commit_whole_log, self.directory, log.position[1])
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
@@ -156,11 +204,10 @@ class EtcdProcess:
             }
             await self._spawn(flags, working_directory=socket_directory)
             client = EtcdClient([f"unix://{socket_directory}/client:0"], SecretFiles(Path()))
-            barrier = rpc.PutRequest(key=WRITE_BARRIER_KEY)
             try:
                 while True:
                     try:
-                        _, response = await client.call_any_member(lambda member: member.kv.Put(barrier))
+                        _, response = await client.call_any_member(_set_write_barrier)
                         break
                     except StoreUnavailableError:
                         if not self.is_running:
@@ -169,6 +216,8 @@ class EtcdProcess:
             finally:
                 await client.close()
                 await self.stop()
+        self._reseed_marker_path.unlink()
+        sync_directory(self._reseed_marker_path.parent)
 
     async def _spawn(self, flags: Mapping[str, object], working_directory: str | None = None) -> None:
         self._create_directory()
@@ -177,7 +226,7 @@ class EtcdProcess:
             **flags,
             "name": self._config.name,
             "data-dir": self.directory.resolve(),
-            "quota-backend-bytes": self._config.store.quota_bytes,
+            "quota-backend-bytes": get_backend_limit(self._config.store.quota_bytes),
             "advertise-client-urls": get_client_url(self._config.address, self._group_index),
             "initial-advertise-peer-urls": get_peer_url(self._config.address, self._group_index),
         }
@@ -190,9 +239,14 @@ class EtcdProcess:
             find_etcd(),
             *(f"--{name}={value}" for name, value in flags.items()),
             stdin=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            limit=_MAX_LINE_BYTES,
             cwd=working_directory,
             env={"GOMAXPROCS": str(thread_count), **environment, **_ARCHITECTURE_OPT_IN, "NO_PROXY": "*"},
         )
+        assert self._process.stdout
+        self._output_task = asyncio.create_task(_forward_output(self._process.stdout))
 
     async def wait_for_exit(self) -> None:
         if self._process is not None:

@@ -15,6 +15,7 @@ import msgspec
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
+VERIFIED_ETCD_SERIES = ("3.4", "3.5")  # Add one only when `make test-store` passes with it.
 _FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length; the next 3 are the padding.
 _METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = range(1, 6)
 

@@ -19,17 +19,23 @@ from splitrank.cluster.etcd.decision_table import (
     get_quorum_size,
 )
 from splitrank.cluster.etcd.group import EtcdGroup
-from splitrank.cluster.etcd.process import EtcdProcess, find_etcd
+from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess, find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, serve_reports
 from splitrank.config.node import NodeConfig
-from splitrank.membership.placement import get_supervised_groups
+from splitrank.membership.connections import create_group_client
+from splitrank.membership.placement import get_client_url, get_supervised_groups
+from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import RpcError, discard_future
+from splitrank.store.etcd_maintenance import (
+    COMPACTION_INTERVAL_SECONDS,
+    MAINTENANCE_INTERVAL_SECONDS,
+    SpaceMaintainer,
+)
 from splitrank.store.interface import StoreUnavailableError
 
 _RETRY_INTERVAL_SECONDS = 0.1
 _MONITOR_INTERVAL_SECONDS = 0.5
 _ABSENCE_INTERVAL_SECONDS = 1.0
-_COMPACTION_INTERVAL_SECONDS = 60.0
 _INTEGRITY_RETRY_SECONDS = 10.0
 _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _OVERRIDE_SECONDS = 15.0
@@ -59,6 +65,7 @@ class _MemberSupervisor:
         self._report_client = report_client
         self._process = EtcdProcess(config, group_index)
         self._group = EtcdGroup(config, group_index)
+        self._space_maintainer = SpaceMaintainer(self._group.store, self._fetch_free_bytes)
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._state = "starting"
         self._is_admitted = self._has_leader = self._is_leader = False
@@ -75,14 +82,15 @@ class _MemberSupervisor:
     async def create_report(self, accept_data_loss: bool = False) -> MemberReport:
         if accept_data_loss and not self._has_leader:
             self._override_deadline = time.monotonic() + _OVERRIDE_SECONDS
-        has_leader = self._has_leader
+        has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
         return MemberReport(
             log=None if has_leader else await self._process.read_log(),
             is_running=self._is_admitted,
             has_leader=has_leader,
             members=self._members,
             is_damaged=self._exit_count >= _DAMAGED_EXIT_COUNT,
-            has_free_space=self._is_admitted or self._process.has_free_space(),
+            has_free_space=self._is_admitted or free_bytes >= MIN_FREE_BYTES,
+            free_bytes=free_bytes,
             group_token=self._group_token,
             state=self._state,
         )
@@ -133,6 +141,9 @@ class _MemberSupervisor:
             action, reason = decide_with_quorum(name, await self.create_report(), members)
         else:
             action, reason = self._decide_without_quorum(reports)
+        if action is Action.START and self._process.is_reseed_unfinished:
+            # Its log may already make this member the only voter, with no write barrier.
+            action, reason = Action.REBUILD if members else Action.RESEED, "an earlier reseed was interrupted"
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
@@ -166,7 +177,7 @@ class _MemberSupervisor:
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
-                self._run_periodic_task(self._compact_history, _COMPACTION_INTERVAL_SECONDS),
+                self._run_periodic_task(self._maintain_space, MAINTENANCE_INTERVAL_SECONDS),
                 self._run_periodic_task(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
             )
         ]
@@ -282,11 +293,18 @@ class _MemberSupervisor:
                 break
         return _ABSENCE_INTERVAL_SECONDS
 
-    async def _compact_history(self) -> float:
+    async def _fetch_free_bytes(self) -> dict[str, int]:
+        reports = await self._report_client.fetch_reports(self._group_index)
+        return {
+            get_client_url(node, self._group_index): report.free_bytes
+            for node in self._config.nodes
+            if (report := reports.get(node.name)) and report.free_bytes is not None
+        }
+
+    async def _maintain_space(self) -> float:
         if self._is_leader:
-            await self._group.store.reclaim_space()
-            await self._group.clear_quota_alarms()
-        return _COMPACTION_INTERVAL_SECONDS
+            await self._space_maintainer.maintain_space()
+        return MAINTENANCE_INTERVAL_SECONDS
 
     async def _check_integrity(self) -> float | None:
         is_corrupt = await self._group.is_local_copy_corrupt() and await self._group.is_local_copy_corrupt()
@@ -299,13 +317,24 @@ class _MemberSupervisor:
         return (
             interval_seconds
             if is_corrupt is False
-            else min(interval_seconds, _COMPACTION_INTERVAL_SECONDS + 7)
+            else min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
         )
+
+
+async def _maintain_external_group(config: NodeConfig) -> NoReturn:
+    async with EtcdStore(create_group_client(config, 0), config.store.quota_bytes) as store:
+        maintainer = SpaceMaintainer(store)
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await maintainer.maintain_space()
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS * len(config.nodes))
 
 
 async def run_etcd_members(config: NodeConfig) -> None:
     """Run until cancelled."""
     group_indexes = get_supervised_groups(config)
+    if config.store.external_endpoints:
+        await _maintain_external_group(config)
     if not group_indexes:
         await asyncio.Future()
     find_etcd()

@@ -1,0 +1,55 @@
+"""How a store group's quota is divided among its writers. See journal/store-quota.md.
+
+Each kind of bulk writer stops at its share of the quota. `Store.commit` itself refuses nothing, so the rest
+is always free for publications, rollbacks, switches, leases and deletions.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator
+from contextvars import ContextVar
+
+from splitrank.errors import SplitRankError
+from splitrank.store.interface import Store
+
+CROWDED_QUOTA_SHARE = 0.5  # From here on, garbage is deleted as early as possible.
+UPLOAD_QUOTA_SHARE = 0.7
+BULK_QUOTA_SHARE = 0.75
+RESERVED_QUOTA_SHARE = 0.9
+SPACE_TIMEOUT_SECONDS = 60.0
+_POLL_INTERVAL_SECONDS = 0.25
+
+_quota_share = ContextVar("quota_share", default=BULK_QUOTA_SHARE)
+
+
+class StoreFullError(SplitRankError):
+    """A bulk write was refused before it began."""
+
+
+@contextlib.contextmanager
+def allow_reserved_space() -> Iterator[None]:
+    """Let the enclosed writes, such as those of a removal, use space that other bulk writers cannot."""
+    token = _quota_share.set(RESERVED_QUOTA_SHARE)
+    try:
+        yield
+    finally:
+        _quota_share.reset(token)
+
+
+async def is_store_crowded(store: Store) -> bool:
+    return await store.get_usage_fraction() >= CROWDED_QUOTA_SHARE
+
+
+async def wait_for_space(store: Store, byte_count: int) -> None:
+    """Return once `byte_count` more bytes fit in the caller's share of the quota, or raise StoreFullError."""
+    share, deadline = _quota_share.get(), time.monotonic() + SPACE_TIMEOUT_SECONDS
+    max_usage_fraction = share - byte_count / store.quota_bytes
+    while (usage_fraction := await store.get_usage_fraction()) > max_usage_fraction:
+        if max_usage_fraction <= 0 or time.monotonic() > deadline:
+            raise StoreFullError(
+                f"the store is {usage_fraction:.0%} full, and {byte_count:,} more bytes would exceed "
+                f"{share:.0%} of store.quota_bytes ({store.quota_bytes:,}); raise that setting"
+            )
+        await store.reclaim_space()
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -1,0 +1,51 @@
+"""A cluster that cannot become ready says why, without waiting for a timeout."""
+
+import asyncio
+import socket
+
+import aiohttp
+import pytest
+
+from fixtures.cluster import create_items
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
+from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.catalog.head import HEAD_KEY
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.errors import SplitRankError
+
+pytestmark = pytest.mark.slow
+
+
+async def test_exit_of_a_later_node_ends_the_wait_for_the_first(tmp_path):
+    cluster = LocalCluster.create(tmp_path, node_count=3)
+    with socket.create_server(("127.0.0.1", cluster.nodes[2].config.address.aggregator_port)):
+        try:
+            for node in cluster.nodes[::2]:
+                await node.start()
+            with pytest.raises(SplitRankError, match=r"node-3 exited.*cannot listen"):
+                await cluster.wait_until_ready(timeout=60)
+        finally:
+            await cluster.__aexit__()
+
+
+@pytest.mark.parametrize("key", [LATEST_KEY, HEAD_KEY])
+async def test_undecodable_record_is_named_by_status_log_and_readiness(tmp_path, key):
+    cluster, message = LocalCluster.create(tmp_path), "cannot read the format of the store's"
+    async with open_operator(cluster.config) as operator:
+        await operator.import_catalog(create_items(40))
+        store = operator.stores.control
+        await store.commit(expected={}, puts={key: (await store.get_value(key))[:1] + b"\x91\x01"})
+        with pytest.raises(SplitRankError, match=message):
+            await operator.get_status()
+    async with cluster, aiohttp.ClientSession() as session:
+        with pytest.raises(SplitRankError, match=message):
+            await cluster.wait_until_ready()
+
+        async def has_message():
+            request = session.get(f"{cluster.gateway_urls[0]}/readyz")
+            (response,) = await asyncio.gather(request, return_exceptions=True)
+            return not isinstance(response, Exception) and message.encode() in await response.read()
+
+        await wait_until(has_message)
+    assert message in cluster.nodes[0].log_path.read_text()

@@ -1,0 +1,104 @@
+"""Bulk writers cannot exhaust the quota, and space returns without an operator."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+
+import pytest
+
+from fixtures.etcd import EtcdCluster
+from fixtures.waiting import wait_until
+from splitrank.store import quota
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.quota import StoreFullError, allow_reserved_space, wait_for_space
+from splitrank.store.sqlite import SqliteStore
+
+pytestmark = pytest.mark.slow
+QUOTA_BYTES = 16 << 20
+CHUNK_BYTES = 1 << 17
+SETTINGS = {"store": {"quota_bytes": QUOTA_BYTES}}
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+async def store(request, tmp_path):
+    if request.param == "sqlite":
+        async with SqliteStore(tmp_path / "store.sqlite3", QUOTA_BYTES) as store:
+            yield store
+    else:
+        async with EtcdCluster(tmp_path, settings=SETTINGS) as cluster:
+            yield cluster.stores.control
+
+
+async def write_chunk(store, key):
+    await wait_for_space(store, CHUNK_BYTES)
+    assert await store.commit(expected={}, puts={key: os.urandom(CHUNK_BYTES)})
+
+
+async def fill_share(store, prefix):
+    with pytest.raises(StoreFullError, match=r"store\.quota_bytes"):
+        for index in itertools.count():
+            await write_chunk(store, f"{prefix}{index:04}")
+    return index
+
+
+async def delete_and_wait_for_shrinking(store):
+    async def has_shrunk():
+        assert await store.commit(expected={}, puts={"heartbeat": b""})
+        return await store.get_file_size_fraction() < 0.5
+
+    assert await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("bulk/")])
+    await wait_until(has_shrunk, timeout=40)
+
+
+async def test_each_class_of_writer_leaves_space_for_the_next(store, monkeypatch):
+    monkeypatch.setattr(quota, "SPACE_TIMEOUT_SECONDS", 1.0)
+    assert await fill_share(store, "bulk/") * CHUNK_BYTES > 0.6 * QUOTA_BYTES
+    with allow_reserved_space():
+        assert await fill_share(store, "bulk/removal/") > 0
+    assert await store.commit(expected={}, puts={"version": bytes(1 << 19)})
+    assert await store.get_file_size_fraction() > 0.8
+    await delete_and_wait_for_shrinking(store)
+
+
+async def test_write_that_can_never_fit_is_refused_without_a_wait(tmp_path):
+    async with SqliteStore(tmp_path / "store.sqlite3", QUOTA_BYTES) as store, asyncio.timeout(30):
+        with pytest.raises(StoreFullError):
+            await wait_for_space(store, QUOTA_BYTES)
+
+
+async def test_overwrites_of_several_quotas_all_succeed(store):
+    for index in range(3 * QUOTA_BYTES // CHUNK_BYTES):
+        await write_chunk(store, f"bulk/{index % 20}")
+
+
+async def test_stalled_backup_does_not_stop_a_writer_of_reserved_space(store):
+    await write_chunk(store, "bulk/0")
+    async with contextlib.aclosing(store.read_snapshot()) as pages:
+        await anext(pages)
+        with allow_reserved_space():
+            for _ in range(2 * QUOTA_BYTES // CHUNK_BYTES):
+                await write_chunk(store, "bulk/0")
+
+
+async def test_group_that_an_earlier_release_left_with_an_alarm_recovers(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.cluster.etcd.process.get_backend_limit", lambda quota_bytes: quota_bytes)
+    monkeypatch.setattr("splitrank.cluster.etcd.supervision.MAINTENANCE_INTERVAL_SECONDS", 3600)
+    async with EtcdCluster(tmp_path, settings=SETTINGS) as cluster:
+        store = cluster.stores.control
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            for index in itertools.count():
+                await store.commit(expected={}, puts={f"bulk/{index:04}": bytes(CHUNK_BYTES)})
+        monkeypatch.undo()
+        for index in range(3):
+            await cluster.kill(index)
+            cluster.start(index)
+            await cluster.wait_until_healthy()
+
+        async def publish_version():
+            with contextlib.suppress(StoreUnavailableError):
+                return await store.commit(expected={}, puts={"version": b"2"})
+
+        await wait_until(publish_version)
+        assert await store.get_value("bulk/0000") == bytes(CHUNK_BYTES)
+        await delete_and_wait_for_shrinking(store)
