@@ -18,7 +18,8 @@ from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
 
-_VALIDITY = datetime.timedelta(days=3650)
+_AUTHORITY_VALIDITY = datetime.timedelta(days=3680)
+_SERVER_VALIDITY = datetime.timedelta(days=824)  # Apple's systems refuse more than 825 days, from any CA.
 _BACKDATING = datetime.timedelta(days=30)  # Tolerates a peer whose clock is behind.
 _AUTHORITY_NAME = "SplitRank CA"
 _AUTHORITY_KEY_USAGE = x509.KeyUsage(
@@ -51,14 +52,14 @@ def _create_certificate(
     authority_key: ec.EllipticCurvePrivateKey,
     extensions: Iterable[x509.ExtensionType],
 ) -> bytes:
-    now = datetime.datetime.now(datetime.UTC)
+    start_time = datetime.datetime.now(datetime.UTC).replace(tzinfo=None) - _BACKDATING
     builder = x509.CertificateBuilder(
         issuer_name=_create_name(_AUTHORITY_NAME),
         subject_name=_create_name(common_name),
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=(now - _BACKDATING).replace(tzinfo=None),
-        not_valid_after=(now + _VALIDITY).replace(tzinfo=None),
+        not_valid_before=start_time,
+        not_valid_after=start_time + (_AUTHORITY_VALIDITY if key is authority_key else _SERVER_VALIDITY),
     )
     for extension in (
         x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
