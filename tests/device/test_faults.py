@@ -90,7 +90,7 @@ def count_commits():
 def test_kill_or_full_disk_at_any_write_loses_and_doubles_nothing(error, is_applied):
     commit_count = count_commits()
     assert commit_count >= 10
-    for failing_index in range(commit_count):
+    for failing_index in range(1, commit_count):  # Commit 0 is the preallocation at start-up.
         phone = VirtualPhone(FaultyStorage(failing_index, is_applied, error))
         run_two_sessions_and_drain(phone)
         check_rankings(phone)
@@ -135,6 +135,24 @@ def test_slate_from_another_feature_space_in_storage_is_not_ranked():
     assert phone.device.model_version == 2
 
 
+def test_restart_before_the_first_sync_keeps_the_whole_budget():
+    phone = VirtualPhone()
+    phone.restart()
+    phone.run_session()
+    assert len(phone.observer.trained) == 1
+
+
+def test_model_with_an_empty_tag_never_reranks():
+    phone = VirtualPhone()
+    phone.open_feed()
+    phone.storage.records["model"] = b""
+    phone.restart()
+    phone.gateway.group_count = 0
+    phone.gateway.publish(feature_space=b"")
+    phone.open_feed()
+    assert [tile.is_reranked for tile in phone.device.get_next_tiles(1)] == [False]
+
+
 def test_restored_backup_resends_the_same_upload_and_cannot_spend_the_budget_again():
     phone = VirtualPhone()
     phone.run_session()
@@ -170,9 +188,9 @@ def test_offline_across_two_feature_space_changes_and_a_rollback():
 
 
 def test_unknown_storage_format_is_an_error_and_changes_nothing():
-    records = {FORMAT_KEY: encode_frame(_FormatRecord(2))}
+    records = {FORMAT_KEY: encode_frame(_FormatRecord(99))}
     storage = MemoryStorage(records)
-    with pytest.raises(StorageError, match="format 2"):
+    with pytest.raises(StorageError, match="format 99"):
         VirtualPhone(storage)
     assert storage.records == records
 

@@ -161,6 +161,18 @@ def test_group_with_an_invalid_display_block_is_skipped():
     assert {tile.item_number for tile in phone.device.get_next_tiles(1000)} == set(range(300, 600))
 
 
+def test_decompression_bomb_is_not_kept(monkeypatch):
+    create_fields = scripted_gateway.DisplayFields
+    monkeypatch.setattr(
+        scripted_gateway,
+        "DisplayFields",
+        lambda *fields: create_fields(*fields)._replace(brand="x" * 100_000),
+    )
+    phone = VirtualPhone()
+    phone.open_feed()
+    assert sum(len(tile.brand) for tile in phone.device.get_next_tiles(1000)) <= 4 << 20
+
+
 @pytest.mark.parametrize("dwell_ms", [-1, float("nan"), float("inf")])
 def test_invalid_dwell_is_refused(phone, dwell_ms):
     with pytest.raises(ValueError, match="dwell_ms"):

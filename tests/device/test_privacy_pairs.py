@@ -1,27 +1,34 @@
 """Devices with equal presence and different behaviour send equal traffic outside the random fields."""
 
 import asyncio
+import threading
+import time
+import zlib
 from random import Random
 
 import msgspec
 import pytest
 
-from fixtures.scripted_gateway import VirtualPhone
-from splitrank.device import PrivacyLimits
+from fixtures.scripted_gateway import VirtualPhone, create_refusal
+from splitrank.device import MemoryStorage, PrivacyLimits, feed
 from splitrank.device.connection import format_request
 from splitrank.device.exchange import Response
 from splitrank.device.gateways import parse_endpoint
 from splitrank.device.retry import QUIET_PERIOD_SECONDS
 from splitrank.device.runner import ClientRunner
+from splitrank.device.storage import StorageError
 from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import decode_frame, encode_frame
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
+from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import Mechanism
 
+HOSTILE_OVERRIDES = [{}, {}, {"display_dictionary": b"x"}, {"next_sync_ms": 0}, {"server_time": 2**52}]
 
-def look_away(device, random):
+
+def record_no_events(device, random):
     pass
 
 
@@ -30,7 +37,7 @@ def exhaust_the_pool(device, random):
         device.record_skip(tile)
 
 
-def shop_eagerly(device, random):
+def record_random_events(device, random):
     for tile in device.get_next_tiles(random.randrange(5)):
         device.record_dwell(tile, random.uniform(0, 20_000))
         if random.random() < 0.5:
@@ -52,7 +59,9 @@ def mask_random_fields(request):
 
 def record_traffic(behave, seed, mechanism, training_seconds):
     presence, behaviour = Random(seed), Random(seed + 1000)
-    phone = VirtualPhone(seed=seed, privacy_limits=PrivacyLimits(daily_epsilon=24))
+    phone = VirtualPhone(
+        seed=seed, privacy_limits=PrivacyLimits(daily_epsilon=24, mechanisms=(mechanism.name.lower(),))
+    )
     phone.gateway.group_count = 6
     record_training = phone.observer.on_train
 
@@ -81,20 +90,24 @@ def record_traffic(behave, seed, mechanism, training_seconds):
         if presence.random() < 0.5:
             phone.device.allow_background_upload()
         phone.run_for(next_session_time - phone.clock.now)
+    return get_traffic(phone), prefetch_lists, phone.observer.trained
+
+
+def get_traffic(phone):
     traffic = []
-    for time, request in phone.sent:
+    for send_time, request in phone.sent:
         url = request.get_url(request.gateways[0])
         wire = format_request(parse_endpoint(url), request.path, mask_random_fields(request))
-        traffic.append((round(time, 6), url, len(request.body), wire))
-    return traffic, prefetch_lists, phone.observer.trained
+        traffic.append((round(send_time, 6), url, len(request.body), wire))
+    return traffic
 
 
 @pytest.mark.parametrize("mechanism", Mechanism)
 @pytest.mark.parametrize("seed", range(4))
 def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
-    expected_traffic, expected_prefetch_lists, _ = record_traffic(look_away, seed, mechanism, 0.0)
+    expected_traffic, expected_prefetch_lists, _ = record_traffic(record_no_events, seed, mechanism, 0.0)
     assert sum(b"/v1/uploads" in wire for *_, wire in expected_traffic) >= 5
-    for behave, training_seconds in [(exhaust_the_pool, 0.05), (shop_eagerly, 0.2)]:
+    for behave, training_seconds in [(exhaust_the_pool, 0.05), (record_random_events, 0.2)]:
         traffic, prefetch_lists, trained = record_traffic(behave, seed, mechanism, training_seconds)
         assert traffic == expected_traffic
         assert prefetch_lists == expected_prefetch_lists
@@ -130,3 +143,87 @@ async def test_connection_closes_after_the_quiet_period_not_when_training_ends()
     phone.clock.now += QUIET_PERIOD_SECONDS
     await runner.wait_until_idle()
     assert close_times == [session_end_time + QUIET_PERIOD_SECONDS]
+
+
+class QuotaStorage(MemoryStorage):
+    def __init__(self, quota_bytes, is_compressed):
+        super().__init__()
+        self.quota_bytes, self.is_compressed = quota_bytes, is_compressed
+        self.attempted_sizes = []
+
+    def commit(self, changes):
+        values = filter(None, (self.records | changes).values())
+        self.attempted_sizes.append(sum(map(self.compute_size, values)))
+        if self.attempted_sizes[-1] > self.quota_bytes:
+            raise StorageError("the disk is full")
+        super().commit(changes)
+
+    def compute_size(self, value):
+        # Short records hold random upload identifiers, whose compressed size varies by chance.
+        return len(zlib.compress(value, 1)) if self.is_compressed and len(value) > 512 else len(value)
+
+
+def record_hostile_run(behave, seed, quota_bytes):
+    presence, behaviour = Random(seed), Random(seed + 1000)
+    phone = VirtualPhone(QuotaStorage(quota_bytes, is_compressed=seed % 2), seed=seed)
+    phone.gateway.group_count = 4
+
+    def answer(path, body):
+        phone.gateway.response_overrides = presence.choice(HOSTILE_OVERRIDES)
+        status, response = phone.gateway.answer(path, body)
+        corrupt = status, response[: presence.randrange(40)]
+        refusal = create_refusal(presence.choice(list(RefusalCode)))
+        return presence.choice([None, corrupt, refusal, *[(status, response)] * 5])
+
+    phone.answer = answer
+    for _ in range(5):
+        weights = create_initial_weights().clip(-1, 1) * presence.choice([1, 64, -64])
+        tag = presence.choice([b"A" * 16, b"B" * 16, b"C" * 3000, b""])
+        phone.device.start_session()
+        for _ in range(4):
+            phone.run_for(presence.uniform(1, 60))
+            behave(phone.device, behaviour)
+        phone.device.end_session()
+        phone.gateway.publish(feature_space=tag, weights=encode_weights(weights))
+        if presence.random() < 0.3:
+            phone.restart()
+    return get_traffic(phone), phone.storage.attempted_sizes, phone.device.get_prefetch_urls()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_hostile_responses_and_a_nearly_full_disk_reveal_nothing(seed):
+    sizes = sorted(record_hostile_run(record_no_events, seed, 1 << 30)[1])
+    for quota_bytes in (sizes[len(sizes) // 4], sizes[len(sizes) // 2], sizes[-1]):
+        expected = record_hostile_run(record_no_events, seed, quota_bytes)
+        for behave in (exhaust_the_pool, record_random_events):
+            assert record_hostile_run(behave, seed, quota_bytes) == expected
+
+
+def test_failed_training_still_uploads(monkeypatch):
+    monkeypatch.setattr(feed, "train_session", lambda *arguments: 1 / 0)
+    phone = VirtualPhone()
+    phone.run_session()
+    phone.upload_in_background()
+    assert len(phone.gateway.uploads) == 1
+
+
+@pytest.mark.parametrize("training_seconds", [0, 20])
+async def test_network_thread_is_blocked_for_the_quiet_period_however_long_training_takes(
+    monkeypatch, training_seconds
+):
+    is_test_over, train_session = threading.Event(), feed.train_session
+
+    def train_slowly(*arguments):
+        is_test_over.wait(training_seconds)
+        return train_session(*arguments)
+
+    monkeypatch.setattr(feed, "train_session", train_slowly)
+    phone = VirtualPhone()
+    phone.open_feed()
+    runner = ClientRunner(phone.device.client, Transport())
+    start_time = time.monotonic()
+    phone.device.end_session()
+    blocked_seconds = time.monotonic() - start_time
+    is_test_over.set()
+    runner.close()
+    assert QUIET_PERIOD_SECONDS <= blocked_seconds < 20 and len(phone.observer.trained) == 1

@@ -10,7 +10,6 @@ import struct
 import zlib
 from random import Random
 
-import msgspec
 import numpy as np
 import pytest
 from hypothesis import given
@@ -20,7 +19,7 @@ from fixtures.scripted_gateway import DICTIONARY, VirtualPhone, create_group, cr
 from splitrank.device import MemoryStorage
 from splitrank.device.connection import _ResponseParser
 from splitrank.device.storage import StorageError
-from splitrank.model.history import decode_history
+from splitrank.model.history import decode_history, encode_history
 from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame, split_frame
 from splitrank.protocol.groups import (
     MAX_DISPLAY_BYTES,
@@ -197,8 +196,8 @@ def test_mutated_token_or_receipt_never_verifies():
 
 
 def test_mutated_history_is_refused_or_usable():
-    history_record = msgspec.msgpack.decode(create_used_phone().storage.records["history"][8:])
-    for mutated in generate_mutations(history_record[1], 1000):
+    history = create_used_phone().observer.rankings[-1].history
+    for mutated in generate_mutations(encode_history(history), 1000):
         with contextlib.suppress(ProtocolError):
             assert not decode_history(mutated).drop_vectors().interests["has_vector"].any()
 

@@ -5,7 +5,7 @@ from splitrank.device.device import Device
 from splitrank.device.feed import Tile
 from splitrank.device.observer import Observer
 from splitrank.device.runner import BackgroundRunner
-from splitrank.device.storage import MemoryStorage, SqliteStorage
+from splitrank.device.storage import MemoryStorage, SqliteStorage, StorageError
 from splitrank.device.transport import create_tls_context
 from splitrank.privacy.budget import PrivacyLimits
 
@@ -17,6 +17,7 @@ __all__ = [
     "Observer",
     "PrivacyLimits",
     "SqliteStorage",
+    "StorageError",
     "Tile",
     "create_tls_context",
 ]

@@ -80,6 +80,8 @@ def _get_slate_key(sequence: int) -> str:
 
 def apply_sync_response(cache: Cache, response: SyncResponse, groups: DecodedGroups, body: bytes) -> Cache:
     """Return the cache after `response`, or raise ProtocolError if that would be older or incomplete."""
+    if not response.feature_space:
+        raise ProtocolError("feature_space must not be empty")
     model = response.model or cache.model
     is_same_space = response.feature_space == cache.reported_feature_space
     if response.model_version < cache.model_version:
@@ -157,6 +159,8 @@ def load_cache(records: Mapping[str, bytes]) -> Cache:
     record = read_record(records, _CACHE_KEY, _CacheRecord)
     if record is None:
         return Cache(model_version=model.version if model else 0)
+    if not record.feature_space:
+        return Cache(model_version=max(record.model_version, model.version if model else 0))
     if model is not None and model.version < record.model_version:
         model = None
     slates = (_load_slate(records, each, record.feature_space) for each in record.slates)

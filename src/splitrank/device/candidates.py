@@ -13,6 +13,8 @@ from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.groups import DisplayFields, compute_server_scores, decode_display_block
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
+MAX_SLATE_TEXT_LENGTH = 4 << 20
+
 _logger = logging.getLogger(__name__)
 
 
@@ -37,9 +39,13 @@ class CandidateList:
 def _unpack_slate(body: bytes) -> _UnpackedSlate:
     response, groups = decode_sync_response(body)
     displays: list[DisplayFields | None] = []
+    text_length = 0
     for block, item_count in zip(groups.display_blocks, groups.item_counts, strict=True):
         try:
-            displays += decode_display_block(block, item_count, response.display_dictionary)
+            group_displays = decode_display_block(block, item_count, response.display_dictionary)
+            text_length += sum(len("".join(display)) for display in group_displays)
+            is_within_limit = text_length <= MAX_SLATE_TEXT_LENGTH
+            displays += group_displays if is_within_limit else [None] * item_count
         except ProtocolError as error:
             _logger.warning("skipping an item group: %s", error)
             displays += [None] * item_count

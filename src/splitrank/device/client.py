@@ -2,6 +2,7 @@
 
 import logging
 import math
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -10,12 +11,13 @@ from random import Random
 from splitrank.device.cache import Cache, apply_sync_response, encode_cache_changes, load_cache
 from splitrank.device.clock import Clock
 from splitrank.device.exchange import Request, Response
-from splitrank.device.observer import Observer
+from splitrank.device.observer import Observer, guard_observer
 from splitrank.device.pool import decode_sync_response
-from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, check_format, read_record
-from splitrank.device.retry import RetryPolicy
+from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
+from splitrank.device.retry import QUIET_PERIOD_SECONDS, RetryPolicy
 from splitrank.device.storage import Changes, Storage, StorageError
-from splitrank.device.uploader import Trainer, Uploader
+from splitrank.device.trainers import TimeLimitedTrainer, Trainer
+from splitrank.device.uploader import Uploader
 from splitrank.device.uploads import PendingReceipt
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyLimits
 from splitrank.privacy.sampling import OS_RANDOM
@@ -34,6 +36,7 @@ from splitrank.protocol.token_format import get_device_id, parse_token
 
 _GATEWAYS_KEY = "gateways"
 _MAX_RECEIPT_BYTES = 128
+_TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 
 _logger = logging.getLogger(__name__)
 
@@ -68,21 +71,23 @@ class ProtocolClient:
         storage: Storage,
         has_consent: bool = False,
         options: DeviceOptions = DEFAULT_OPTIONS,
-        records: Mapping[str, bytes] | None = None,  # The result of `storage.load`, if already called.
+        on_load: Callable[[RecordStore, Mapping[str, bytes]], None] | None = None,  # Before any commit.
     ) -> None:
+        validate_consent(has_consent)
         self._token = parse_token(token)
         self.policy = RetryPolicy(gateways, options.clock, options.random_source)
         self.gateways = self.policy.gateways
-        records = storage.load() if records is None else records
-        check_format(records)
+        self.store = RecordStore(storage)
+        records = self.store.load()
+        if on_load is not None:
+            on_load(self.store, records)
         self.clock = options.clock
         self.has_consent = has_consent
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore
         self.on_install: Callable[[Cache], None] = _ignore
-        self.get_extra_records: Callable[[], Changes] = dict  # Saved with every commit.
-        self._storage = storage
-        self._observer = options.observer
+        self.has_fixed_training_time = False  # Set by a runner whose thread also serves connections.
+        self._observer = guard_observer(options.observer)
         self.cache = load_cache(records)
         if gateways_record := read_record(records, _GATEWAYS_KEY, _GatewaysRecord):
             self.gateways.set_listed(gateways_record.gateways)
@@ -92,7 +97,7 @@ class ProtocolClient:
             limits=options.privacy_limits,
             clock=options.clock,
             random_source=options.random_source,
-            observer=options.observer,
+            observer=self._observer,
         )
         self._is_upload_paused = False
         self._sent_receipts: Sequence[PendingReceipt] = ()
@@ -104,6 +109,8 @@ class ProtocolClient:
 
     def start_session(self) -> None:
         """The feed opened: sync now, unless the timer from the last sync is still running."""
+        if self.store.is_revoked:
+            self._log_error(REVOCATION_MESSAGE, logging.ERROR)
         if not self.policy.is_in_session:
             self.policy.start_session()
             self.on_change()
@@ -113,10 +120,14 @@ class ProtocolClient:
         if not self.policy.is_in_session:
             return
         self.policy.end_session()
-        if self.has_consent and self.cache.is_training_enabled:
+        if self.has_consent and self.uploader.can_queue_session(self.cache):
+            if self.has_fixed_training_time:
+                trainer = TimeLimitedTrainer(trainer, _TRAINING_TIMEOUT_SECONDS)
             self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
-        if self.get_extra_records():
-            self._run_logged(lambda: self.uploader.save(self.uploader.queue, self.uploader.budget))
+            if self.has_fixed_training_time:
+                # A server can measure how long this thread leaves a connection unread or open.
+                remaining_seconds = self.policy.quiet_until - self.clock.get_monotonic_time()
+                time.sleep(max(remaining_seconds, 0) / self.clock.time_scale)
         self.on_change()
 
     def allow_background_upload(self) -> None:
@@ -142,10 +153,16 @@ class ProtocolClient:
         self.on_change()
 
     def set_consent(self, has_consent: bool) -> None:
+        validate_consent(has_consent)
         self.has_consent = has_consent
         if not has_consent:
-            self.policy.cancel_request(UPLOADS_PATH)
-            self._run_logged(self.uploader.discard_queued)
+            self.discard_uploads()
+        self.on_change()
+
+    def discard_uploads(self) -> None:
+        """Delete the uploads that are not acknowledged. Their debits stay."""
+        self.policy.cancel_request(UPLOADS_PATH)
+        self._run_logged(self.uploader.discard_queued)
         self.on_change()
 
     def set_token(self, token: str) -> None:
@@ -159,7 +176,7 @@ class ProtocolClient:
 
     def get_due_time(self) -> float:
         """Return the monotonic time at which `poll_request` has a request; infinity if none is planned."""
-        return min(self.policy.get_sync_due_time(), self._get_upload_due_time())
+        return min(self._get_sync_due_time(), self._get_upload_due_time())
 
     def is_in_flight(self, request: Request) -> bool:
         """Return False once `request` is answered or withdrawn; a transport then stops sending it."""
@@ -168,7 +185,7 @@ class ProtocolClient:
     def poll_request(self) -> Request | None:
         now = self.clock.get_monotonic_time()
         cache, queue = self.cache, self.uploader.queue
-        if self.policy.get_sync_due_time() <= now:
+        if self._get_sync_due_time() <= now:
             self._sent_receipts = queue.receipts[:MAX_RECEIPTS_PER_SYNC]
             sync = SyncRequest(
                 token=self._token,
@@ -216,9 +233,14 @@ class ProtocolClient:
             self.policy.record_failure(request, is_overload=is_overload)
             self.on_change()
 
+    def _get_sync_due_time(self) -> float:
+        return math.inf if self.store.is_revoked else self.policy.get_sync_due_time()
+
     def _get_upload_due_time(self) -> float:
         is_allowed = self.has_consent and self.cache.is_training_enabled and not self._is_upload_paused
-        return self.policy.get_upload_due_time() if is_allowed and self.uploader.queue.queued else math.inf
+        if self.store.is_revoked or not (is_allowed and self.uploader.queue.queued):
+            return math.inf
+        return self.policy.get_upload_due_time()
 
     def _install(self, response: Response) -> None:
         arrival_time = self.clock.get_monotonic_time()
@@ -271,7 +293,7 @@ class ProtocolClient:
         _logger.log(level, "%s", message)
 
     def _commit(self, changes: Changes) -> None:
-        self._storage.commit({**changes, **self.get_extra_records(), FORMAT_KEY: FORMAT_RECORD})
+        self.store.commit({**changes, FORMAT_KEY: FORMAT_RECORD})
 
     @staticmethod
     def _run_logged(write: Callable[[], None]) -> None:
@@ -279,6 +301,11 @@ class ProtocolClient:
             write()
         except StorageError as error:
             _logger.warning("%s", error)
+
+
+def validate_consent(has_consent: object) -> None:
+    if not isinstance(has_consent, bool):
+        raise TypeError(f"has_consent must be True or False, got {has_consent!r}")
 
 
 def _ignore(*arguments: object) -> None:

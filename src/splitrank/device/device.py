@@ -1,39 +1,19 @@
 """The app's interface: a feed on the event path, and a protocol client behind it."""
 
-import logging
 import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
 
+from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
-from splitrank.device.client import DEFAULT_OPTIONS, DeviceOptions, ProtocolClient
+from splitrank.device.client import DEFAULT_OPTIONS, DeviceOptions, ProtocolClient, validate_consent
 from splitrank.device.feed import Feed, Tile
-from splitrank.device.records import read_record
+from splitrank.device.observer import guard_observer
+from splitrank.device.records import RecordStore
 from splitrank.device.storage import Storage
-from splitrank.model.history import EventKind, History, decode_history, encode_history
-from splitrank.protocol.framing import Message, ProtocolError, encode_frame
+from splitrank.model.history import EventKind
 from splitrank.protocol.messages import GatewayAddress
-from splitrank.protocol.token_format import parse_token
-
-_HISTORY_KEY = "history"
-
-_logger = logging.getLogger(__name__)
-
-
-class _HistoryRecord(Message, frozen=True):
-    feature_space: bytes
-    history: bytes
-
-
-def _load_history(records: Mapping[str, bytes]) -> tuple[History, bytes]:
-    if record := read_record(records, _HISTORY_KEY, _HistoryRecord):
-        try:
-            history = decode_history(record.history)
-            if (history.interests["strength"] <= 1).all():  # A greater one would make scores infinite.
-                return history, record.feature_space
-        except ProtocolError as error:
-            _logger.warning("ignoring the stored history: %s", error)
-    return History(), b""
+from splitrank.protocol.token_format import get_device_id, parse_token
 
 
 def call_now(function: Callable[[], None]) -> None:
@@ -55,23 +35,26 @@ class Device:
         has_consent: bool = False,
         options: DeviceOptions = DEFAULT_OPTIONS,
     ) -> None:
-        records = storage.load()
+        self._device_id = get_device_id(parse_token(token))
+
+        def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
+            behaviour = load_behaviour(store, records, self._device_id)
+            self._feed = Feed(*behaviour, guard_observer(options.observer))
+
         self.client = ProtocolClient(
             gateways=gateways,
             token=token,
             storage=storage,
             has_consent=has_consent,
             options=options,
-            records=records,
+            on_load=create_feed,
         )
         self.dispatch: Callable[[Callable[[], None]], object] = call_now  # Runs work on the client's thread.
         self._has_consent = has_consent
         self._is_in_session = False
         self._has_slate = threading.Event()
-        self._feed = Feed(*_load_history(records), options.observer)
         self._install_cache(self.client.cache)
-        self.client.on_install = self._install_cache
-        self.client.get_extra_records = self._encode_history
+        self.client.on_install = self._handle_install
 
     @property
     def model_version(self) -> int:
@@ -92,6 +75,7 @@ class Device:
             self._is_in_session = False
             examples = self._feed.take_examples()
             self.dispatch(lambda: self.client.end_session(examples))
+            self.dispatch(self._save_behaviour)
 
     def wait_for_slate(self, timeout_seconds: float) -> bool:
         """Block until the pool holds a slate, from storage or the network. Return False on timeout."""
@@ -124,6 +108,7 @@ class Device:
 
     def set_consent(self, has_consent: bool) -> None:
         """Withdrawal deletes queued uploads. Events from before a grant are never trained on."""
+        validate_consent(has_consent)
         if has_consent != self._has_consent:
             self._has_consent = has_consent
             self._feed.take_examples()
@@ -132,8 +117,17 @@ class Device:
             self.dispatch(lambda: self.client.set_consent(has_consent))
 
     def set_token(self, token: str) -> None:
-        parse_token(token)  # Raises on the caller's thread.
+        """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
+        previous_id, self._device_id = self._device_id, get_device_id(parse_token(token))
+        if previous_id != self._device_id:
+            self.reset()
         self.dispatch(lambda: self.client.set_token(token))
+
+    def reset(self) -> None:
+        """Erase the shopper's behaviour and queued uploads, at logout. The privacy budget stays spent."""
+        self._feed.reset_behaviour()
+        self.dispatch(self.client.discard_uploads)
+        self.dispatch(lambda: self._save_behaviour(must_replace=True))
 
     def allow_background_upload(self) -> None:
         """Send queued uploads without a sync, for example whenever the app enters the background."""
@@ -152,6 +146,10 @@ class Device:
         if cache.slates:
             self._has_slate.set()
 
-    def _encode_history(self) -> dict[str, bytes]:
-        history, feature_space = self._feed.get_history()
-        return {_HISTORY_KEY: encode_frame(_HistoryRecord(feature_space, encode_history(history)))}
+    def _handle_install(self, cache: Cache) -> None:
+        self._install_cache(cache)
+        self._save_behaviour()
+
+    def _save_behaviour(self, *, must_replace: bool = False) -> None:
+        device_id = self.client.uploader.queue.device_id
+        save_behaviour(self.client.store, self._feed.behaviour, device_id, must_replace=must_replace)

@@ -1,6 +1,9 @@
 """Callbacks for apps and test harnesses. Nothing reported here is sent anywhere by the SDK."""
 
+import logging
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,6 +14,8 @@ from splitrank.model.features import Candidates
 from splitrank.model.history import History
 from splitrank.protocol.messages import Outcome
 from splitrank.protocol.refusals import Refusal
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -28,7 +33,7 @@ class Ranking:
 
 
 class Observer:
-    """`on_rank` runs on the app's thread, the other callbacks on the runner's. They must not raise."""
+    """`on_rank` runs on the app's thread, the other callbacks on the runner's. Exceptions are logged."""
 
     def on_install(self, cache: Cache) -> None:
         """`cache` became active, after a sync or at start-up."""
@@ -50,3 +55,24 @@ class Observer:
 
     def on_token_refusal(self) -> None:
         """The token expired or its key was retired: fetch another and call `set_token`."""
+
+
+class _GuardedObserver:
+    __slots__ = ("_observer",)
+
+    def __init__(self, observer: Observer) -> None:
+        self._observer = observer
+
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        def call_observer(*arguments: object) -> None:
+            try:
+                getattr(self._observer, name)(*arguments)
+            except Exception:
+                _logger.exception("ignoring an exception in Observer.%s", name)
+
+        return call_observer
+
+
+def guard_observer(observer: Observer) -> Observer:
+    """Return a proxy of `observer` whose callbacks log their exceptions instead of raising them."""
+    return cast(Observer, _GuardedObserver(observer))

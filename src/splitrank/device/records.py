@@ -1,13 +1,16 @@
-"""The encoding of stored records: one checksummed frame each, under one format version."""
+"""Stored records: one checksummed frame each, under one format version and with one writer."""
 
 import logging
-from collections.abc import Mapping
+import threading
+from collections.abc import Hashable, Mapping
+from weakref import WeakValueDictionary
 
-from splitrank.device.storage import StorageError
+from splitrank.device.storage import Changes, SqliteStorage, Storage, StorageError
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, decode_frame, encode_frame
 
-STORAGE_FORMAT = 1
+STORAGE_FORMAT = 2  # Format 1 is migrated record by record.
 FORMAT_KEY = "format"
+REVOCATION_MESSAGE = "a newer Device has opened this storage, so this one no longer syncs, uploads or saves"
 
 _logger = logging.getLogger(__name__)
 
@@ -30,10 +33,44 @@ def read_record(records: Mapping[str, bytes], key: str, record_type: type[Messag
         return None
 
 
-def check_format(records: Mapping[str, bytes]) -> None:
-    record = read_record(records, FORMAT_KEY, _FormatRecord)
-    if record is not None and record.version != STORAGE_FORMAT:
-        raise StorageError(
-            f"device storage has format {record.version}, and this SDK reads format {STORAGE_FORMAT}; "
-            "upgrade the app"
-        )
+class RecordStore:
+    """One client's access to a storage. Opening the storage again in this process revokes it.
+
+    Two writers would each spend a whole privacy budget, and could lower the stored version.
+    """
+
+    __slots__ = ("__weakref__", "_lock", "_storage", "is_revoked")
+
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+        self._lock = threading.Lock()
+        self.is_revoked = False
+
+    def load(self) -> Mapping[str, bytes]:
+        identity = self._storage.path if isinstance(self._storage, SqliteStorage) else id(self._storage)
+        with _writers_lock:
+            if previous := _writers.get(identity):
+                with previous._lock:
+                    previous.is_revoked = True
+            _writers[identity] = self
+            records = self._storage.load()
+        record = read_record(records, FORMAT_KEY, _FormatRecord)
+        if record is not None and not 1 <= record.version <= STORAGE_FORMAT:
+            raise StorageError(
+                f"device storage has format {record.version}, and this SDK reads formats 1 to "
+                f"{STORAGE_FORMAT}; upgrade the app"
+            )
+        return records
+
+    def commit(self, changes: Changes) -> None:
+        with self._lock:
+            if self.is_revoked:
+                raise StorageError(REVOCATION_MESSAGE)
+            try:
+                self._storage.commit(changes)
+            except OSError as error:
+                raise StorageError(f"cannot write the device storage: {error}") from error
+
+
+_writers: WeakValueDictionary[Hashable, RecordStore] = WeakValueDictionary()
+_writers_lock = threading.Lock()

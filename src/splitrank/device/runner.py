@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import ssl
 import threading
@@ -12,11 +13,20 @@ from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
 from splitrank.device.transport import Transport, TransportError
 
+_logger = logging.getLogger(__name__)
+
 
 class ClientRunner:
-    """Sends each request of `client` when it is due, on the running event loop."""
+    """Sends each request of `client` when it is due, on the running event loop.
 
-    def __init__(self, client: ProtocolClient, transport: Transport) -> None:
+    Training blocks the loop for a fixed 0.25 s, which hides its duration from the server. Only a simulator,
+    whose devices share a loop and have no behaviour to protect, passes `has_fixed_training_time=False`.
+    """
+
+    def __init__(
+        self, client: ProtocolClient, transport: Transport, *, has_fixed_training_time: bool = True
+    ) -> None:
+        client.has_fixed_training_time = has_fixed_training_time
         self._client = client
         self._transport = transport
         self._loop = asyncio.get_running_loop()
@@ -68,12 +78,15 @@ class ClientRunner:
     async def _send(self, request: Request) -> None:
         try:
             response = await self._transport.send(request)
-        except TransportError as error:
-            del self._tasks[request]
-            self._client.handle_failure(request, is_overload=error.is_overload, cause=str(error))
-        else:
             del self._tasks[request]
             self._client.handle_response(request, response)
+        except Exception as error:  # A request that stayed in flight would block all later ones.
+            if not isinstance(error, TransportError):
+                _logger.exception("unexpected error in a request to %s", request.path)
+            self._tasks.pop(request, None)
+            is_overload = isinstance(error, TransportError) and error.is_overload
+            self._client.handle_failure(request, is_overload=is_overload, cause=str(error))
+            self._handle_change()
 
 
 class BackgroundRunner:

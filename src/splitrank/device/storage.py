@@ -1,11 +1,13 @@
 """Device storage: a small key-value store with atomic, durable commits."""
 
 import logging
+import os
 import sqlite3
-from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Protocol
+from weakref import WeakValueDictionary, finalize
 
 from splitrank.errors import SplitRankError
 
@@ -56,16 +58,36 @@ class MemoryStorage:
 
 
 class SqliteStorage:
-    """Two SQLite files that commit together. Exclude `budget_path` from the phone's backups."""
+    """Two SQLite files that commit together. Exclude `budget_path` from the phone's backups.
+
+    `load` locks them against other processes until `close`, garbage collection or the end of the process.
+    """
 
     def __init__(self, path: Path | str, budget_path: Path | str | None = None) -> None:
-        self._paths = {"main": Path(path), "budget": Path(budget_path or f"{path}.budget")}
+        self.path = Path(path).resolve()
+        self._paths = {"main": self.path, "budget": Path(budget_path or f"{path}.budget").resolve()}
+        self._release_locks: Callable[[], object] | None = None
 
     def load(self) -> Mapping[str, bytes]:
-        with self._translate_errors():
-            return {key: value for path in self._paths.values() for key, value in _load_file(path)}
+        if previous := _lock_holders.get((os.getpid(), self.path)):
+            previous.close()
+        with self._translate_errors(), ExitStack() as locks:
+            for path in self._paths.values():
+                _lock_file(path, locks)
+            records = {key: value for path in self._paths.values() for key, value in _load_file(path)}
+            self._release_locks = finalize(self, locks.pop_all().close)
+        _lock_holders[os.getpid(), self.path] = self
+        return records
+
+    def close(self) -> None:
+        """Let another process open the storage. Close the device's runner first."""
+        if self._release_locks is not None:
+            self._release_locks()
+            self._release_locks = None
 
     def commit(self, changes: Changes) -> None:
+        if self._release_locks is None or _lock_holders.get((os.getpid(), self.path)) is not self:
+            raise StorageError(f"the device storage {self.path} is closed, or was opened by another process")
         with self._translate_errors(), closing(sqlite3.connect(self._paths["main"])) as connection:
             # A transaction over attached files is atomic with the default rollback journal, not with WAL.
             connection.execute("ATTACH DATABASE ? AS budget", (str(self._paths["budget"]),))
@@ -87,14 +109,32 @@ class SqliteStorage:
             yield
         except (sqlite3.Error, OSError) as error:
             raise StorageError(
-                f"cannot use the device storage {self._paths['main']}: {error}; "
+                f"cannot use the device storage {self.path}: {error}; "
                 "check the directory's permissions and free space"
             ) from error
 
 
+_lock_holders: WeakValueDictionary[tuple[int, Path], SqliteStorage] = WeakValueDictionary()
+
+
+def _lock_file(path: Path, locks: ExitStack) -> None:
+    """Hold a transaction on an empty database beside `path`: a portable lock that needs no free space."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    connection = sqlite3.connect(f"{path}.lock", timeout=0, check_same_thread=False)
+    locks.callback(connection.close)
+    try:
+        connection.executescript("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE")
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
+            raise
+        raise StorageError(
+            f"the device storage {path} is in use by another process; "
+            "that process must exit or call SqliteStorage.close() first"
+        ) from None
+
+
 def _load_file(path: Path) -> list[tuple[str, bytes]]:
     """Return the records of one file. A corrupt file is renamed and replaced by one with a marker record."""
-    path.parent.mkdir(parents=True, exist_ok=True)
     path.touch(mode=0o600)
     try:
         with closing(sqlite3.connect(path)) as connection:

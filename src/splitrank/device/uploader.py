@@ -1,35 +1,37 @@
 """From a finished session to a final outcome: randomizing, budgeting, queueing and retrying uploads."""
 
+import logging
 import os
 from collections.abc import Callable, Mapping, Sequence
 from random import Random
-from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
+from splitrank.device.behaviour import BEHAVIOUR_KEY
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
 from splitrank.device.observer import Observer
 from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
+from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
-from splitrank.model.weights import Weights, decode_weights
+from splitrank.model.weights import WEIGHT_COUNT, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
 from splitrank.privacy.randomizer import clip_delta, randomize_comparison, randomize_delta, validate_privacy
 from splitrank.protocol.framing import ProtocolError, encode_frame
 from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, UploadKind
 
+_logger = logging.getLogger(__name__)
 
-class Trainer(Protocol):
-    """One session's examples. `feature_space` is that of the weights; examples of another are left out."""
 
-    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]: ...
-
-    def compare_weights(
-        self, weights: Weights, reference_weights: Weights, feature_space: bytes
-    ) -> float: ...
+def _train_or_default(train: Callable[[], ResultT], default: ResultT) -> ResultT:
+    """A failure may depend on behaviour, so it must change nothing but the randomizer's input."""
+    try:
+        return train()
+    except Exception:
+        _logger.warning("training failed or timed out; the upload holds only noise", exc_info=True)
+        return default
 
 
 class Uploader:
@@ -56,10 +58,10 @@ class Uploader:
         stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
         if stored_budget is not None:
             self.budget = stored_budget
+        elif records.keys() - {BEHAVIOUR_KEY}:  # A new installation preallocates that record alone.
+            self.budget = create_exhausted_budget(limits, clock.get_unix_time())
         else:
-            self.budget = (
-                create_exhausted_budget(limits, clock.get_unix_time()) if records else PrivacyBudget()
-            )
+            self.budget = PrivacyBudget()
 
     def set_device_id(self, device_id: bytes) -> None:
         """Drop the entries of another identity: a retry under this one would be counted again."""
@@ -69,13 +71,21 @@ class Uploader:
     def discard_queued(self) -> None:
         self._discard(replace(self.queue, queued=()))
 
+    def can_queue_session(self, cache: Cache) -> bool:
+        model = cache.model
+        if model is None or cache.weights is None or not cache.is_training_enabled or self.queue.is_full:
+            return False
+        if not self._limits.allows_parameters(model.privacy):
+            _logger.warning(
+                "no upload: %r of version %d is outside PrivacyLimits", model.privacy, model.version
+            )
+            return False
+        return self.budget.can_spend(model.privacy.epsilon, self._limits)
+
     def queue_session(self, trainer: Trainer, cache: Cache) -> None:
-        """Queue one upload if the budget allows. Only its payload depends on `trainer`."""
+        """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
         model, weights = cache.model, cache.weights
-        if model is None or weights is None or self.queue.is_full:
-            return
-        if not self.budget.can_spend(model.privacy.epsilon, self._limits):
-            return
+        assert model is not None and weights is not None
         is_comparison = self._random.random() < model.comparison_fraction and model.reference_version > 0
         try:
             validate_privacy(model.privacy)
@@ -84,11 +94,16 @@ class Uploader:
             return
         if reference_weights is None:
             kind = UploadKind.DELTA
-            delta = clip_delta(trainer.compute_delta(weights, model.feature_space), model.privacy.clip_norm)
+            unclipped = _train_or_default(
+                lambda: trainer.compute_delta(weights, model.feature_space), np.zeros(WEIGHT_COUNT)
+            )
+            delta = clip_delta(unclipped, model.privacy.clip_norm)
             payload = randomize_delta(delta, model.privacy, self.queue.device_id, model.version)
         else:
             kind, delta = UploadKind.COMPARISON, None
-            difference = trainer.compare_weights(weights, reference_weights, model.feature_space)
+            difference = _train_or_default(
+                lambda: trainer.compare_weights(weights, reference_weights, model.feature_space), 0.0
+            )
             payload = randomize_comparison(difference, model.privacy)
         upload = QueuedUpload(os.urandom(UPLOAD_ID_SIZE), model.version, kind, payload)
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())

@@ -4,9 +4,12 @@ A debit expires only when a day has passed on the device's clock and on the serv
 device clock nor the server can refill the budget alone.
 """
 
+import math
+
 import msgspec
 
 from splitrank.privacy.randomizer import MIN_EPSILON
+from splitrank.protocol.versions import Mechanism, PrivacyParameters
 
 DAY_SECONDS = 86400.0
 
@@ -16,6 +19,35 @@ class PrivacyLimits(msgspec.Struct, frozen=True):
 
     upload_epsilon: float = 4.0
     daily_epsilon: float = 8.0
+    daily_upload_count: int | None = None  # Default: as many as `daily_epsilon` allows at `upload_epsilon`.
+    mechanisms: tuple[str, ...] = ("codebook",)  # "gaussian" gives only approximate differential privacy.
+    min_upload_epsilon: float = MIN_EPSILON
+    min_clip_norm: float = 0.001
+    max_clip_norm: float = 1000.0
+
+    def __post_init__(self) -> None:
+        values = msgspec.structs.asdict(self)
+        values["daily_upload_count"] = self.daily_upload_count or 0
+        names = [mechanism.name.lower() for mechanism in Mechanism]
+        if not set(values.pop("mechanisms")) <= set(names):
+            raise ValueError(f"mechanisms must be a tuple of names from {names}, got {self.mechanisms!r}")
+        for name, value in values.items():
+            if not value >= 0:
+                raise ValueError(f"{name} must be a number that is not negative, got {value!r}")
+
+    def get_daily_upload_count(self) -> float:
+        if self.daily_upload_count is not None:
+            return self.daily_upload_count
+        if self.daily_epsilon == math.inf:
+            return math.inf
+        return max(1, math.floor(self.daily_epsilon / max(self.upload_epsilon, MIN_EPSILON)))
+
+    def allows_parameters(self, privacy: PrivacyParameters) -> bool:
+        return (
+            privacy.mechanism.name.lower() in self.mechanisms
+            and self.min_upload_epsilon <= privacy.epsilon <= self.upload_epsilon
+            and self.min_clip_norm <= privacy.clip_norm <= self.max_clip_norm
+        )
 
 
 DEFAULT_LIMITS = PrivacyLimits()
@@ -34,7 +66,11 @@ class PrivacyBudget(msgspec.Struct, frozen=True, array_like=True):
 
     def can_spend(self, epsilon: float, limits: PrivacyLimits) -> bool:
         total_epsilon = sum(debit.epsilon for debit in self.debits) + epsilon
-        return MIN_EPSILON <= epsilon <= limits.upload_epsilon and total_epsilon <= limits.daily_epsilon
+        return (
+            MIN_EPSILON <= epsilon <= limits.upload_epsilon
+            and total_epsilon <= limits.daily_epsilon
+            and len(self.debits) + 1 <= limits.get_daily_upload_count()
+        )
 
     def add_debit(self, epsilon: float, device_time: float) -> "PrivacyBudget":
         return PrivacyBudget((*self.debits, Debit(epsilon, device_time, None)))

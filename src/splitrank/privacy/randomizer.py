@@ -16,14 +16,19 @@ from splitrank.protocol.versions import Mechanism, PrivacyParameters
 DEFAULT_PRIVACY = PrivacyParameters(mechanism=Mechanism.CODEBOOK, epsilon=4.0, clip_norm=0.25)
 MIN_EPSILON = 0.1
 MAX_EPSILON = 16.0
+# Far from the subnormal numbers, where rounding would defeat clipping.
+MIN_CLIP_NORM = 1e-6
+MAX_CLIP_NORM = 1e6
 COMPARISON_MARGIN = 0.25
 
 
 def validate_privacy(privacy: PrivacyParameters) -> None:
     if not MIN_EPSILON <= privacy.epsilon <= MAX_EPSILON:
         raise ProtocolError(f"epsilon must be in [{MIN_EPSILON}, {MAX_EPSILON}], got {privacy.epsilon!r}")
-    if not 0 < privacy.clip_norm < math.inf:
-        raise ProtocolError(f"clip_norm must be positive and finite, got {privacy.clip_norm!r}")
+    if not MIN_CLIP_NORM <= privacy.clip_norm <= MAX_CLIP_NORM:
+        raise ProtocolError(
+            f"clip_norm must be in [{MIN_CLIP_NORM}, {MAX_CLIP_NORM}], got {privacy.clip_norm!r}"
+        )
 
 
 def clip_delta(delta: NDArray[np.floating], clip_norm: float) -> NDArray[np.float64]:

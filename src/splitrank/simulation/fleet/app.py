@@ -116,7 +116,7 @@ class App(DeviceRecorder):
         self.record_queue(self.client.uploader.queue)
         self.transport = _CountingTransport(link)
         self.transport.storage = storage
-        self.runner = ClientRunner(self.client, self.transport)
+        self.runner = ClientRunner(self.client, self.transport, has_fixed_training_time=False)
 
     def close(self) -> None:
         """Stop, and break the reference cycles: a full garbage collection would stall the whole part."""
