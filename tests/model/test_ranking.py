@@ -1,9 +1,11 @@
+import struct
+
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items
+from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items, create_pool
 from splitrank.model.features import compute_bias_indexes, compute_features, compute_scores
 from splitrank.model.history import (
     MAX_INTEREST_COUNT,
@@ -15,9 +17,11 @@ from splitrank.model.history import (
     decode_history,
     encode_history,
 )
-from splitrank.model.ranking import score_candidates, select_tiles
+from splitrank.model.ranking import DisplayState, score_candidates, select_tiles
 from splitrank.model.weights import (
     FEATURE_SPECS,
+    LOWER_BOUNDS,
+    UPPER_BOUNDS,
     WEIGHT_COUNT,
     carry_over_weights,
     create_initial_weights,
@@ -42,9 +46,10 @@ def test_table_lookups_give_the_weighted_sum_of_the_features(generator, event_co
     history = History().add_events(create_events(generator, items, event_count // 2)).drop_vectors()
     history = history.add_events(create_events(generator, items, event_count // 2))
     weights, candidates = create_bounded_weights(generator), create_candidates(items)
-    features = compute_features(candidates, history.interests, history.skips)
+    library = create_pool(generator, items).library
+    features = compute_features(candidates, history.interests, history.skips, library)
     expected = compute_scores(weights, features, compute_bias_indexes(candidates))
-    np.testing.assert_allclose(score_candidates(weights, candidates, history), expected, atol=1e-4)
+    np.testing.assert_allclose(score_candidates(weights, candidates, history, library), expected, atol=1e-4)
 
 
 @given(generators)
@@ -63,7 +68,7 @@ def test_a_dwell_promotes_its_category_without_filling_the_feed():
     history = History().add_events(create_event(items[0], EventKind.DWELL, dwell_ms=10_000))
     candidates = create_candidates(items)
     scores = score_candidates(create_initial_weights(), candidates, history)
-    categories = items["category"][select_tiles(scores, candidates, np.arange(len(items)) > 0, [], 24)]
+    categories = items["category"][select_tiles(scores, candidates, DisplayState(), 24)[0]]
     assert (categories[:2] == 1).all()
     assert 6 <= (categories == 1).sum() <= 14
 
@@ -74,21 +79,24 @@ def test_version_1_without_history_follows_the_server_score():
     assert (np.diff(candidates.server_scores[np.argsort(scores)]) >= 0).all()
 
 
-@given(generators, st.integers(0, 30), st.integers(0, 40))
-def test_selected_tiles_are_available_and_distinct(generator, item_count, count):
-    candidates = create_candidates(create_items(generator, item_count))
-    is_available = generator.random(item_count) < 0.6
-    scores = score_candidates(create_bounded_weights(generator), candidates, History())
-    selected = select_tiles(scores, candidates, is_available, [1, 1, 0, 2], count)
-    assert len(set(selected)) == len(selected) == min(count, is_available.sum())
-    assert is_available[selected].all()
+@given(generators)
+def test_three_skips_demote_a_category_on_the_model_that_reacts_least(generator):
+    items = np.repeat(create_items(generator, 1), 2)
+    items["category"] = [1, 2]
+    weights = np.clip(0, LOWER_BOUNDS, UPPER_BOUNDS).astype(np.float32)
+    skips = np.repeat(create_event(items[0], EventKind.SKIP), 3)
+    demotions = [
+        np.diff(score_candidates(weights, create_candidates(items), History().add_events(skips[:count])))
+        for count in (1, 3)
+    ]
+    assert 0 < demotions[0] < 0.01 and demotions[1] > 0.125
 
 
 def test_unknown_categories_are_not_penalized_as_repeats():
     items = create_uniform_items(2, 10)
     items["category"][::2] = 0
     scores = np.float32(items["category"] == 0) / 100
-    assert select_tiles(scores, create_candidates(items), np.ones(20, bool), [], 4) == [0, 2, 4, 6]
+    assert select_tiles(scores, create_candidates(items), DisplayState(), 4)[0] == [0, 2, 4, 6]
 
 
 def test_dropping_vectors_removes_only_similarity_features():
@@ -114,7 +122,15 @@ def test_history_is_bounded_and_survives_encoding():
     assert history.skips.tobytes() == events[events["strength"] == 0][-MAX_SKIP_COUNT:].tobytes()
 
 
-@pytest.mark.parametrize("encoded", [b"", b"\x02", b"\x01abc"])
+def test_history_of_format_1_keeps_its_events():
+    item = struct.pack("<IHBHBBB12s", 7, 300, 4, 500, 90, 200, 88, b"0123456789ab")
+    history = decode_history(b"\1" + item + struct.pack("<hBB?f", 210, EventKind.DWELL, 2, True, 0.5))
+    assert history.interests.tobytes() == item + b"\xff" * 4 + struct.pack(
+        "<hBBf", 210, EventKind.DWELL, 2, 0.5
+    )
+
+
+@pytest.mark.parametrize("encoded", [b"", b"\x03", b"\x01abc"])
 def test_history_of_another_format_or_length_is_refused(encoded):
     with pytest.raises(ProtocolError, match="history must have format 1"):
         decode_history(encoded)

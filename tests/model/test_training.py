@@ -4,14 +4,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from scipy.special import log_softmax
 
-from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items
+from fixtures.items import create_bounded_weights, create_events, create_items, create_pool
 from splitrank.model.examples import Session, build_examples, gather_histories
 from splitrank.model.features import compute_features, compute_scores
 from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.retrieval import EMPTY_POOL
 from splitrank.model.training import compare_models, compute_derivatives, train_session
-from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT, create_initial_weights
+from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_initial_weights
+from splitrank.protocol.items import create_external_item
 
-FEATURE_INDEXES = {spec.name: index for index, spec in enumerate(FEATURE_SPECS)}
 generators = st.integers(0, 2**32).map(np.random.default_rng)
 event_kinds = st.sampled_from([(EventKind.TAP,), tuple(EventKind)])
 
@@ -21,7 +22,7 @@ def create_session(generator, kinds, event_count, history_count=10):
     return Session(
         history=History().add_events(create_events(generator, items, history_count)),
         events=create_events(generator, items, event_count, kinds),
-        slate=create_candidates(items[:25]),
+        pool=create_pool(generator, items[:35], 5),
     )
 
 
@@ -37,13 +38,13 @@ def create_impression_session(generator, is_tapped):
         )
         for index, item in enumerate(items)
     )
-    return Session(history=History(), events=join_events(*events), slate=create_candidates(items[:0]))
+    return Session(history=History(), events=join_events(*events), pool=EMPTY_POOL)
 
 
 @settings(max_examples=30)
 @given(generators, event_kinds)
 def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
-    examples = build_examples(create_session(generator, kinds, 30))
+    examples = build_examples(create_session(generator, kinds, 30))[0]
     weights, direction = create_bounded_weights(generator), generator.standard_normal(WEIGHT_COUNT)
 
     def compute_log_likelihood(step):
@@ -59,10 +60,15 @@ def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
 def test_batched_histories_give_the_features_that_ranking_saw(generator, history_count):
     session = create_session(generator, tuple(EventKind), 120, history_count)
     ends = np.array([0, 1, 17, 120])
-    batched = compute_features(session.slate, *gather_histories(session.history, session.events, ends))
-    for features, end in zip(batched, ends, strict=True):
+    pool, rows = session.pool, generator.integers(35, size=(len(ends), 20))
+    batched = compute_features(
+        pool.get_candidates(rows), *gather_histories(session.history, session.events, ends), pool.library
+    )
+    for features, list_rows, end in zip(batched, rows, ends, strict=True):
         history = session.history.add_events(session.events[:end])
-        expected = compute_features(session.slate, history.interests, history.skips)
+        expected = compute_features(
+            pool.get_candidates(list_rows), history.interests, history.skips, pool.library
+        )
         np.testing.assert_allclose(features, expected, atol=1e-5)
 
 
@@ -92,20 +98,35 @@ def test_position_bias_goes_to_the_position_weight():
     )
 
 
-def test_taps_alone_teach_brand_affinity_against_the_slate():
+def test_taps_alone_teach_brand_affinity_against_the_retrieved_items():
     items = create_items(np.random.default_rng(2), 200)
     taps = join_events(*(create_event(item, EventKind.TAP) for item in items[items["brand"] == 3][:8]))
-    session = Session(history=History(), events=taps, slate=create_candidates(items))
+    session = Session(history=History(), events=taps, pool=create_pool(np.random.default_rng(2), items))
     delta = train_session(np.zeros(WEIGHT_COUNT, np.float32), session)
     assert np.argmax(delta) == FEATURE_INDEXES["latest_brand"]
 
 
-def test_later_taps_outside_the_slate_are_not_negatives():
-    items = create_items(np.random.default_rng(3), 10)
-    taps = join_events(*(create_event(item, EventKind.TAP) for item in items[:4]))
-    examples = build_examples(Session(history=History(), events=taps, slate=create_candidates(items[3:])))
-    assert examples.is_present[:, :3].tolist() == [[1, 0, 1], [0, 1, 1], [0, 0, 1]]
-    assert examples.is_present[:, 3:].all()
+def test_a_list_needs_a_retrieved_target_and_leaves_out_earlier_items():
+    generator = np.random.default_rng(3)
+    items = create_items(generator, 10)
+    viewed_items = [items[1], items[0], create_external_item("X1"), items[2], items[1], items[3]]
+    views = join_events(*(create_event(item, EventKind.VIEW) for item in viewed_items))
+    (batch,) = build_examples(
+        Session(history=History(), events=views, pool=create_pool(generator, items[1:]))
+    )
+    assert batch.labels.sum(axis=1).tolist() == [1, 1]
+    assert batch.is_present.sum(axis=1).tolist() == [8, 7]
+
+
+def test_a_view_outside_the_feed_is_not_compared_with_displayed_tiles():
+    generator = np.random.default_rng(3)
+    items = create_items(generator, 10)
+    events = join_events(*map(create_event, items, [EventKind.TAP, EventKind.VIEW, EventKind.SKIP]))
+    impressions, views = build_examples(
+        Session(history=History(), events=events, pool=create_pool(generator, items))
+    )
+    assert impressions.labels[impressions.is_present].tolist() == [1, 0]
+    assert (views.labels.sum(), views.is_present.sum()) == (1, 9)
 
 
 def test_comparison_prefers_the_model_that_predicts_the_taps():

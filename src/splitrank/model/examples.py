@@ -6,33 +6,29 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.model.arrays import FloatArray, IndexArray
 from splitrank.model.features import (
-    POSITION_FEATURE_INDEX,
     POSITION_SCALE,
-    Candidates,
-    FloatArray,
     compute_bias_indexes,
     compute_features,
     prepare_candidates,
 )
 from splitrank.model.history import (
-    EVENT_DTYPE,
     MAX_INTEREST_COUNT,
     MAX_SKIP_COUNT,
     EventArray,
     EventKind,
     History,
+    gather_events,
     join_events,
 )
-from splitrank.protocol.items import ITEM_DTYPE
+from splitrank.model.retrieval import Pool, retrieve_rows
+from splitrank.model.weights import FEATURE_INDEXES
+from splitrank.protocol.items import NO_ITEM_NUMBER
 
 MAX_SESSION_EVENT_COUNT = 512  # A device keeps, and training uses, at most the first this many.
 TILES_PER_LIST = 8
-MAX_TAP_LIST_COUNT = 32
-MAX_NEGATIVE_COUNT = 300
-
-_PADDING = np.zeros(1, EVENT_DTYPE)
-IndexArray = NDArray[np.intp]
+MAX_RETRIEVAL_LIST_COUNT = 8  # Twice as many gain nothing, because the delta is clipped.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -41,10 +37,10 @@ class Session:
 
     history: History  # Before the first event.
     events: EventArray
-    slate: Candidates  # The negatives if `events` holds only taps; otherwise unused, and may be empty.
+    pool: Pool  # As at the end of the session.
 
 
-class Examples(NamedTuple):
+class ExampleBatch(NamedTuple):
     """Lists of equal length. Every array has the list as its first axis and the candidate as its last."""
 
     features: FloatArray
@@ -53,10 +49,7 @@ class Examples(NamedTuple):
     is_present: NDArray[np.bool_]  # False for padding.
 
 
-def gather_events(events: EventArray, indexes: IndexArray) -> EventArray:
-    """Return `events[indexes]`, with zero bytes for a negative index."""
-    rows = np.frombuffer(_PADDING.tobytes() + events.tobytes(), np.uint8).reshape(-1, EVENT_DTYPE.itemsize)
-    return rows[np.maximum(indexes + 1, 0)].view(EVENT_DTYPE)[..., 0]
+Examples = list[ExampleBatch]
 
 
 def gather_histories(history: History, events: EventArray, ends: IndexArray) -> tuple[EventArray, EventArray]:
@@ -76,49 +69,66 @@ def gather_histories(history: History, events: EventArray, ends: IndexArray) -> 
     )
 
 
-def find_first_events(events: EventArray) -> IndexArray:
-    """Return the index of the first event on each item, in increasing order."""
-    return np.sort(np.unique(events["item"]["item_number"], return_index=True)[1])
+def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
+    """Return the first of `indexes` for each item, in increasing order."""
+    return indexes[np.sort(np.unique(events["item"]["item_number"][indexes], return_index=True)[1])]
 
 
 def build_examples(session: Session) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
-    if (events["kind"] == EventKind.TAP).all():
-        return _build_tap_examples(session, events)
-    return _build_impression_examples(session.history, events)
+    is_view = events["kind"] == EventKind.VIEW
+    first_indexes = _find_first_events(
+        events, np.flatnonzero(events["item"]["item_number"] != NO_ITEM_NUMBER)
+    )
+    if (is_view | (events["kind"] == EventKind.TAP)).all():
+        return _build_retrieval_lists(session, events, first_indexes)
+    return [
+        build_impression_lists(session, events, _find_first_events(events, np.flatnonzero(~is_view))),
+        *_build_retrieval_lists(session, events, first_indexes[is_view[first_indexes]]),
+    ]
 
 
-def _build_impression_examples(history: History, events: EventArray) -> Examples:
+def build_impression_lists(session: Session, events: EventArray, tile_indexes: IndexArray) -> ExampleBatch:
     """Compare consecutive displayed tiles with each other, given the history before the first of them."""
-    first_indexes = find_first_events(events)
-    item_numbers = events["item"]["item_number"]
-    indexes = np.pad(first_indexes, (0, -len(first_indexes) % TILES_PER_LIST), constant_values=-1)
+    indexes = np.pad(tile_indexes, (0, -len(tile_indexes) % TILES_PER_LIST), constant_values=-1)
     indexes = indexes.reshape(-1, TILES_PER_LIST)
     tiles = gather_events(events, indexes)
-    is_same_item = tiles["item"]["item_number"][..., None] == item_numbers
+    is_same_item = tiles["item"]["item_number"][..., None] == events["item"]["item_number"]
     labels = (is_same_item * events["strength"]).max(axis=-1) * (indexes >= 0)
     candidates = prepare_candidates(tiles["item"], tiles["server_score"])
-    features = compute_features(candidates, *gather_histories(history, events, indexes[:, 0]))
-    features[:, POSITION_FEATURE_INDEX] = -POSITION_SCALE * np.log1p(tiles["position"].astype(np.float32))
-    return Examples(features, compute_bias_indexes(candidates), labels, indexes >= 0)
-
-
-def _build_tap_examples(session: Session, taps: EventArray) -> Examples:
-    """Without impressions, compare each tap with the slate, given the taps before it."""
-    # A tap without history shows where sessions start, which misleads about what follows an interest.
-    indexes = find_first_events(taps)[0 if len(session.history.interests) else 1 :][:MAX_TAP_LIST_COUNT]
-    targets = gather_events(taps, indexes)
-    slate = session.slate
-    stride = max(-(-len(slate.items) // MAX_NEGATIVE_COUNT), 1)
-    is_target = slate.item_numbers[::stride, None] == targets["item"]["item_number"]
-    negative_indexes = stride * np.flatnonzero(~is_target.any(axis=1))
-    candidates = prepare_candidates(
-        np.frombuffer(targets["item"].tobytes() + slate.items.take(negative_indexes).tobytes(), ITEM_DTYPE),
-        np.concatenate([targets["server_score"], slate.server_scores[negative_indexes]]),
+    histories = gather_histories(session.history, events, indexes[:, 0])
+    features = compute_features(candidates, *histories, session.pool.library)
+    # Zero when ranking; here it absorbs position bias.
+    features[:, FEATURE_INDEXES["position"]] = -POSITION_SCALE * np.log1p(
+        tiles["position"].astype(np.float32)
     )
-    features = compute_features(candidates, *gather_histories(session.history, taps, indexes))
-    labels = np.eye(len(indexes), len(candidates.items), dtype=np.float32)
-    # Another tap of the session is a negative only if the slate holds it; otherwise it would bias the list.
-    is_in_slate = np.concatenate([is_target.any(axis=0), np.ones(len(negative_indexes), np.bool_)])
-    bias_indexes = np.broadcast_to(compute_bias_indexes(candidates), labels.shape)
-    return Examples(features, bias_indexes, labels, is_in_slate | (labels > 0))
+    return ExampleBatch(features, compute_bias_indexes(candidates), labels, indexes >= 0)
+
+
+def _build_retrieval_lists(session: Session, events: EventArray, target_indexes: IndexArray) -> Examples:
+    """Compare each target with what retrieval would have offered just before it.
+
+    A target that retrieval misses forms no list. Adding it would teach that whatever causes an item to
+    be retrieved counts against it.
+    """
+    pool, item_numbers = session.pool, events["item"]["item_number"]
+    # A target without history shows where sessions start, which misleads about what follows an interest.
+    interest_counts = len(session.history.interests) + np.cumsum(events["strength"] > 0)
+    indexes = target_indexes[interest_counts[target_indexes] > 1][:MAX_RETRIEVAL_LIST_COUNT]
+    if not len(indexes):
+        return []
+    interests, skips = gather_histories(session.history, events, indexes)
+    rows = np.array([retrieve_rows(pool, each, pool.is_listed) for each in interests])
+    is_target = pool.get_items(rows)["item_number"] == item_numbers[indexes, None]
+    if not len(kept := np.flatnonzero(is_target.any(axis=1))):
+        return []
+    candidates = pool.get_candidates(rows[kept])
+    is_present = [
+        (item_numbers[:index, None] != candidate_numbers).all(axis=0)
+        for index, candidate_numbers in zip(indexes[kept], candidates.item_numbers, strict=True)
+    ]
+    features = compute_features(
+        candidates, interests.take(kept, axis=0), skips.take(kept, axis=0), pool.library
+    )
+    labels = is_target[kept].astype(np.float32)
+    return [ExampleBatch(features, compute_bias_indexes(candidates), labels, np.array(is_present))]

@@ -3,48 +3,81 @@
 Every function accepts leading batch dimensions, so that ranking, training and replay share one definition.
 """
 
+import itertools
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.history import MAX_SKIP_COUNT, EventArray
-from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, Weights
-from splitrank.protocol.items import PRICE_BUCKETS_PER_DOUBLING, VECTOR_DIMENSION, ItemArray, unpack_vectors
+from splitrank.model.arrays import FloatArray
+from splitrank.model.history import MAX_ANCHOR_COUNT, MAX_SKIP_COUNT, EventArray, find_anchors, gather_events
+from splitrank.model.library_index import (
+    EMPTY_LIBRARY,
+    MAX_CLOSENESS,
+    LibraryIndex,
+    compute_identifier_closeness,
+)
+from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, FEATURE_INDEXES, Weights
+from splitrank.protocol.items import (
+    NO_ITEM_NUMBER,
+    PRICE_BUCKETS_PER_DOUBLING,
+    UNRANKED_POPULARITY,
+    VECTOR_DIMENSION,
+    ItemArray,
+    unpack_vectors,
+)
 
-FloatArray = NDArray[np.float32]
-
-POSITION_FEATURE_INDEX = 2  # Zero when ranking; training sets it to absorb position bias.
-DIRECT_FEATURE_COUNT = 11
-SKIP_FEATURE_COUNT = 8
 # The scales give the features similar curvature, so that one step size and one noise level suit them all.
 POPULARITY_UNIT = 48
 SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
-_PADDING_ITEM_NUMBER = np.uint32(2**32 - 1)  # No catalog assigns this many numbers.
-_DOUBLED_FEATURES = [3, 12, 13]  # Revisit, recent and lasting category: their weights can be very large.
-# A department feature counts only the other categories; otherwise its weight rises with the category's.
-_CATEGORY_FEATURES = slice(11, 14)
-_DEPARTMENT_FEATURES = slice(14, 17)
-_PRICE_RADIUS = 8
+_REVISIT_SCALE = 2
+_IDENTIFIER_SCALE = 2
+_ANCHOR_SCALES = (2 * 0.6 ** np.arange(MAX_ANCHOR_COUNT)).astype(np.float32)
 _MAX_PRICE_PREMIUM = 2
+_REPEATED_SKIP_COUNT = 3
+_REPEATED_SKIP_WINDOW = 12
 INTEREST_RATES = np.array([[0.875], [0.25], [0.0625]], np.float32)  # Latest, recent, lasting.
-_SKIP_RATES = np.array([[0.25], [0.0625]], np.float32)  # Recent, lasting.
+_SKIP_RATES = INTEREST_RATES[1:]
 
-_BUCKETS = np.arange(256)
-PRICE_KERNEL = np.maximum(1 - np.abs(_BUCKETS[:, None] - _BUCKETS) / _PRICE_RADIUS, 0).astype(np.float32)
-PRICE_KERNEL[0, :] = PRICE_KERNEL[:, 0] = 0  # An unknown price matches nothing.
+
+def _get_attention_indexes(rate_names: Sequence[str], kernel_names: Sequence[str]) -> NDArray[np.intp]:
+    return np.array([[FEATURE_INDEXES[f"{rate}_{kernel}"] for rate in rate_names] for kernel in kernel_names])
+
+
+# One row for each kernel, and one column for each rate.
+_KERNEL_NAMES = ("category", "department", "brand", "similarity")
+INTEREST_FEATURES = _get_attention_indexes(("latest", "recent", "lasting"), (*_KERNEL_NAMES, "price"))
+SKIP_FEATURES = _get_attention_indexes(("recent_skipped", "lasting_skipped"), _KERNEL_NAMES)
+# A department feature counts only the other categories; otherwise its weight rises with the category's.
+_CATEGORY_FEATURES, _DEPARTMENT_FEATURES, *_ = INTEREST_FEATURES
+_DOUBLED_FEATURES = [FEATURE_INDEXES["recent_category"], FEATURE_INDEXES["lasting_category"]]
+
+
+def _create_kernel(radius: int) -> FloatArray:
+    """Return the triangular kernel between two bytes, of which 0 is unknown and matches nothing."""
+    values = np.arange(256)
+    kernel = np.maximum(1 - np.abs(values[:, None] - values) / radius, 0).astype(np.float32)
+    kernel[0, :] = kernel[:, 0] = 0
+    return np.asarray(kernel)
+
+
+PRICE_KERNEL = _create_kernel(8)
+_PRICE_RANGE_KERNEL = _create_kernel(24)
+_POPULARITY_KERNEL = _create_kernel(64)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Candidates:
-    """Items with contiguous columns. Prepare them once per pool change, off the event path."""
+    """Items with contiguous columns."""
 
     items: ItemArray
     server_scores: NDArray[np.int32]
     item_numbers: NDArray[np.uint32]
+    identifier_codes: NDArray[np.int64]
     categories: NDArray[np.uint16]
     departments: NDArray[np.uint8]
     brands: NDArray[np.uint16]
@@ -74,6 +107,7 @@ def prepare_candidates(items: ItemArray, server_scores: NDArray[np.integer]) -> 
         items,
         server_scores.astype(np.int32),
         items["item_number"].copy(),
+        items["identifier_code"].astype(np.int64),
         items["category"].copy(),
         items["department"].copy(),
         items["brand"].copy(),
@@ -97,8 +131,7 @@ def compute_skip_attention(skip_count: int) -> FloatArray:
 
 
 def unpack_event_vectors(events: EventArray) -> FloatArray:
-    vectors: FloatArray = _unpack_item_vectors(events["item"]) * events["has_vector"][..., None]
-    return vectors
+    return _unpack_item_vectors(events["item"])
 
 
 def _attend_to_attributes(
@@ -113,56 +146,104 @@ def _attend_to_attributes(
     return [*features, attention @ unpack_event_vectors(events) @ candidates.vectors.swapaxes(-1, -2)]
 
 
-def _attend_to_prices(candidates: Candidates, events: EventArray, attention: FloatArray) -> FloatArray:
-    closeness = PRICE_KERNEL[events["item"]["price_bucket"][..., :, None], candidates.prices[..., None, :]]
-    features: FloatArray = attention @ closeness
+def _apply_kernel(kernel: FloatArray, events: EventArray, candidates: Candidates, field: str) -> FloatArray:
+    """Return the kernel of `field` between each event and each candidate."""
+    offsets = events["item"][field].astype(np.intp) * len(kernel)
+    return np.asarray(kernel.take(offsets[..., :, None] + candidates.items[field][..., None, :]))
+
+
+def _match_attribute(events: EventArray, candidates: Candidates, field: str) -> NDArray[np.bool_]:
+    values = events["item"][field][..., :, None]
+    return np.asarray((values == candidates.get_attributes()[field][..., None, :]) & (values != 0))
+
+
+def _compute_latest_features(candidates: Candidates, latest: EventArray) -> dict[str, FloatArray]:
+    """`latest` has the shape (..., 1)."""
+    offsets = candidates.identifier_codes - latest["item"]["identifier_code"]
+    gaps = np.abs(offsets).astype(np.float32) - 1
+    nearness = np.maximum(1 - gaps / 32, 0)
+    similarities = (unpack_event_vectors(latest) @ candidates.vectors.swapaxes(-1, -2))[..., 0, :]
+    features = {
+        "following_4": (offsets > 0) * np.maximum(1 - gaps / 4, 0),
+        "following_32": (offsets > 0) * nearness,
+        "preceding_32": (offsets < 0) * nearness,
+        "latest_identifier": _IDENTIFIER_SCALE / MAX_CLOSENESS * compute_identifier_closeness(offsets),
+        "high_similarity": np.square(np.square(np.maximum(similarities, 0))),
+    }
+    return {name: values * latest["strength"] for name, values in features.items()}
+
+
+def _compute_anchor_features(
+    candidates: Candidates, interests: EventArray, library: LibraryIndex
+) -> dict[str, FloatArray]:
+    batch_shape, candidate_count = interests.shape[:-1], candidates.items.shape[-1]
+    anchor_indexes = np.full((*batch_shape, MAX_ANCHOR_COUNT), -1)
+    is_related = np.zeros((*anchor_indexes.shape, candidate_count), np.bool_)
+    for list_number, list_index in enumerate(itertools.product(*map(range, batch_shape))):
+        for age, index in enumerate(find_anchors(interests[list_index])):
+            anchor_indexes[list_index][age] = list_number * interests.shape[-1] + index
+            if len(slots := library.find_related_slots(interests[list_index]["item"][index])):
+                matches = library.items["item_number"][slots, None] == candidates.item_numbers[list_index]
+                is_related[list_index][age] = matches.any(axis=0)
+    anchors = gather_events(interests, anchor_indexes)
+    offsets = candidates.identifier_codes[..., None, :] - anchors["item"]["identifier_code"][..., :, None]
+    identifier = compute_identifier_closeness(offsets).astype(np.float32) / MAX_CLOSENESS
+    category = _match_attribute(anchors, candidates, "category")
+    price = _apply_kernel(PRICE_KERNEL, anchors, candidates, "price_bucket")
+    popularity = np.maximum(candidates.popularities - UNRANKED_POPULARITY, 0) / POPULARITY_UNIT
+    kernels = {
+        "anchor_identifier": identifier,
+        "anchor_identifier_price": identifier * price,
+        "anchor_category_brand": category & _match_attribute(anchors, candidates, "brand"),
+        "anchor_category_price": category * price,
+        "anchor_category_popularity": category * popularity[..., None, :],
+        "anchor_popularity": _apply_kernel(_POPULARITY_KERNEL, anchors, candidates, "popularity"),
+        "anchor_price_range": _apply_kernel(_PRICE_RANGE_KERNEL, anchors, candidates, "price_bucket"),
+        "anchor_related": is_related,
+    }
+    shares = (anchors["strength"] * _ANCHOR_SCALES)[..., None, :]
+    return {name: (shares @ kernel)[..., 0, :] for name, kernel in kernels.items()}
+
+
+def compute_direct_features(
+    candidates: Candidates, interests: EventArray, skips: EventArray, library: LibraryIndex
+) -> FloatArray:
+    """Return the result of `compute_features`, with zeros for the attention features."""
+    skip_counts = _match_attribute(skips[..., -_REPEATED_SKIP_WINDOW:], candidates, "category").sum(axis=-2)
+    values_by_name = {
+        "popularity": candidates.popularities / POPULARITY_UNIT,
+        "group_score": (candidates.server_scores - candidates.popularities) / SERVER_SCORE_UNIT,
+        "price_premium": candidates.price_premiums,
+        "price_deviation": np.abs(candidates.price_premiums),
+        "repeated_skips": skip_counts >= _REPEATED_SKIP_COUNT,
+    }
+    if interests.size:
+        item_numbers = np.where(interests["strength"] > 0, interests["item"]["item_number"], NO_ITEM_NUMBER)
+        is_revisit = (item_numbers[..., :, None] == candidates.item_numbers[..., None, :]).any(axis=-2)
+        values_by_name["revisit"] = _REVISIT_SCALE * is_revisit
+        values_by_name |= _compute_latest_features(candidates, interests[..., -1:])
+        values_by_name |= _compute_anchor_features(candidates, interests, library)
+    features = np.zeros((*interests.shape[:-1], FEATURE_COUNT, candidates.items.shape[-1]), np.float32)
+    for name, values in values_by_name.items():
+        features[..., FEATURE_INDEXES[name], :] = values
     return features
 
 
-def compute_direct_features(candidates: Candidates, interests: EventArray) -> FloatArray:
-    """Return the first DIRECT_FEATURE_COUNT features, which need no attention."""
-    shape = (*interests.shape[:-1], DIRECT_FEATURE_COUNT, candidates.items.shape[-1])
-    features = np.zeros(shape, np.float32)
-    features[..., 0, :] = candidates.popularities / POPULARITY_UNIT
-    features[..., 1, :] = (candidates.server_scores - candidates.popularities) / SERVER_SCORE_UNIT
-    features[..., 9, :] = candidates.price_premiums
-    features[..., 10, :] = np.abs(candidates.price_premiums)
-    if not interests.size:
-        return features
-    item_numbers = np.where(interests["strength"] > 0, interests["item"]["item_number"], _PADDING_ITEM_NUMBER)
-    features[..., 3, :] = (item_numbers[..., :, None] == candidates.item_numbers[..., None, :]).any(axis=-2)
-    # Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery.
-    latest = interests[..., -1:]
-    offsets = (candidates.item_numbers - latest["item"]["item_number"].astype(np.int64)).astype(np.float32)
-    gaps = np.abs(offsets) - 1
-    features[..., 4, :] = (offsets > 0) * (1 - gaps / 4)
-    features[..., 5, :] = (offsets > 0) * (1 - gaps / 32)
-    features[..., 6, :] = (offsets < 0) * (1 - gaps / 32)
-    features[..., 7, :] = (offsets != 0) * (1 - gaps / 512)
-    features[..., 8:9, :] = unpack_event_vectors(latest) @ candidates.vectors.swapaxes(-1, -2)
-    latest_features = features[..., 4:9, :]
-    latest_features *= latest_features > 0
-    features[..., 8, :] = np.square(np.square(features[..., 8, :]))
-    latest_features *= latest["strength"][..., None]
-    return features
-
-
-def compute_features(candidates: Candidates, interests: EventArray, skips: EventArray) -> FloatArray:
-    """Return an array of shape (..., FEATURE_COUNT, candidate count).
+def compute_features(
+    candidates: Candidates, interests: EventArray, skips: EventArray, library: LibraryIndex = EMPTY_LIBRARY
+) -> FloatArray:
+    """Return an array of shape (..., FEATURE_COUNT, candidate count). `library` supplies related items.
 
     `interests` and `skips` have the shape (..., event count), oldest first, padded in front with zero bytes.
     """
+    features = compute_direct_features(candidates, interests, skips, library)
     attention = compute_attention(interests["strength"], INTEREST_RATES)
-    blocks = [
-        compute_direct_features(candidates, interests),
-        *_attend_to_attributes(candidates, interests, attention),
-        _attend_to_prices(candidates, interests, attention),
-    ]
+    blocks = _attend_to_attributes(candidates, interests, attention)
+    blocks.append(attention @ _apply_kernel(PRICE_KERNEL, interests, candidates, "price_bucket"))
+    features[..., INTEREST_FEATURES, :] = np.stack(blocks, axis=-3)
     if skips.size:
-        blocks += _attend_to_attributes(candidates, skips, compute_skip_attention(skips.shape[-1]))
-    else:
-        blocks.append(np.zeros((*blocks[0].shape[:-2], SKIP_FEATURE_COUNT, blocks[0].shape[-1]), np.float32))
-    features = np.concatenate(blocks, axis=-2)
+        blocks = _attend_to_attributes(candidates, skips, compute_skip_attention(skips.shape[-1]))
+        features[..., SKIP_FEATURES, :] = np.stack(blocks, axis=-3)
     features[..., _DEPARTMENT_FEATURES, :] -= features[..., _CATEGORY_FEATURES, :]
     features[..., _DOUBLED_FEATURES, :] *= 2
     return features

@@ -7,19 +7,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.items import ITEM_DTYPE
+from splitrank.protocol.items import FORMAT_1_ITEM_DTYPE, ITEM_DTYPE
 
 MAX_INTEREST_COUNT = 48
 MAX_SKIP_COUNT = 32
 MIN_DWELL_MS = 500  # A shorter dwell is a skip.
 HALF_STRENGTH_DWELL_MS = 4000  # A dwell of this length has half the strength of a tap.
-_HISTORY_FORMAT = 1
+MAX_ANCHOR_COUNT = 4
+MIN_ANCHOR_STRENGTH = 0.1875  # A dwell of just under 2 s.
+_HISTORY_FORMAT = 2
 
 
 class EventKind(IntEnum):
     SKIP = 0
     TAP = 1
     DWELL = 2
+    VIEW = 3  # A view, search click or cart addition outside the feed.
 
 
 EVENT_DTYPE = np.dtype(
@@ -28,30 +31,48 @@ EVENT_DTYPE = np.dtype(
         ("server_score", "<i2"),
         ("kind", "u1"),
         ("position", "u1"),  # Index of the tile in the viewport.
-        ("has_vector", "?"),  # False once the item's vector belongs to an earlier feature space.
         ("strength", "<f4"),  # Interest in (0, 1], or 0 for a skip.
     ]
 )
 EventArray = NDArray[np.void]
+_FORMAT_1_EVENT_DTYPE = np.dtype(
+    [("item", FORMAT_1_ITEM_DTYPE), *EVENT_DTYPE.descr[1:-1], ("has_vector", "?"), ("strength", "<f4")]
+)
 
 
 def compute_strength(kind: EventKind, dwell_ms: float) -> float:
     if kind == EventKind.DWELL and dwell_ms >= MIN_DWELL_MS:
         return 1 / (1 + (HALF_STRENGTH_DWELL_MS / dwell_ms) ** 2)
-    return float(kind == EventKind.TAP)
+    return float(kind in (EventKind.TAP, EventKind.VIEW))
 
 
 def create_event(
     item: np.void, kind: EventKind, *, dwell_ms: float = 0, server_score: int = 0, position: int = 0
 ) -> EventArray:
     """Return an array of one event on `item`, an ITEM_DTYPE record."""
-    fields = (item, server_score, kind, min(position, 255), True, compute_strength(kind, dwell_ms))
+    fields = (item, server_score, kind, min(position, 255), compute_strength(kind, dwell_ms))
     return np.array([fields], EVENT_DTYPE)
 
 
 def join_events(*event_arrays: EventArray) -> EventArray:
     # np.concatenate takes 20 times as long on a nested record type.
     return np.frombuffer(b"".join(events.tobytes() for events in event_arrays), EVENT_DTYPE)
+
+
+def gather_events(events: EventArray, indexes: NDArray[np.integer]) -> EventArray:
+    """Return `events.flat[indexes]`, with zero bytes for a negative index."""
+    padded_events = np.frombuffer(bytes(EVENT_DTYPE.itemsize) + events.tobytes(), EVENT_DTYPE)
+    return padded_events.take(indexes + 1, mode="clip")
+
+
+def find_anchors(interests: EventArray) -> list[int]:
+    """Return the indexes of the anchors: the latest strong interests in distinct items, newest first."""
+    items = interests["item"]
+    keys = list(zip(items["item_number"].tolist(), items["identifier_code"].tolist(), strict=True))
+    indexes: dict[tuple[int, int], int] = {}
+    for index in reversed((interests["strength"] >= MIN_ANCHOR_STRENGTH).nonzero()[0].tolist()):
+        indexes.setdefault(keys[index], index)
+    return list(indexes.values())[:MAX_ANCHOR_COUNT]
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -71,7 +92,6 @@ class History:
     def drop_vectors(self) -> "History":
         """Return the history for a new feature space, with only the attributes that are stable."""
         events = join_events(self.interests, self.skips).copy()
-        events["has_vector"] = False
         events["item"]["vector"] = 0
         return History().add_events(events)
 
@@ -80,10 +100,22 @@ def encode_history(history: History) -> bytes:
     return bytes([_HISTORY_FORMAT]) + history.interests.tobytes() + history.skips.tobytes()
 
 
+def _convert_format_1_events(old_events: EventArray) -> EventArray:
+    events = np.zeros(len(old_events), EVENT_DTYPE)
+    for name in ("server_score", "kind", "position", "strength"):
+        events[name] = old_events[name]
+    for name in FORMAT_1_ITEM_DTYPE.names or ():
+        events["item"][name] = old_events["item"][name]
+    events["item"]["identifier_code"] = 2**32 - 1  # Unknown. Unlike 0, it is far from numeric identifiers.
+    return events
+
+
 def decode_history(encoded: bytes) -> History:
-    if encoded[:1] != bytes([_HISTORY_FORMAT]) or (len(encoded) - 1) % EVENT_DTYPE.itemsize:
+    dtype = {b"\1": _FORMAT_1_EVENT_DTYPE, bytes([_HISTORY_FORMAT]): EVENT_DTYPE}.get(encoded[:1])
+    if dtype is None or (len(encoded) - 1) % dtype.itemsize:
         raise ProtocolError(
-            f"history must have format {_HISTORY_FORMAT} and whole events, "
+            f"history must have format 1 or {_HISTORY_FORMAT} and whole events, "
             f"got format {encoded[:1].hex()} and {len(encoded)} bytes"
         )
-    return History().add_events(np.frombuffer(encoded, EVENT_DTYPE, offset=1))
+    events = np.frombuffer(encoded, dtype, offset=1)
+    return History().add_events(events if dtype == EVENT_DTYPE else _convert_format_1_events(events))

@@ -1,18 +1,18 @@
 """Scoring candidates and selecting a varied set of next tiles."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
 from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
-    DIRECT_FEATURE_COUNT,
+    INTEREST_FEATURES,
     INTEREST_RATES,
     PRICE_KERNEL,
-    SKIP_FEATURE_COUNT,
+    SKIP_FEATURES,
     Candidates,
-    FloatArray,
     compute_attention,
     compute_bias_indexes,
     compute_direct_features,
@@ -21,41 +21,73 @@ from splitrank.model.features import (
     prepare_candidates,
     unpack_event_vectors,
 )
-from splitrank.model.history import History, join_events
+from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History, join_events
+from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
+from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
 from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
 DIVERSITY_PENALTY = 1 / 32
+RESERVED_TILE_COUNT = 3
+MAX_RESERVED_TILE_GAP = 3
+CACHED_IMAGE_BONUS = 0.25
 
 
-def score_candidates(weights: Weights, candidates: Candidates, history: History) -> FloatArray:
+class DisplayState(NamedTuple):
+    """What the next selection needs to know of the session so far.
+
+    Reserved tiles make the feed react to a strong interest whatever weights a version has learned.
+    """
+
+    categories: tuple[int, ...] = ()  # Of the last DIVERSITY_WINDOW tiles, oldest first.
+    reserved_category: int = 0
+    reserved_count: int = 0
+
+    def add_events(self, events: EventArray) -> "DisplayState":
+        categories = events["item"]["category"][events["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
+        category = next(filter(None, reversed(categories)), 0)
+        return DisplayState(self.categories, category, RESERVED_TILE_COUNT) if category else self
+
+    def add_tile(self, category: int) -> "DisplayState":
+        reserved_count = max(self.reserved_count - (category == self.reserved_category), 0)
+        return DisplayState(
+            (*self.categories, category)[-DIVERSITY_WINDOW:], self.reserved_category, reserved_count
+        )
+
+
+class RankedPool(NamedTuple):
+    rows: IndexArray  # The retrieved rows.
+    candidates: Candidates  # Their items.
+    selected_indexes: list[int]  # Into `rows`, in display order.
+    display_state: DisplayState  # After the selected tiles.
+
+
+def score_candidates(
+    weights: Weights, candidates: Candidates, history: History, library: LibraryIndex = EMPTY_LIBRARY
+) -> FloatArray:
     """Return the weighted sum of `compute_features`, in time linear in the candidates plus the events.
 
     The weights are applied to the events first, which leaves a few table lookups for each candidate.
     """
     interests, skips = history.interests, history.skips
     weights = convert_to_kernel_weights(weights)
-    scores = weights[:DIRECT_FEATURE_COUNT] @ compute_direct_features(candidates, interests)
+    scores = weights[:FEATURE_COUNT] @ compute_direct_features(candidates, interests, skips, library)
     scores += CATEGORY_BIAS_SCALE * weights.take(compute_bias_indexes(candidates))
-    first_skip_index = FEATURE_COUNT - SKIP_FEATURE_COUNT
     # One row for each kernel: category, department, brand, similarity and, for interests only, price.
-    interest_weights = weights[DIRECT_FEATURE_COUNT:first_skip_index].reshape(5, -1)
-    interest_coefficients = interest_weights @ compute_attention(interests["strength"], INTEREST_RATES)
-    skip_coefficients = weights[first_skip_index:FEATURE_COUNT].reshape(4, -1) @ compute_skip_attention(
-        len(skips)
+    interest_coefficients = weights[INTEREST_FEATURES] @ compute_attention(
+        interests["strength"], INTEREST_RATES
     )
-    coefficients = np.concatenate([interest_coefficients[:4], skip_coefficients], axis=1)
+    skip_coefficients = weights[SKIP_FEATURES] @ compute_skip_attention(len(skips))
+    *attribute_rows, similarity_row = np.concatenate([interest_coefficients[:-1], skip_coefficients], axis=1)
     events = join_events(interests, skips)
-    for (name, column), row in zip(candidates.get_attributes().items(), coefficients, strict=False):
+    for (name, column), row in zip(candidates.get_attributes().items(), attribute_rows, strict=True):
         totals = np.bincount(events["item"][name], row, 1 << 8 * column.itemsize)
         totals[0] = 0
         scores += totals.take(column)
-    scores += candidates.vectors @ (coefficients[3] @ unpack_event_vectors(events))
-    scores += (interest_coefficients[4] @ PRICE_KERNEL[interests["item"]["price_bucket"]]).take(
-        candidates.prices
-    )
-    return np.asarray(scores)
+    scores += candidates.vectors @ (similarity_row @ unpack_event_vectors(events))
+    price_totals = interest_coefficients[-1] @ PRICE_KERNEL[interests["item"]["price_bucket"]]
+    return np.asarray(scores + price_totals.take(candidates.prices))
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
@@ -73,23 +105,39 @@ def compute_diversity_penalties(candidates: Candidates, displayed_categories: Se
 
 
 def select_tiles(
-    scores: FloatArray,
-    candidates: Candidates,
-    is_available: NDArray[np.bool_],
-    displayed_categories: Sequence[int],
-    count: int,
-) -> list[int]:
-    """Return the indices of up to `count` available candidates, in display order.
+    scores: FloatArray, candidates: Candidates, state: DisplayState, count: int
+) -> tuple[list[int], DisplayState]:
+    """Return the indexes of up to `count` candidates in display order, and the state after them.
 
     Each choice is the best score after the diversity penalty; the lowest index wins a tie.
-    `displayed_categories` holds the `category` of the tiles displayed so far, oldest first.
     """
-    remaining_scores = np.where(is_available, scores, -np.inf)
-    categories = list(displayed_categories)
+    remaining_scores = scores.copy()
     selected = []
-    for _ in range(min(count, int(np.count_nonzero(is_available)))):
-        index = int((remaining_scores - compute_diversity_penalties(candidates, categories)).argmax())
+    for _ in range(min(count, len(scores))):
+        values = remaining_scores - compute_diversity_penalties(candidates, state.categories)
+        if state.reserved_count and state.reserved_category not in state.categories[-MAX_RESERVED_TILE_GAP:]:
+            reserved_values = np.where(candidates.categories == state.reserved_category, values, -np.inf)
+            values = reserved_values if reserved_values.max() > -np.inf else values
+        index = int(values.argmax())
         selected.append(index)
         remaining_scores[index] = -np.inf
-        categories.append(int(candidates.categories[index]))
-    return selected
+        state = state.add_tile(int(candidates.categories[index]))
+    return selected, state
+
+
+def rank_pool(
+    weights: Weights,
+    pool: Pool,
+    history: History,
+    is_available: MaskArray,
+    state: DisplayState,
+    count: int,
+    has_image: MaskArray | None = None,
+) -> RankedPool:
+    """Retrieve, score and select the next `count` tiles. Both masks have one element for each row."""
+    rows = retrieve_rows(pool, history.interests, is_available, max(count, CANDIDATE_COUNT))
+    candidates = pool.get_candidates(rows)
+    scores = score_candidates(weights, candidates, history, pool.library)
+    if has_image is not None:
+        scores += np.float32(CACHED_IMAGE_BONUS) * has_image.take(rows)
+    return RankedPool(rows, candidates, *select_tiles(scores, candidates, state, count))

@@ -1,14 +1,15 @@
 """Local training on one session, and the comparison of two versions on it."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.examples import Examples, Session, build_examples
+from splitrank.model.arrays import FloatArray
+from splitrank.model.examples import ExampleBatch, Examples, Session, build_examples
 from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
-    FloatArray,
     compute_scores,
 )
 from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
@@ -24,20 +25,18 @@ class Derivatives(NamedTuple):
     bias_curvature: NDArray[np.floating]  # The diagonal of that of the category biases.
 
 
-def _compute_log_probabilities(weights: Weights, examples: Examples) -> FloatArray:
-    scores = np.where(
-        examples.is_present, compute_scores(weights, examples.features, examples.bias_indexes), -np.inf
-    )
+def _compute_log_probabilities(weights: Weights, batch: ExampleBatch) -> FloatArray:
+    scores = np.where(batch.is_present, compute_scores(weights, batch.features, batch.bias_indexes), -np.inf)
     scores -= scores.max(axis=-1, keepdims=True, initial=-np.inf)
     return np.asarray(scores - np.log(np.exp(scores).sum(axis=-1, keepdims=True)))
 
 
-def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
-    probabilities = np.exp(_compute_log_probabilities(weights, examples))
-    expected_labels = probabilities * examples.labels.sum(axis=-1, keepdims=True)
-    residuals = examples.labels - expected_labels
-    centred = examples.features - examples.features @ probabilities[..., None]
-    bias_indexes = examples.bias_indexes.ravel()
+def compute_derivatives(weights: Weights, batch: ExampleBatch) -> Derivatives:
+    probabilities = np.exp(_compute_log_probabilities(weights, batch))
+    expected_labels = probabilities * batch.labels.sum(axis=-1, keepdims=True)
+    residuals = batch.labels - expected_labels
+    centred = batch.features - batch.features @ probabilities[..., None]
+    bias_indexes = batch.bias_indexes.ravel()
     gradient = CATEGORY_BIAS_SCALE * np.bincount(bias_indexes, residuals.ravel(), WEIGHT_COUNT)
     gradient[:FEATURE_COUNT] = (centred @ residuals[..., None]).sum(axis=(0, 2))
     curvature = (centred * expected_labels[:, None]) @ centred.swapaxes(1, 2)
@@ -46,7 +45,10 @@ def compute_derivatives(weights: Weights, examples: Examples) -> Derivatives:
 
 
 def train_examples(weights: Weights, examples: Examples) -> NDArray[np.float64]:
-    gradient, feature_curvature, bias_curvature = compute_derivatives(weights, examples)
+    if not examples:
+        return np.zeros(WEIGHT_COUNT)
+    terms = zip(*(compute_derivatives(weights, batch) for batch in examples), strict=True)
+    gradient, feature_curvature, bias_curvature = (np.sum(each, axis=0) for each in terms)
     feature_step = np.linalg.solve(
         feature_curvature + DAMPING * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT]
     )
@@ -59,8 +61,10 @@ def train_session(weights: Weights, session: Session) -> NDArray[np.float64]:
 
 
 def compute_log_likelihood(weights: Weights, examples: Examples) -> float:
-    log_probabilities = _compute_log_probabilities(weights, examples)
-    return float(examples.labels[examples.is_present] @ log_probabilities[examples.is_present])
+    return math.fsum(
+        batch.labels[batch.is_present] @ _compute_log_probabilities(weights, batch)[batch.is_present]
+        for batch in examples
+    )
 
 
 def compare_models(weights: Weights, reference_weights: Weights, session: Session) -> float:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.framing import ProtocolError
 
-FEATURE_SCHEMA = 1  # Covers the features, priors and bounds: a fold depends on them, so an audit does too.
+FEATURE_SCHEMA = 2  # Covers the features, priors and bounds: a fold depends on them, so an audit does too.
 MAX_WEIGHT_MAGNITUDE = 64.0
 
 Weights = NDArray[np.float32]
@@ -31,7 +31,7 @@ FEATURE_SPECS = (
     WeightSpec("following_4"),
     WeightSpec("following_32"),
     WeightSpec("preceding_32"),
-    WeightSpec("nearby_512"),
+    WeightSpec("latest_identifier"),
     WeightSpec("high_similarity", 0.0, 0.0),
     WeightSpec("price_premium"),
     WeightSpec("price_deviation"),
@@ -50,7 +50,7 @@ FEATURE_SPECS = (
     WeightSpec("latest_price", 0.0, 0.0),
     WeightSpec("recent_price", 0.125, 0.0),
     WeightSpec("lasting_price"),
-    WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.25),
+    WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.03125),
     WeightSpec("lasting_skipped_category", -0.75, upper_bound=0.0),
     WeightSpec("recent_skipped_department", upper_bound=0.0),
     WeightSpec("lasting_skipped_department", upper_bound=0.0),
@@ -58,8 +58,18 @@ FEATURE_SPECS = (
     WeightSpec("lasting_skipped_brand", upper_bound=0.0),
     WeightSpec("recent_skipped_similarity", -0.125, upper_bound=0.0),
     WeightSpec("lasting_skipped_similarity", upper_bound=0.0),
+    WeightSpec("repeated_skips", -0.125, upper_bound=-0.125),
+    WeightSpec("anchor_identifier"),
+    WeightSpec("anchor_identifier_price"),
+    WeightSpec("anchor_category_brand", 0.0, 0.0),
+    WeightSpec("anchor_category_price", 0.0, 0.0),
+    WeightSpec("anchor_category_popularity", 0.0, 0.0),
+    WeightSpec("anchor_popularity"),
+    WeightSpec("anchor_price_range"),
+    WeightSpec("anchor_related", 0.25, 0.0),
 )
 FEATURE_COUNT = len(FEATURE_SPECS)
+FEATURE_INDEXES = {spec.name: index for index, spec in enumerate(FEATURE_SPECS)}
 CATEGORY_BIAS_COUNT = 128
 WEIGHT_SPECS = (*FEATURE_SPECS, *(WeightSpec(f"category_bias_{i}") for i in range(CATEGORY_BIAS_COUNT)))
 WEIGHT_COUNT = len(WEIGHT_SPECS)

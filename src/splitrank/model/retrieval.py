@@ -1,0 +1,105 @@
+"""Choosing the few hundred items of the library and the slate that the model scores."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+from splitrank.model.features import Candidates, prepare_candidates
+from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchors
+from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
+from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+
+CANDIDATE_COUNT = 256
+NEIGHBOUR_COUNTS = (64, 32, 16, 16)  # For each anchor, newest first.
+INTEREST_CATEGORY_COUNT = 6
+ROWS_PER_CATEGORY = 4
+DISCOVERY_SCAN_COUNT = 512
+
+
+class Pool:
+    """All that a device can show. A row is a library slot, or the slot count plus an inline item's index.
+
+    `slate_rows` is in server order, without repetitions. `is_listed` is False for a row that is empty, is
+    out of stock or repeats another row's item.
+    """
+
+    def __init__(
+        self,
+        library: LibraryIndex,
+        inline_items: ItemArray,
+        slate_rows: NDArray[np.integer],
+        slate_scores: NDArray[np.integer],
+        is_listed: MaskArray,
+    ) -> None:
+        self.library = library
+        self.inline_items = inline_items
+        self.slate_rows = slate_rows.astype(np.intp)
+        self.is_listed = is_listed
+        self.slate_categories = self.get_items(self.slate_rows)["category"].copy()
+        self._server_scores = np.concatenate(
+            [library.items["popularity"], inline_items["popularity"]], dtype=np.int16
+        )
+        self._server_scores[self.slate_rows] = slate_scores
+
+    def get_items(self, rows: NDArray[np.integer]) -> ItemArray:
+        if not (slot_count := len(self.library.items)):
+            return self.inline_items.take(rows)
+        items = self.library.items.take(rows, mode="clip")
+        if len(inline_indexes := np.flatnonzero(rows >= slot_count)):
+            items.put(inline_indexes, self.inline_items.take(rows.take(inline_indexes) - slot_count))
+        return items
+
+    def get_candidates(self, rows: IndexArray) -> Candidates:
+        return prepare_candidates(self.get_items(rows), self._server_scores.take(rows))
+
+
+def create_slate_pool(items: ItemArray, server_scores: NDArray[np.integer]) -> Pool:
+    """Return a pool without a library, whose slate is `items` in that order."""
+    return Pool(EMPTY_LIBRARY, items, np.arange(len(items)), server_scores, np.ones(len(items), np.bool_))
+
+
+EMPTY_POOL = create_slate_pool(np.zeros(0, ITEM_DTYPE), np.zeros(0, np.intp))
+
+
+def find_available_rows(
+    rows: NDArray[np.integer], is_available: MaskArray, count: int
+) -> NDArray[np.integer]:
+    """Return the first `count` available `rows`, reading little more of a long array than is needed."""
+    scan_count = 4 * count + 64
+    while True:
+        head = rows[:scan_count]
+        available_rows = head.compress(is_available.take(head))
+        if len(available_rows) >= count or scan_count >= len(rows):
+            return available_rows[:count]
+        scan_count *= 4
+
+
+def retrieve_rows(
+    pool: Pool, interests: EventArray, is_available: MaskArray, count: int = CANDIDATE_COUNT
+) -> IndexArray:
+    """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""
+    library, is_remaining = pool.library, is_available.copy()
+    parts = []
+
+    def take_rows(rows: NDArray[np.integer], max_count: int) -> None:
+        parts.append(find_available_rows(rows, is_remaining, max_count))
+        is_remaining[parts[-1]] = False
+
+    for index, neighbour_count in zip(find_anchors(interests), NEIGHBOUR_COUNTS, strict=False):
+        item = interests["item"][index]
+        if len(related_slots := library.find_related_slots(item)):
+            take_rows(related_slots, len(related_slots))
+        take_rows(library.find_neighbours(item), neighbour_count)
+
+    categories = interests["item"]["category"][interests["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
+    for category in list(dict.fromkeys(filter(None, reversed(categories))))[:INTEREST_CATEGORY_COUNT]:
+        take_rows(pool.slate_rows.compress(pool.slate_categories == category), ROWS_PER_CATEGORY)
+        take_rows(library.categories.get_slots(category), ROWS_PER_CATEGORY)
+
+    # Items of a skipped category are never displayed, so without a limit they would fill the result.
+    rows = find_available_rows(pool.slate_rows, is_remaining, max(count, DISCOVERY_SCAN_COUNT))
+    is_remaining[rows] = False
+    popular_count = max(count, DISCOVERY_SCAN_COUNT) - len(rows)
+    rows = np.concatenate([rows, find_available_rows(library.popular_slots, is_remaining, popular_count)])
+    is_within_limit = count_earlier_occurrences(pool.get_items(rows)["category"]) < ROWS_PER_CATEGORY
+    return np.concatenate([*parts, rows[is_within_limit], rows[~is_within_limit]], dtype=np.intp)[:count]

@@ -1,0 +1,92 @@
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fixtures.items import create_events, create_items, create_pool
+from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.ranking import DisplayState, rank_pool
+from splitrank.model.retrieval import create_slate_pool, retrieve_rows
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
+from splitrank.protocol.items import compute_identifier_code, create_external_item
+
+generators = st.integers(0, 2**32).map(np.random.default_rng)
+
+
+def select_rows(weights, pool, events, count, is_available=None, has_image=None):
+    is_available = pool.is_listed if is_available is None else is_available
+    history, state = History().add_events(events), DisplayState().add_events(events)
+    ranked = rank_pool(weights, pool, history, is_available, state, count, has_image)
+    return ranked.rows[ranked.selected_indexes]
+
+
+@given(generators, st.sampled_from([0, 1, 30, 3000]), st.integers(0, 30), st.sampled_from([0, 12, 700]))
+def test_tiles_are_available_and_distinct_until_the_pool_is_exhausted(
+    generator, slot_count, inline_count, count
+):
+    items = create_items(generator, slot_count + inline_count)
+    is_available = generator.random(len(items)) < generator.choice([0.01, 0.6])
+    events = create_events(generator, create_items(generator, 20), 20)
+    pool = create_pool(generator, items, inline_count)
+    rows = select_rows(create_initial_weights(), pool, events, count, is_available)
+    assert len(set(rows)) == len(rows) == min(count, is_available.sum())
+    assert is_available[rows].all()
+    assert pool.get_items(rows).tobytes() == items[rows].tobytes()
+
+
+@settings(max_examples=60)
+@given(generators, st.sampled_from([1, 4, 12]), st.sampled_from([0, 10]))
+def test_a_dwell_brings_3_of_its_category_in_12_tiles_on_any_version(generator, viewport_size, inline_count):
+    items = create_items(generator, 5000)
+    items["category"][-10:], items["popularity"][-10:] = 999, 1
+    pool, weights = create_pool(generator, items, inline_count), generator.uniform(LOWER_BOUNDS, UPPER_BOUNDS)
+    events = join_events(
+        create_events(generator, items[:-10], 50), create_event(items[-1], EventKind.DWELL, dwell_ms=2000)
+    )
+    history, state = History().add_events(events), DisplayState().add_tile(999).add_events(events)
+    is_available = np.arange(len(items)) < len(items) - 1
+    for _ in range(12 // viewport_size):
+        ranked = rank_pool(
+            weights, pool, history, is_available, state, viewport_size, items["category"] != 999
+        )
+        is_available[ranked.rows[ranked.selected_indexes]], state = False, ranked.display_state
+    assert np.count_nonzero(~is_available[-10:-1]) >= 3
+    assert state.reserved_count == 0
+
+
+def test_a_view_of_an_item_that_is_not_held_retrieves_its_neighbours_by_identifier():
+    generator = np.random.default_rng(0)
+    items = create_items(generator, 5000)
+    items["popularity"] = 128
+    items["identifier_code"] = [compute_identifier_code(f"SKU-{2 * slot}") for slot in range(5000)]
+    pool, view = create_pool(generator, items), create_event(create_external_item("SKU-8001"), EventKind.VIEW)
+    assert set(retrieve_rows(pool, view, pool.is_listed)[:64]) == set(range(3969, 4033))
+
+
+def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
+    generator = np.random.default_rng(1)
+    items = np.repeat(create_items(generator, 1), 2000)
+    items["item_number"], items["popularity"] = np.arange(2000), 255
+    pool = create_pool(generator, items)
+    expected = set(pool.library.find_related_slots(items[1500]))
+    assert len(expected) > 2
+    rows = select_rows(
+        create_initial_weights(), pool, create_event(items[1500], EventKind.TAP), len(expected)
+    )
+    assert set(rows) == expected
+
+
+def test_one_large_category_does_not_displace_the_others_from_retrieval():
+    generator = np.random.default_rng(2)
+    items = create_items(generator, 500)
+    items["category"], items["popularity"] = np.maximum(np.arange(500), 400), np.linspace(255, 1, 500)
+    pool = create_pool(generator, items)
+    assert len(set(items["category"][retrieve_rows(pool, join_events(), pool.is_listed)])) == 100
+
+
+def test_a_cached_image_wins_between_equal_items():
+    generator = np.random.default_rng(3)
+    items = np.repeat(create_items(generator, 1), 10)
+    pool = create_slate_pool(items, items["popularity"])
+    assert select_rows(
+        create_initial_weights(), pool, join_events(), 2, has_image=np.arange(10) == 7
+    ).tolist() == [7, 0]
