@@ -57,12 +57,12 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 
 def open_shop(arguments: argparse.Namespace, temporary_directory: str, seed: int) -> Shop:
-    knobs = CatalogConfig(
+    config = CatalogConfig(
         item_count=arguments.items,
         category_count=arguments.categories,
         category_zipf_exponent=arguments.category_skew,
     )
-    return Shop(arguments.directory or Path(temporary_directory), knobs, seed)
+    return Shop(arguments.directory or Path(temporary_directory), config, seed)
 
 
 def main() -> None:

@@ -69,7 +69,7 @@ class Experiment:
 
     def run_user(self, user_index: int, totals: Counter[str]) -> Iterator[SessionExamples]:
         """Yield the training examples of each session of the user, and add measurements to `totals`."""
-        shop, knobs = self.shop, self.shop.preferences.knobs
+        shop, behaviour = self.shop, self.shop.preferences.behaviour
         claims = create_claims(shop, user_index)
         weights = encode_weights(self.weights)
         model = Model(
@@ -96,9 +96,10 @@ class Experiment:
             totals.update(slates=1, bytes=len(body))
 
         for session_index in range(SESSIONS_PER_USER):
-            seconds = draw_log_normal(rng, knobs.session_median_sim_s, knobs.session_sigma)
+            seconds = draw_log_normal(rng, behaviour.session_median_sim_s, behaviour.session_sigma)
             steps_per_second = (
-                draw_log_normal(rng, knobs.tiles_per_sim_s, knobs.tile_rate_sigma) / VIEWPORT_TILE_COUNT
+                draw_log_normal(rng, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
+                / VIEWPORT_TILE_COUNT
             )
             feed.clear_displayed()
             self._scroll(

@@ -27,18 +27,18 @@ async def load_index(store: Store, cache_directory: Path, feature_space: bytes) 
 
 @dataclass
 class Shop:
-    """`directory` keeps the imported catalog, so that later runs with the same knobs and seed reuse it."""
+    """`directory` keeps the imported catalog, so that later runs with the same config and seed reuse it."""
 
     directory: Path
-    knobs: CatalogConfig
+    config: CatalogConfig
     seed: int
 
     def __post_init__(self) -> None:
-        knobs = self.knobs
+        config = self.config
         self.directory /= (
-            f"{knobs.item_count}-{knobs.category_count}-{knobs.category_zipf_exponent}-{self.seed}"
+            f"{config.item_count}-{config.category_count}-{config.category_zipf_exponent}-{self.seed}"
         )
-        self.catalog = SyntheticCatalog(knobs, self.seed)
+        self.catalog = SyntheticCatalog(config, self.seed)
         self.preferences = PreferenceModel(self.catalog.inventory, BehaviourConfig(), self.seed)
         self.feature_space = b""
 

@@ -98,7 +98,7 @@ def run_scenario(
 
 def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
     shop.preferences = PreferenceModel(
-        shop.catalog.inventory, shop.preferences.knobs, shop.seed, LATE_INTEREST_SKEW
+        shop.catalog.inventory, shop.preferences.behaviour, shop.seed, LATE_INTEREST_SKEW
     )
     populations = []
     for first_user in (0, 2 * arguments.users):

@@ -93,7 +93,7 @@ def record_users(
     shop: Shop, index: CandidateIndex, weights: Weights, user_indexes: range, *, is_late_cohort: bool = False
 ) -> Recording:
     """A synthetic catalog's item numbers equal its item indexes."""
-    recording, knobs = Recording(), shop.preferences.knobs
+    recording, behaviour = Recording(), shop.preferences.behaviour
     for user_index in user_indexes:
         random = create_random(shop.seed, "recording", user_index)
         history, slate_count = History(), 0
@@ -102,9 +102,10 @@ def record_users(
                 shop.preferences, user_index, session_index, is_late_cohort=is_late_cohort
             )
             step_rate = (
-                draw_log_normal(random, knobs.tiles_per_sim_s, knobs.tile_rate_sigma) / VIEWPORT_TILE_COUNT
+                draw_log_normal(random, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
+                / VIEWPORT_TILE_COUNT
             )
-            seconds = draw_log_normal(random, knobs.session_median_sim_s, knobs.session_sigma)
+            seconds = draw_log_normal(random, behaviour.session_median_sim_s, behaviour.session_sigma)
             first_history, events, displayed, categories = history, join_events(), [], []
             for step in range(math.ceil(seconds * step_rate)):
                 if step % math.ceil(SYNC_INTERVAL_SECONDS * step_rate) == 0:

@@ -129,7 +129,13 @@ def test_catalog_update_removes_excluded_products(tmp_path, base_port):
 
 def test_interrupt_during_the_imports_prints_no_traceback(tmp_path):
     (tmp_path / "typer.py").write_text("import signal\nsignal.raise_signal(signal.SIGINT)\n")
-    result = run_command(tmp_path, "--help", env={**os.environ, "PYTHONPATH": str(tmp_path)})
+    result = run_command(
+        tmp_path,
+        "--help",
+        env={**os.environ, "PYTHONPATH": str(tmp_path)},
+        # A shell starts a background job with SIGINT ignored, and its descendants inherit that.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
     assert (result.returncode, result.stderr) == (130, "")
 
 

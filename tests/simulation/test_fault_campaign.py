@@ -3,7 +3,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 
+
+@pytest.mark.slow
 def test_short_campaign_loses_and_repeats_no_upload(tmp_path):
     """Without root, the faults that need namespaces are reported as not exercised, and the rest run."""
     command = [sys.executable, "-m", "benchmarks.fault_campaign", "--directory", tmp_path, "--seeds", "1"]

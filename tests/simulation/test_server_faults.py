@@ -12,13 +12,17 @@ import pytest
 
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
+from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting
+from splitrank.simulation.server_faults import injector
 from splitrank.simulation.server_faults.injector import (
     SERVER_FAULT_KINDS,
     FaultNotExercisedError,
     ServerFaults,
 )
 from splitrank.simulation.workload import TimelineEvent
+
+pytestmark = pytest.mark.slow
 
 # Exits with 0 once a datagram has arrived, and with 1 after a timeout.
 RECEIVE_DATAGRAM = """
@@ -67,6 +71,7 @@ async def wait_for_store(faults):
     await wait_until(is_voting)
 
 
+@pytest.mark.covers("partition", "partition_one_way")
 async def test_partitions_drop_packets_in_the_stated_directions(tmp_path):
     async with ServerFaults(tmp_path, node_count=3, kinds={"partition", "partition_one_way"}) as faults:
         for kind, expected in [
@@ -88,6 +93,7 @@ async def is_blocked(source, destination):
     return not await is_delivered(source, destination)
 
 
+@pytest.mark.covers("server_clock_step", "disk_full", "disk_slow", "power_loss")
 async def test_disk_and_clock_faults(tmp_path):
     async with ServerFaults(tmp_path, node_count=1, kinds=SERVER_FAULT_KINDS) as faults:
         with pytest.raises(FaultNotExercisedError, match="one node"):
@@ -140,6 +146,47 @@ async def test_disk_and_clock_faults(tmp_path):
                 machine.disks.cut_power()  # Unchecked, it would reach the image of the data directory.
 
 
+@pytest.mark.covers("old_disk", "empty_disk")
+async def test_node_returns_with_an_old_or_an_empty_disk(tmp_path):
+    async with ServerFaults(tmp_path, node_count=3, kinds={"old_disk", "empty_disk"}) as faults:
+        await wait_for_store(faults)
+        for machine in faults.machines:
+            (machine.node.config.data_directory / "store" / "earlier").touch()
+        async with hold_fault(faults, "old_disk") as machine:
+            node = machine.node
+            await wait_until(lambda: list(node.config_path.parent.glob("old-store-*")))
+            await wait_until(lambda: node.list_processes()[0].status() != psutil.STATUS_STOPPED)
+            (node.config.data_directory / "store" / "later").touch()
+        assert {"earlier", "later"} & set(os.listdir(node.config.data_directory / "store")) == {"earlier"}
+        async with hold_fault(faults, "empty_disk") as machine:
+            await wait_until(lambda: not (machine.node.config.data_directory / "store" / "earlier").exists())
+        await wait_for_store(faults)
+
+
+@pytest.mark.covers("rolling_restart", "random", "busiest", "upload_receiver", "aggregator", "publisher")
+async def test_targets_select_their_machines_and_a_rolling_restart_stops_one_at_a_time(tmp_path, monkeypatch):
+    async with ServerFaults(tmp_path, node_count=3, kinds={"rolling_restart"}) as faults:
+        nodes = faults.cluster.nodes
+        async with open_operator(faults.cluster.config) as operator:
+            await operator.import_catalog([CatalogItem("item")])
+        await faults.cluster.wait_until_ready()
+        assert all(injector._measure_cpu_seconds(machine) > 0 for machine in faults.machines)
+        monkeypatch.setattr(injector, "_measure_cpu_seconds", lambda machine: machine.index == 1)
+        for target in ("upload_receiver", "aggregator", "publisher", "busiest", "busiest", "random"):
+            await faults.inject(TimelineEvent(0, "process_pause", duration_s=0, target=target))
+        names = [name for record in faults.records for name in record.node_names]
+        assert len(set(names[:3])) == 3 and names[3] == names[4] == nodes[1].config.name != names[5]
+
+        process_ids = {node.process.pid for node in nodes}
+        restart = asyncio.create_task(faults.inject(TimelineEvent(0, "rolling_restart", target="all")))
+        while not restart.done():
+            assert sum(node.is_running for node in nodes) >= 2
+            await asyncio.sleep(0.02)
+        await restart
+        assert process_ids.isdisjoint(node.process.pid for node in nodes)
+
+
+@pytest.mark.covers("process_kill", "process_pause", "machine_loss")
 async def test_overlapping_faults_end_only_with_the_last(tmp_path):
     async with ServerFaults(tmp_path, node_count=1, kinds={"process_kill", "process_pause"}) as faults:
         async with hold_fault(faults, "process_pause") as machine:

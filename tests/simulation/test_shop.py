@@ -42,12 +42,12 @@ def test_zipf_frequencies_follow_the_exponent(exponent):
 
 @given(st.integers(1, 300), st.integers(1, 2000), st.floats(0, 10), st.integers())
 def test_synthetic_catalog_is_valid_and_reproducible(item_count, category_count, exponent, seed):
-    knobs = CatalogConfig(
+    config = CatalogConfig(
         item_count=item_count, category_count=category_count, category_zipf_exponent=exponent
     )
-    catalog = SyntheticCatalog(knobs, seed)
+    catalog = SyntheticCatalog(config, seed)
     items = catalog.create_items()
-    assert items == SyntheticCatalog(knobs, seed).create_items() == list(map(validate_item, items))
+    assert items == SyntheticCatalog(config, seed).create_items() == list(map(validate_item, items))
     assert sorted(item.sales_rank for item in items) == list(range(1, item_count + 1))
     assert len({item.category for item in items}) == min(item_count, category_count)
     assert [catalog.inventory.get_item_index(item.item_id) for item in items] == list(range(item_count))
@@ -60,8 +60,8 @@ def test_sales_rank_predicts_quality_imperfectly():
 
 @pytest.mark.parametrize("tap_probability", [0.01, 0.2])
 def test_popularity_order_yields_the_configured_tap_rate_and_dwell(tap_probability):
-    knobs = BehaviourConfig(tap_probability=tap_probability, dwell_median_sim_s=2)
-    model = PreferenceModel(CATALOG.inventory, knobs, seed=1)
+    config = BehaviourConfig(tap_probability=tap_probability, dwell_median_sim_s=2)
+    model = PreferenceModel(CATALOG.inventory, config, seed=1)
     reactions = [
         reaction for user_index in range(200) for reaction in scroll_popular_tiles(model, user_index)
     ]

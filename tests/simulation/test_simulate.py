@@ -10,8 +10,11 @@ import pytest
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.demo.scene import DemoPhone, choose_groups
 from splitrank.simulation.fleet.plan import create_catalog
+from splitrank.simulation.harness.local import LocalOptions, open_simulation
 from splitrank.simulation.harness.phases import create_plan
 from splitrank.simulation.workload import MisbehaviourConfig, load_workload
+
+pytestmark = pytest.mark.slow
 
 SMALL_RUN = """
 [run]
@@ -32,6 +35,7 @@ HOSTILE_RUN = (
     SMALL_RUN
     + """
 privacy_pair_count = 1
+old_app_fraction = 0.2
 [behaviour]
 session_median_sim_s = 25
 deferred_upload_fraction = 0.2
@@ -102,7 +106,10 @@ async def test_hostile_run_is_safe_and_reports_the_failed_bound_and_the_skipped_
     assert status == 1 and output.endswith("FAILED\n"), output
     report = json.loads(report_path.read_text())
     assert report["failed_bounds"] == ["min_feed_lift"], output
-    assert [name for name in report["not_exercised"] if "." in name] == [
+    assert report["checks"]["D2"]["status"] == "passed"
+    # These two have an effect only if one of a few devices is refused, or copies a nonzero delta.
+    optional_names = ("misbehaviour.ignore_backoff_fraction", "misbehaviour.inverted_delta_fraction")
+    assert [name for name in report["not_exercised"] if "." in name and name not in optional_names] == [
         "timeline[4].offline.trigger",
         "timeline[13].release_compatible",
     ]
@@ -159,14 +166,33 @@ async def test_catalog_that_is_emptied_and_refilled_breaks_no_promise(tmp_path):
     assert metrics["empty_feed_fraction"] > 0 and metrics.get("feed_lift", 0) < 10
 
 
+@pytest.mark.covers("server.machine_count", "connectivity.tls_enabled", "releases.interval_sim_s")
+async def test_servers_get_the_topology_transport_and_publication_interval(tmp_path):
+    text = (
+        "server.machine_count = 3\nconnectivity.tls_enabled = false\nreleases.interval_sim_s = 7\n"
+        + SMALL_RUN
+    )
+    options = LocalOptions(process_count=1, holdout_session_count=1)
+    async with open_simulation(
+        load_workload(write_workload(tmp_path, text)), options, lambda *_: None
+    ) as simulation:
+        assert [gateway.url[:5] for gateway in simulation.plan.gateways] == ["http:"] * 3
+        for node in simulation.faults.cluster.nodes:
+            aggregation = node.config.aggregation
+            assert node.is_running and node.config.time_scale == 20
+            assert aggregation.min_publish_interval_seconds == aggregation.max_publish_interval_seconds == 7
+
+
+@pytest.mark.covers("cluster.simulator_machine_count")
 async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path):
     text = (
         SMALL_RUN
+        + "[cluster]\nsimulator_machine_count = 2\n"
         + '[[timeline]]\nat_s = 1\nkind = "release_compatible"\n[pass]\nmax_unresolved_upload_count = 0'
     )
     workload_path = write_workload(tmp_path, text)
     async with LocalCluster.create(tmp_path / "cluster", settings={"time_scale": 20}) as cluster:
-        common = (workload_path, "--config", cluster.nodes[0].config_path)
+        common = (workload_path, "--cluster", "--config", cluster.nodes[0].config_path)
         assert await run_simulate(*common, "--role", "import") == (0, "")
         await cluster.wait_until_ready()
         start_time = time.time() + 25
@@ -181,7 +207,7 @@ async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path)
                     "--report",
                     tmp_path / f"{index}.fragment",
                 )
-                for index, role in enumerate(("operator", "1/2", "2/2"))
+                for index, role in enumerate(("operator", "1/2", "2"))
             )
         )
         assert results == [(0, "")] * 3
@@ -196,6 +222,7 @@ async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path)
     status, output = await run_simulate(workload_path, "--merge", tmp_path, "--json")
     report = json.loads(output)
     assert status == 0 and report["details"]["simulator_process_count"] == 2
+    assert report["not_exercised_reasons"]["connectivity.tls_enabled"] == "the node's configuration has False"
     assert report["details"]["counted_upload_count"] == report["details"]["acknowledged_upload_count"] > 0
 
     (tmp_path / "2.fragment").unlink()
@@ -203,6 +230,7 @@ async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path)
     assert status == 1 and "none of the parts [2]" in output
 
 
+@pytest.mark.covers("run.setup_timeout_s")
 @pytest.mark.parametrize(
     ("text", "arguments", "expected_message"),
     [

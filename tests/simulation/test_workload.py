@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 from splitrank.simulation import workload as schema
+from splitrank.simulation.harness import resources
 from splitrank.simulation.harness.local import create_control_workload
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.report import list_failed_bounds
@@ -23,6 +24,16 @@ def test_shipped_workload_is_valid_and_bounds_safety(path):
     workload = load_workload(path)
     assert workload.bounds["max_safety_violation_count"] == 0
     assert all(event.at_s < workload.run.duration_s for event in workload.timeline)
+    assert [event for event in workload.timeline if event.list_unused_fields()] == []
+
+
+@pytest.mark.covers("server.cores_per_machine")
+def test_each_node_gets_its_own_cores(tmp_path, monkeypatch):
+    monkeypatch.setattr(resources, "get_available_cores", lambda: list(range(8)))
+    workload = parse_workload(tmp_path, "server = {machine_count = 3, cores_per_machine = 2}")
+    cores = resources.assign_cores(workload, 3, is_pinned=True)
+    assert [len(each) for each in cores.node_cores] == [2, 2, 2]
+    assert sorted(cores.server_cores + cores.simulator_cores) == list(range(8))
 
 
 @pytest.mark.parametrize(
@@ -42,14 +53,14 @@ def test_shipped_workload_is_valid_and_bounds_safety(path):
         ("[run", "line 1|end of document"),
     ],
 )
-def test_invalid_workload_is_refused_with_the_knob(tmp_path, text, expected_message):
+def test_invalid_workload_is_refused_with_the_parameter(tmp_path, text, expected_message):
     with pytest.raises(WorkloadError, match=expected_message.replace("[", r"\[")):
         parse_workload(tmp_path, text)
 
 
-def test_documentation_names_every_knob_event_and_metric():
+def test_documentation_names_every_parameter_event_and_metric():
     documentation = (ROOT / "docs" / "workloads.md").read_text()
-    tables = [getattr(schema, name) for name in dir(schema) if name.endswith(("Knobs", "TimelineEvent"))]
+    tables = [getattr(schema, name) for name in dir(schema) if name.endswith(("Config", "TimelineEvent"))]
     literals = (schema.DeviceEventKind, schema.OperatorEventKind, schema.ServerFaultKind, schema.Trigger)
     names = [
         *(field.name for table in tables for field in msgspec.structs.fields(table)),
@@ -59,6 +70,12 @@ def test_documentation_names_every_knob_event_and_metric():
     assert [name for name in names if f"`{name}`" not in documentation] == []
 
 
+@pytest.mark.covers(
+    "cluster.machine_count",
+    "cluster.cores_per_machine",
+    "cluster.population_multiplier",
+    "cluster.item_count",
+)
 def test_cluster_table_replaces_machines_and_multiplies_counts(tmp_path):
     workload = scale_to_cluster(
         parse_workload(
@@ -71,6 +88,10 @@ def test_cluster_table_replaces_machines_and_multiplies_counts(tmp_path):
     assert (workload.server.machine_count, workload.server.cores_per_machine) == (5, 2)
     assert (workload.population.scrolling_count, workload.population.opt_out_fraction) == (300, 0.1)
     assert (workload.misbehaviour.flood_device_count, workload.catalog.item_count) == (20, 77)
+    assert (
+        scale_to_cluster(parse_workload(tmp_path, "cluster.cores_per_machine = 4")).server.cores_per_machine
+        == 4
+    )
 
 
 def test_control_workload_drops_only_late_uploads_outages_and_misbehaviour():
@@ -85,6 +106,7 @@ def test_control_workload_drops_only_late_uploads_outages_and_misbehaviour():
     assert (control.run, control.population) == (workload.run, workload.population)
 
 
+@pytest.mark.covers("bounds")
 def test_bound_fails_without_samples_and_on_infinite_latency():
     bounds = {"min_feed_lift": 1.5, "max_slate_p99_ms": 100, "max_recovery_s": 20, "max_upload_epsilon": 4}
     metrics = {"feed_lift": 1.5, "slate_p99_ms": float("inf"), "upload_epsilon": 4}

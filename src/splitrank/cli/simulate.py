@@ -105,7 +105,7 @@ def simulate_workload(
         Path | None, typer.Option("--config", help="A node's file of an existing cluster.")
     ] = None,
     role: Annotated[
-        str | None, typer.Option(help="With --config: import, operator, or the fleet's part I/N.")
+        str | None, typer.Option(help="With --config: import, operator, or the fleet's part I or I/N.")
     ] = None,
     start_time: Annotated[
         float | None, typer.Option(help="With --role: Unix time at which measurement starts.")
@@ -123,10 +123,12 @@ def simulate_workload(
 
     from splitrank.simulation.harness.distributed import merge_fragments, read_fragment
     from splitrank.simulation.harness.local import LocalOptions, run_workload
-    from splitrank.simulation.harness.report import encode_report
+    from splitrank.simulation.harness.report import apply_bounds, encode_report
     from splitrank.simulation.workload import load_workload, scale_to_cluster
 
     workload = load_workload(workload_path)
+    machine_count = workload.cluster.simulator_machine_count if is_cluster and workload.cluster else 1
+    role = f"{role}/{machine_count}" if role is not None and role.isdigit() else role
     workload = scale_to_cluster(workload) if is_cluster else workload
     workload = workload if seed is None else replace(workload, run=replace(workload.run, seed=seed))
     if (config_path is None) != (role is None) or (role not in (None, "import") and report_path is None):
@@ -154,6 +156,9 @@ def simulate_workload(
                 is_pooled=is_pooled,
             )
             report = asyncio.run(run_workload(workload, options, report_progress))
+    if machine_count not in (1, actual_count := report.details.get("simulator_machine_count", 1)):
+        report.not_exercised_reasons["cluster.simulator_machine_count"] = f"the run had {actual_count}"
+        apply_bounds(report, workload)
     if report_path is not None:
         report_path.write_bytes(encode_report(report))
     if is_json:

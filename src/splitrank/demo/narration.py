@@ -18,7 +18,7 @@ from splitrank.demo.scene import (
     choose_groups,
 )
 from splitrank.device.feed import Tile
-from splitrank.simulation import workload as knobs
+from splitrank.simulation import workload as schema
 from splitrank.simulation.checker.verdict import CheckStatus
 from splitrank.simulation.fleet.plan import create_catalog
 from splitrank.simulation.harness.local import LocalOptions, open_simulation
@@ -29,21 +29,21 @@ ShowProgress = Callable[[], AbstractContextManager[Callable[[str, float], None]]
 _BAR_WIDTH = 30
 
 
-def create_demo_workload(node_count: int = 1) -> knobs.Workload:
+def create_demo_workload(node_count: int = 1) -> schema.Workload:
     """Many short visits by different shoppers, since each may upload only twice a day."""
-    return knobs.Workload(
-        run=knobs.RunConfig(warmup_s=1, duration_s=36, drain_s=6, time_scale=30),
-        server=knobs.ServerConfig(machine_count=node_count),
-        population=knobs.PopulationConfig(
+    return schema.Workload(
+        run=schema.RunConfig(warmup_s=1, duration_s=36, drain_s=6, time_scale=30),
+        server=schema.ServerConfig(machine_count=node_count),
+        population=schema.PopulationConfig(
             registered_count=1_000_000, scrolling_count=320, full_client_count=32, activity_zipf_exponent=0.3
         ),
-        behaviour=knobs.BehaviourConfig(session_median_sim_s=60, session_sigma=0.4),
-        catalog=knobs.CatalogConfig(item_count=20_000),
-        connectivity=knobs.ConnectivityConfig(
+        behaviour=schema.BehaviourConfig(session_median_sim_s=60, session_sigma=0.4),
+        catalog=schema.CatalogConfig(item_count=20_000),
+        connectivity=schema.ConnectivityConfig(
             tls_enabled=False, rtt_median_ms=10, response_loss_fraction=0.02
         ),
-        releases=knobs.ReleaseConfig(interval_sim_s=150),
-        misbehaviour=knobs.MisbehaviourConfig(duplicate_upload_fraction=0.02),
+        releases=schema.ReleaseConfig(interval_sim_s=150),
+        misbehaviour=schema.MisbehaviourConfig(duplicate_upload_fraction=0.02),
     )
 
 

@@ -25,6 +25,11 @@ def create_generator(*labels: object) -> np.random.Generator:
     return np.random.default_rng(derive_seed(*labels))
 
 
+def draw_bernoulli(rng: Random, probability: float) -> bool:
+    """A probability of 0 consumes no random number."""
+    return probability > 0 and rng.random() < probability
+
+
 def draw_log_normal(rng: Random, median: float, sigma: float) -> float:
     return median * math.exp(rng.gauss(0.0, sigma))
 

@@ -1,4 +1,4 @@
-"""The workload file of `splitrank simulate`. docs/workloads.md describes every knob."""
+"""The workload file of `splitrank simulate`. docs/workloads.md describes every parameter."""
 
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -68,6 +68,13 @@ _KINDS_BY_FIELD = {
     "factor": {*_BURST_KINDS, "disk_slow", "server_clock_step"},
     "period_s": {"flapping"},
 }
+_DEVICE_SELECTING_KINDS = {"session_end", "consent_withdrawal", "offline", "flapping"}
+_KINDS_BY_TARGET = {
+    "all": {*_DEVICE_SELECTING_KINDS, *get_args(ServerFaultKind)},
+    "late_cohort": _DEVICE_SELECTING_KINDS,
+    "hottest": {"item_removal", "demand_shift"},
+    "coldest": {"item_removal", "demand_shift"},
+}
 
 METRIC_NAMES = (
     "safety_violation_count",
@@ -130,7 +137,7 @@ class ServerConfig(Section, frozen=True):
 
 
 class ClusterConfig(Section, frozen=True):
-    """Applied by `scale_to_cluster`. An absent knob keeps the single-host value."""
+    """Applied by `scale_to_cluster`. An absent parameter keeps the single-host value."""
 
     machine_count: PositiveInt | None = None
     cores_per_machine: PositiveFloat | None = None
@@ -239,13 +246,27 @@ class TimelineEvent(Section, frozen=True):
         if (self.factor or 0) < 0 and self.kind != "server_clock_step":
             raise ValueError(f"factor of {self.kind} must not be negative, got {self.factor}")
 
+    @property
+    def is_device_event(self) -> bool:
+        return self.kind in get_args(DeviceEventKind)
+
+    @property
+    def is_outage(self) -> bool:
+        return self.kind in ("offline", "flapping")
+
     def list_unused_fields(self) -> list[str]:
-        """Return the given fields that have no meaning for `kind`."""
-        return [
+        """Return the given fields that have no meaning for `kind`, or that `target` overrides."""
+        names = [
             name
             for name, kinds in _KINDS_BY_FIELD.items()
             if getattr(self, name) is not None and self.kind not in kinds
         ]
+        if self.target != "random":
+            if self.kind not in _KINDS_BY_TARGET.get(self.target, get_args(ServerFaultKind)):
+                names.append("target")
+            elif self.target == "all" and self.fraction not in (None, 1):
+                names.append("fraction")
+        return names
 
     def get_fraction(self) -> float:
         if self.fraction is not None:
@@ -290,10 +311,10 @@ def scale_to_cluster(workload: Workload) -> Workload:
     """Return `workload` with its `[cluster]` table applied."""
     cluster = workload.cluster or ClusterConfig()
 
-    def multiply_counts(knobs: Section) -> dict[str, int]:
+    def multiply_counts(section: Section) -> dict[str, int]:
         return {
-            name: round(getattr(knobs, name) * cluster.population_multiplier)
-            for name in knobs.__struct_fields__
+            name: round(getattr(section, name) * cluster.population_multiplier)
+            for name in section.__struct_fields__
             if name.endswith("_count")
         }
 

@@ -1,4 +1,6 @@
-"""Each test plants one violation in a correct history, and expects the checks that it breaks to fail."""
+"""Each test injects one violation in a correct history, and expects the checks that it breaks to fail."""
+
+import inspect
 
 import numpy as np
 import pytest
@@ -27,6 +29,7 @@ from splitrank.simulation.checker.records import (
     Origin,
     QueueSnapshot,
     Rank,
+    Registration,
     StateChange,
     Train,
     Transition,
@@ -125,6 +128,12 @@ def test_correct_history_passes_and_exercises_the_checks(run):
     assert verdict.details["recomputed_version_count"] == 5
     assert verdict.details["stale_upload_count"] == 3
     assert [row["lag"] for row in verdict.details["coefficients"]] == [0, 1]
+
+
+@pytest.mark.parametrize("check", Check, ids=lambda check: check.name)
+def test_every_check_has_a_test_that_violates_it(check):
+    tests = [test for name, test in globals().items() if name.startswith(f"test_{check.name.lower()}_")]
+    assert any(f'"{check.name}"' in inspect.getsource(test) for test in tests)
 
 
 def test_empty_history_exercises_no_check(run):
@@ -366,8 +375,13 @@ def test_d2_fallback_order(run, indexes, expected):
     assert run.evaluate().checks["D2"].checked_count == 1
 
 
+def test_d2_old_app_reranks(run):
+    change_record(run, Registration, is_old_app=True)
+    assert list_failed_checks(run) == {"D2"}
+
+
 @pytest.mark.parametrize(
-    "plant",
+    "inject_event",
     [
         lambda exchange: replace(exchange, request=exchange.request + b"item-7"),
         lambda exchange: replace(exchange, path="/v1/telemetry"),
@@ -380,9 +394,9 @@ def test_d2_fallback_order(run, indexes, expected):
     ],
     ids=["trailer", "endpoint", "padding", "header"],
 )
-def test_p1_event_in_a_request(run, plant):
+def test_p1_event_in_a_request(run, inject_event):
     exchange = run.records[find_index(run, Exchange, is_slate, is_last=True)]
-    run.records.append(plant(replace(exchange, status=0, response=b"")))
+    run.records.append(inject_event(replace(exchange, status=0, response=b"")))
     assert list_failed_checks(run) == {"P1"}
 
 

@@ -78,8 +78,7 @@ class UploadLedger:
             if self._noise_sample_count > MAX_NOISE_SAMPLE_COUNT:
                 train = msgspec.structs.replace(train, clipped_delta=b"")
         upload.train = train
-        if train.is_queued:
-            device.queued_upload_ids += (train.upload_id,)
+        device.queued_upload_ids += (train.upload_id,)
 
     def check_queue(self, device: DeviceState, snapshot: QueueSnapshot) -> None:
         for upload_id in device.queued_upload_ids:

@@ -128,8 +128,6 @@ class PartChecker:
             case Transition.CONSENT_WITHDRAWN:
                 device.withdrawal_time = min(device.withdrawal_time, time)
                 self.ledger.discard_queue(device)
-            case Transition.CONSENT_GIVEN:
-                device.withdrawal_time = math.inf
             case Transition.STORAGE_REPLACED:
                 self._meter.end_holding(device, time, 0)
                 self.ledger.discard_queue(device)
@@ -250,6 +248,10 @@ class PartChecker:
 
     def _add_rank(self, rank: records.Rank) -> None:
         sample = rank.sample
+        if rank.is_reranked and self.devices[rank.device].registration.is_old_app:
+            self._findings.add_violation(
+                Check.D2, f"device {rank.device} ranked with a model that it lacks code for"
+            )
         if not rank.is_reranked:
             if sample is not None:
                 is_server_order = sample.selected_indexes == tuple(range(len(sample.selected_indexes)))

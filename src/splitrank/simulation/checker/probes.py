@@ -28,11 +28,11 @@ class _Client:
     def __init__(self, session: aiohttp.ClientSession, gateway_urls: Sequence[str]) -> None:
         self._session = session
         self._urls = random.sample(list(gateway_urls), len(gateway_urls))
-        self._turns = itertools.count()
+        self._request_counter = itertools.count()
         self.slots = asyncio.Semaphore(_CONCURRENCY)
 
     def choose_url(self) -> str:
-        return self._urls[next(self._turns) % len(self._urls)]
+        return self._urls[next(self._request_counter) % len(self._urls)]
 
     async def send(self, url: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
         """Return the status and the body, or status 0. A gateway that fails is not chosen again."""

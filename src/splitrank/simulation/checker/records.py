@@ -44,6 +44,7 @@ class Registration(Record):
     is_late: bool = False  # In the late cohort.
     is_defective: bool = False  # Floods, ignores backoff or poisons: excluded from service metrics.
     privacy_pair_member: int | None = None  # Twice the pair's index, plus 0 or 1.
+    is_old_app: bool = False  # Cannot run the served model: excluded from adoption.
 
 
 class Transition(IntEnum):
@@ -52,7 +53,6 @@ class Transition(IntEnum):
     OFFLINE = 2
     ONLINE = 3
     CONSENT_WITHDRAWN = 4
-    CONSENT_GIVEN = 5
     RESTART = 6  # The app was killed and started again from its storage.
     STORAGE_REPLACED = 7  # Restored from a backup, or emptied: a new version sequence begins.
 
@@ -108,7 +108,6 @@ class Train(Record):
     weights_digest: bytes = b""  # Of the weights that training started from; empty if it did not train.
     example_feature_space: bytes = b""
     clipped_delta: bytes = b""  # Little-endian float32, before noise.
-    is_queued: bool = True  # False if the harness sends it only once, so that no retry can conceal a loss.
 
 
 class Install(Record):

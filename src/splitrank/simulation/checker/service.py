@@ -81,7 +81,8 @@ class ServiceMeter:
 
     def end_holding(self, device: DeviceState, time: float, next_version: int) -> None:
         """Note that the device left its version for `next_version`, or with 0 that it stopped scrolling."""
-        if device.active_time is not None and not device.registration.is_defective:
+        registration = device.registration
+        if device.active_time is not None and not (registration.is_defective or registration.is_old_app):
             self._holdings.extend((device.active_time, time, device.paired_version, next_version))
 
     def measure_adoption(self, lineage: Lineage) -> None:

@@ -1,10 +1,12 @@
 """One run of the app on a simulated device, from launch until it is idle or killed."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,17 +21,20 @@ from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, Storage
 from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
 from splitrank.model.weights import WEIGHT_COUNT, Weights
 from splitrank.privacy.budget import PrivacyBudget
-from splitrank.protocol.framing import encode_frame
+from splitrank.protocol.framing import ProtocolError, encode_frame, split_frame
+from splitrank.protocol.messages import SYNC_PATH, SyncResponse
+from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
+from splitrank.simulation.fleet.traits import DeviceTraits
 
 _EMPTY_CACHE = Cache()
 _NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
 
 
 class SimulatedStorage(MemoryStorage):
-    """A device's flash memory. A planned kill strikes at a storage or network operation."""
+    """A device's flash memory. A scheduled kill occurs at a storage or network operation."""
 
     def __init__(self) -> None:
         super().__init__(_NEW_RECORDS)
@@ -63,33 +68,57 @@ class SimulatedStorage(MemoryStorage):
 class SampledTrainer:
     """A light client's trainer: it reuses a full client's delta, which the SDK then noises afresh."""
 
-    def __init__(self, context: PartContext, sign: float) -> None:
+    def __init__(self, context: PartContext, *, is_inverted: bool) -> None:
         self._context = context
-        self._sign = sign
+        self._is_inverted = is_inverted
 
     def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
         deltas = self._context.recent_deltas
-        return self._sign * self._context.rng.choice(deltas) if deltas else np.zeros(WEIGHT_COUNT)
+        delta = self._context.rng.choice(deltas) if deltas else np.zeros(WEIGHT_COUNT)
+        if self._is_inverted and delta.any():
+            self._context.usage_counts["inverted_delta_fraction"] += 1
+            return -delta
+        return delta
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float:
         return 0.0
 
 
-class _CountingTransport(SimulatedTransport):
+def raise_feature_schema(model: Model | None) -> Model | None:
+    """Return `model` as an old app sees it: with a later feature schema than its SDK implements."""
+    return model and msgspec.structs.replace(model, feature_schema=model.feature_schema + 1)
+
+
+class _AppTransport(SimulatedTransport):
     storage: SimulatedStorage
+    is_old_app: bool
 
     async def send(self, request: Request) -> Response:
         self.storage.count_operation()
-        return await super().send(request)
+        response = await super().send(request)
+        if self.is_old_app and request.path == SYNC_PATH:
+            with contextlib.suppress(ProtocolError):  # A refusal, or a corrupted download.
+                message, groups = split_frame(response.body, SyncResponse)
+                message = msgspec.structs.replace(message, model=raise_feature_schema(message.model))
+                return response._replace(body=encode_frame(message) + groups)
+        return response
 
 
 class App(DeviceRecorder):
     """A full client runs the whole SDK; a light client runs its `ProtocolClient` without the re-ranker."""
 
     def __init__(
-        self, link: AccessLink, token: str, storage: SimulatedStorage, *, has_consent: bool, is_full: bool
+        self,
+        link: AccessLink,
+        traits: DeviceTraits,
+        token: str,
+        storage: SimulatedStorage,
+        *,
+        has_consent: bool,
+        is_full: bool,
     ) -> None:
         self._context = context = link.context
+        self._traits = traits
         super().__init__(context.checker, link.device_index)
         self.on_slate: Callable[[Cache], None] | None = None
         self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
@@ -114,8 +143,8 @@ class App(DeviceRecorder):
             # `set_cache` omits the saved list of gateways, whose first entry follows the nodes' weights.
             self.client.gateways.set_listed(link.rng.choices(gateways, context.plan.gateway_weights))
         self.record_queue(self.client.uploader.queue)
-        self.transport = _CountingTransport(link)
-        self.transport.storage = storage
+        self.transport = _AppTransport(link)
+        self.transport.storage, self.transport.is_old_app = storage, traits.is_old_app
         self.runner = ClientRunner(self.client, self.transport, has_fixed_training_time=False)
 
     def close(self) -> None:
@@ -127,11 +156,11 @@ class App(DeviceRecorder):
     def start_session(self) -> None:
         (self.device or self.client).start_session()
 
-    def end_session(self, *, is_inverted: bool) -> None:
+    def end_session(self) -> None:
         if self.device is not None:
             self.device.end_session()
         else:
-            self.client.end_session(SampledTrainer(self._context, -1.0 if is_inverted else 1.0))
+            self.client.end_session(SampledTrainer(self._context, is_inverted=self._traits.is_inverted))
 
     def _time_install(self, cache: Cache) -> None:
         start_time, start_cpu_seconds = time.time(), time.thread_time()

@@ -20,8 +20,8 @@ from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.catalog_view import CatalogView
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.fleet.statistics import FleetStatistics
-from splitrank.simulation.sampling import create_random
-from splitrank.simulation.shop.shoppers import PreferenceModel, Profile
+from splitrank.simulation.sampling import create_random, draw_bernoulli
+from splitrank.simulation.shop.shoppers import Profile, create_preferences
 
 _RECENT_SAMPLE_COUNT = 32
 _MIN_COPIED_CACHE_AGE_SECONDS = 120.0
@@ -39,17 +39,12 @@ class PartContext:
         self.workload = workload = plan.workload
         self.time_scale = workload.run.time_scale
         self.rng = create_random(workload.run.seed, "part", part_index)
-        self.preferences = PreferenceModel(
-            plan.create_inventory(),
-            workload.behaviour,
-            workload.run.seed,
-            workload.connectivity.late_interest_skew,
-        )
+        self.preferences = create_preferences(plan.create_inventory(), workload)
         _ = self.preferences.calibration  # Slow, so it is computed before the run.
         self.catalog = CatalogView(self.preferences.inventory)
         self.tls_context = create_tls_context(plan.ca_certificate_path)
         self.statistics = FleetStatistics()
-        self.usage_counts: Counter[str] = Counter()  # How often each knob took effect.
+        self.usage_counts: Counter[str] = Counter()  # How often each parameter took effect.
         self.recent_caches: deque[Cache] = deque(maxlen=_RECENT_SAMPLE_COUNT)  # Copied to new devices.
         self.recent_deltas: deque[NDArray[np.float64]] = deque(maxlen=_RECENT_SAMPLE_COUNT)
         self.latest_version = 0
@@ -65,8 +60,8 @@ class PartContext:
         return self.settings.is_measured(unix_time)
 
     def draw_parameter(self, name: str, fraction: float, rng: Random) -> bool:
-        """Return True with probability `fraction`, and count that as a use of the knob `name`."""
-        if is_selected := fraction > 0 and rng.random() < fraction:
+        """Return True with probability `fraction`, and count a use of `name`: the caller must apply it."""
+        if is_selected := draw_bernoulli(rng, fraction):
             self.usage_counts[name] += 1
         return is_selected
 

@@ -112,20 +112,25 @@ class DefectInjector:
         if self._draw_parameter("duplicate_upload_fraction"):
             delay_seconds = self._context.workload.misbehaviour.replay_delay_sim_s / self._context.time_scale
             self.send_later(request, request.body, Origin.REPLAY)
-            self.send_later(request, request.body, Origin.REPLAY, delay_seconds)
+            self.send_later(request, request.body, Origin.REPLAY, delay_seconds, "replay_delay_sim_s")
         if self._draw_parameter("unclipped_fraction"):
             body = self._create_upload(request, kind=UploadKind.DELTA, payload=b"\x7f" * WEIGHT_COUNT)
             self.send_later(request, body, Origin.DEFECT)
 
-    def follow_response(self, request: Request, response: Response) -> None:
+    def inject_conflicting_retry(self, request: Request, response: Response) -> None:
         is_acknowledgment = request.path == UPLOADS_PATH and response.status == HTTPStatus.OK
         if is_acknowledgment and self._draw_parameter("conflicting_retry_fraction"):
             upload = decode_frame(request.body, UploadRequest)
             payload = bytes([upload.payload[0] == 0]) + upload.payload[1:]
             self.send_later(request, encode_frame(replace(upload, payload=payload)), Origin.DEFECT)
 
-    def send_later(self, request: Request, body: bytes, origin: Origin, delay_seconds: float = 0.0) -> None:
-        """Send `body` to another gateway than that of `request`, after the delay or when the drain starts."""
+    def send_later(
+        self, request: Request, body: bytes, origin: Origin, delay_seconds: float = 0.0, usage_name: str = ""
+    ) -> None:
+        """Send `body` to another gateway than that of `request`, after the delay or when the drain starts.
+
+        A delay that elapses before the drain counts as a use of the parameter `usage_name`.
+        """
         context = self._context
         endpoint = parse_endpoint(self._rng.choice(request.gateways[1:] or request.gateways).url)
 
@@ -134,6 +139,8 @@ class DefectInjector:
                 await asyncio.sleep(
                     context.rng.uniform(0, min(delay_seconds, context.workload.run.drain_s / 4))
                 )
+            elif usage_name:
+                context.usage_counts[usage_name] += 1
             with contextlib.closing(HarnessConnection(endpoint)) as connection:
                 await send_recorded(context, connection, self._device_index, request.path, body, origin)
 

@@ -17,7 +17,12 @@ from splitrank.simulation.workload import TimelineEvent
 DEFAULT_UPLOAD_BURST_SECONDS = 10.0
 _DEFAULT_FLAPPING_PERIOD_SECONDS = 5.0
 _DEFAULT_SESSION_END_SECONDS = 1.0
-_BATCH_SIZE = 100  # Devices changed between two turns of the event loop.
+_BATCH_SIZE = 100  # Devices changed between two iterations of the event loop.
+
+
+def get_usage_key(event_index: int) -> str:
+    """Return the key of `usage_counts` that counts the changes made by a device event."""
+    return f"timeline[{event_index}]"
 
 
 class DeviceEvent:
@@ -34,6 +39,9 @@ class DeviceEvent:
         context, population, event = self._context, self._population, self._event
         match event.kind:
             case "session_burst":
+                self._count_effect(
+                    event.get_factor() != 1 and event.duration_s != 0 and population.steady_rate > 0
+                )
                 population.add_rate_factor(event.get_factor())
                 await self._sleep(event.duration_s)
                 population.remove_rate_factor(event.get_factor())
@@ -41,11 +49,12 @@ class DeviceEvent:
                 now, spread_seconds = time.time(), event.duration_s or _DEFAULT_SESSION_END_SECONDS
                 for installation in filter(self._is_selected, population.scrolling.values()):
                     offset = derive_uniform("session_end", installation.trait_seed) * spread_seconds
-                    context.call_at(now + offset, installation.end_session)
+                    context.call_at(now + offset, self._end_session, installation)
             case "upload_burst":
                 await self._release_uploads()
             case "demand_shift":
                 shift = (self._choose_category(), event.get_fraction())
+                self._count_effect(event.get_fraction() > 0 and context.usage_counts["full_client_count"] > 0)
                 context.preferences.demand_shifts.append(shift)
                 for installation in population.scrolling.values():
                     if installation.session and installation.session.scroller:
@@ -54,6 +63,7 @@ class DeviceEvent:
                     await self._sleep(event.duration_s)
                     context.preferences.demand_shifts.remove(shift)
             case "preference_drift":
+                self._count_effect(event.get_fraction() > 0)
                 context.preferences.apply_drift(event.get_fraction())
             case "consent_withdrawal":
                 population.session_hooks.append(self._withdraw_consent)
@@ -64,12 +74,19 @@ class DeviceEvent:
             case _:
                 await self._run_outage()
 
+    def _count_effect(self, has_effect: bool) -> None:
+        self._context.usage_counts[get_usage_key(self._index)] += has_effect
+
+    def _end_session(self, installation: Installation) -> None:
+        self._count_effect(installation.session is not None)
+        installation.end_session()
+
     async def _sleep(self, seconds: float | None) -> None:
         """Sleep for `seconds`, but not into the drain."""
         await wait_for_event(self._context.drain_started, seconds)
 
     def _is_selected(self, installation: Installation) -> bool:
-        if self._event.target == "late_cohort" and not installation.is_late:
+        if self._event.target == "late_cohort" and not installation.traits.is_late:
             return False
         uniform = derive_uniform(
             self._context.workload.run.seed, "event", self._index, installation.trait_seed
@@ -83,6 +100,7 @@ class DeviceEvent:
 
     def _withdraw_consent(self, installation: Installation) -> None:
         if self._is_selected(installation):
+            self._count_effect(installation.has_consent)
             installation.withdraw_consent()
 
     async def _release_uploads(self) -> None:
@@ -95,19 +113,22 @@ class DeviceEvent:
             if context.drain_started.is_set():
                 return  # A lagging burst would go on sending after the history has been closed.
             if population.deferred:
-                population.release_deferred(population.deferred[next(reversed(population.deferred))])
+                deferred = population.deferred[next(reversed(population.deferred))]
+                self._count_effect(deferred.has_queued_upload)
+                population.release_deferred(deferred)
             elif installation := population.draw_idle_device(is_uniform=True):
                 for hook in population.session_hooks:
                     hook(installation)
                 installation.queue_earlier_upload()
+                self._count_effect(installation.has_queued_upload)
                 installation.send_queued_uploads()
-            plan_release(due_time)
+            schedule_release(due_time)
 
-        def plan_release(previous_time: float) -> None:
+        def schedule_release(previous_time: float) -> None:
             if rate and (due_time := previous_time + context.rng.expovariate(rate)) < end_time:
                 context.call_at(due_time, release_upload, due_time)
 
-        plan_release(time.time())
+        schedule_release(time.time())
         await self._sleep(duration_seconds)
 
     def _join_outage(self, installation: Installation) -> None:
@@ -120,12 +141,16 @@ class DeviceEvent:
 
     def _disconnect(self, installation: Installation) -> None:
         self._affected.append(installation)
+        self._apply_connectivity(installation)
+
+    def _apply_connectivity(self, installation: Installation) -> None:
+        self._count_effect(self._is_disconnected)
         installation.set_offline(self._index, self._is_disconnected)
 
     async def _switch_affected(self, *, is_disconnected: bool) -> None:
         self._is_disconnected = is_disconnected
         for count, installation in enumerate(self._affected, 1):
-            installation.set_offline(self._index, is_disconnected)
+            self._apply_connectivity(installation)
             if count % _BATCH_SIZE == 0:
                 await asyncio.sleep(0)
 

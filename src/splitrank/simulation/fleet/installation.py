@@ -4,34 +4,35 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from splitrank.device.cache import Cache
 from splitrank.device.uploads import QueuedUpload
 from splitrank.simulation.checker.records import Registration, StateChange, Transition
-from splitrank.simulation.fleet.app import App, SimulatedStorage
+from splitrank.simulation.fleet.app import App, SimulatedStorage, raise_feature_schema
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.plan import compute_sync_interval
 from splitrank.simulation.fleet.scrolling import Scroller
+from splitrank.simulation.fleet.traits import draw_traits
 from splitrank.simulation.sampling import create_random, draw_log_normal
 
 _NEVER_SERVED_SECONDS = 2.0  # A shorter session that ends without its first slate gives no sample.
 _BACKGROUND_RETRY_SECONDS = 60.0  # The operating system's interval between opportunities after a failure.
-_TUNNEL = -1  # The cause of an offline interval that no timeline event made.
+_RANDOM_OUTAGE = -1  # The cause of an offline interval that no timeline event made.
 
 
 @dataclass(slots=True, eq=False)
 class Session:
     end_timer: asyncio.Handle
     scroller: Scroller | None = None
-    tunnel_timer: asyncio.Handle | None = None
+    outage_timer: asyncio.Handle | None = None
     empty_cache_time: float | None = None  # The start time, until the first slate arrives.
     skipped_seconds: float = 0.0  # Advances the sync timer once, to its steady-state phase.
 
 
 class Installation:
-    """Devices with equal `trait_seed` have the same traits, orders and network, but their own tastes."""
+    """Devices with equal `trait_seed` have the same traits, orders and network, but their own preferences."""
 
     __slots__ = (
         "_context",
@@ -40,22 +41,19 @@ class Installation:
         "_offline_causes",
         "_on_session_end",
         "app",
-        "cpu_factor",
         "has_cache",
         "has_consent",
         "index",
         "is_deferring",
-        "is_inverted",
-        "is_late",
         "link",
         "needs_upload",
         "on_next_slate",
-        "pair_member",
         "session",
         "session_count",
         "storage",
         "token",
         "trait_seed",
+        "traits",
         "will_be_restored",
     )
 
@@ -69,26 +67,15 @@ class Installation:
         pair_member: int | None = None,
     ) -> None:
         workload = context.workload
-        population, misbehaviour = workload.population, workload.misbehaviour
         self._context = context
         self._on_session_end = on_session_end
         self.index = index
         self.trait_seed = trait_seed
-        self.pair_member = pair_member
         self.link = link = AccessLink(context, index, create_random(workload.run.seed, "device", trait_seed))
-        is_ordinary = pair_member is None
-        is_slow = link.draw_parameter("slow_device_fraction", population.slow_device_fraction)
-        self.cpu_factor = population.slow_device_factor if is_slow else 1.0
-        self.has_consent = not link.draw_parameter(
-            "opt_out_fraction", population.opt_out_fraction * is_ordinary
-        )
-        self.is_late = link.draw_parameter("late_upload_fraction", workload.connectivity.late_upload_fraction)
-        self.is_inverted = link.draw_parameter(
-            "inverted_delta_fraction", misbehaviour.inverted_delta_fraction * is_ordinary
-        )
-        self.will_be_restored = link.rng.random() < misbehaviour.backup_restore_fraction * is_ordinary
-        link.draw_parameter("old_app_fraction", population.old_app_fraction)  # There is one client release.
-        profile = context.preferences.create_profile(trait_seed, is_late_cohort=self.is_late)
+        self.traits = traits = draw_traits(workload, link.rng, pair_member)
+        self.has_consent = not traits.is_opted_out
+        self.will_be_restored = traits.has_backup
+        profile = context.preferences.create_profile(trait_seed, is_late_cohort=traits.is_late)
         self.token = context.issue_token(str(index), profile)
         self.storage = SimulatedStorage()
         self.has_cache = False
@@ -101,8 +88,16 @@ class Installation:
         self._held_until_version = 0
         self._idle_task: asyncio.Task[None] | None = None
         self._offline_causes: frozenset[int] = frozenset()
-        is_defective = link.ignores_backoff or self.is_inverted
-        context.checker.record(Registration(index, self.has_consent, self.is_late, is_defective, pair_member))
+        is_defective = link.ignores_backoff or traits.is_inverted
+        context.checker.record(
+            Registration(
+                index, self.has_consent, traits.is_late, is_defective, pair_member, traits.is_old_app
+            )
+        )
+
+    @property
+    def has_queued_upload(self) -> bool:
+        return self.needs_upload if self.app is None else bool(self.app.client.uploader.queue.queued)
 
     def _record(self, transition: Transition) -> None:
         self._context.checker.record(StateChange(self.index, time.time(), transition))
@@ -110,7 +105,7 @@ class Installation:
     def _launch_app(self, *, is_full: bool) -> App:
         self._stop_app()
         self.app = app = App(
-            self.link, self.token, self.storage, has_consent=self.has_consent, is_full=is_full
+            self.link, self.traits, self.token, self.storage, has_consent=self.has_consent, is_full=is_full
         )
         app.on_slate, app.on_upload_queued = self._handle_slate, self._handle_upload_queued
         if self._held_until_version:
@@ -146,6 +141,8 @@ class Installation:
             caches = self._context.recent_caches
             slate_count = max(len(cache.slates) for cache in caches) if is_full else 1
             cache = self.link.rng.choice([cache for cache in caches if len(cache.slates) >= slate_count])
+            if self.traits.is_old_app:
+                cache = replace(cache, model=raise_feature_schema(cache.model))
             self.storage.set_cache(cache, slate_count)
             self.has_cache = True
 
@@ -172,16 +169,16 @@ class Installation:
             sync_count = 1 + int((end_time - now) / compute_sync_interval(workload))
             self.storage.remaining_operation_count = link.rng.randint(1, 3 * max(sync_count, 0) + 5)
             self.storage.on_kill = self._restart_app
-        if _TUNNEL not in self._offline_causes:
+        if _RANDOM_OUTAGE not in self._offline_causes:
             is_offline = link.rng.random() < workload.connectivity.offline_fraction
             if is_offline:
-                self._enter_tunnel()
+                self._start_outage()
             else:
-                self._plan_tunnel()
+                self._schedule_outage()
         app = self._launch_app(is_full=is_full)
         app.start_session()
         if is_full:
-            session.scroller = Scroller(self, app, now)
+            session.scroller = Scroller(link, self.traits, self.session_count, app, now)
 
     def end_session(self, *, is_cut_short: bool = False) -> None:
         """A session that the drain cuts short does not train, or all devices would upload at once."""
@@ -189,7 +186,7 @@ class Installation:
         if session is None or app is None:
             return
         self.session = None
-        for timer in (session.end_timer, session.tunnel_timer):
+        for timer in (session.end_timer, session.outage_timer):
             if timer is not None:
                 timer.cancel()
         if session.scroller is not None:
@@ -200,7 +197,8 @@ class Installation:
         if is_cut_short:
             self._stop_app()
         else:
-            app.end_session(is_inverted=self.is_inverted)
+            context.usage_counts["opt_out_fraction"] += self.traits.is_opted_out
+            app.end_session()
             self._stop_app_when_idle(app)
         self._on_session_end(self)
 
@@ -209,7 +207,7 @@ class Installation:
         self._provide_cache(is_full=False)
         app = self._launch_app(is_full=False)
         app.start_session()
-        app.end_session(is_inverted=self.is_inverted)
+        app.end_session()
         self._stop_app_when_idle(app)
 
     def send_queued_uploads(self) -> None:
@@ -223,14 +221,14 @@ class Installation:
             self._stop_app_when_idle(app)
 
     def begin_drain(self) -> None:
-        self.set_offline(_TUNNEL, False)
+        self.set_offline(_RANDOM_OUTAGE, False)
         self.end_session(is_cut_short=True)
         if self.app is not None:
             self.app.client.notify_online()  # A backoff could outlast the drain.
         self.send_queued_uploads()
 
     def shut_down(self) -> None:
-        """Stop for good: timers that are still pending then have no effect."""
+        """Stop permanently: timers that are still pending then have no effect."""
         self.end_session(is_cut_short=True)
         self._stop_app()
         self.needs_upload = False
@@ -277,20 +275,21 @@ class Installation:
             session.skipped_seconds = 0.0
         if session.scroller is not None:
             session.scroller.count_new_items(cache)
-        if self.pair_member is None:
+        if self.traits.pair_member is None and not self.traits.is_old_app:
             context.offer_cache(cache)
         if self.on_next_slate is not None:
             action, self.on_next_slate = self.on_next_slate, None
             action()
 
     def _handle_upload_queued(self, upload: QueuedUpload) -> None:
-        if not self.is_late or self.app is None or self._context.drain_started.is_set():
+        if not self.traits.is_late or self.app is None or self._context.drain_started.is_set():
             return
         weights = self._context.workload.connectivity.late_version_lag_weights
         version = upload.base_version + 1 + self.link.rng.choices(range(len(weights)), weights)[0]
         if version <= max(self._held_until_version, self._context.latest_version):
             return
         self._held_until_version = version
+        self._context.usage_counts["late_upload_fraction"] += 1
         self.app.client.set_uploads_paused(True)
 
         def release_uploads() -> None:
@@ -304,7 +303,7 @@ class Installation:
         self._context.call_at_version(version, release_uploads)
 
     def set_offline(self, cause: int, is_offline: bool) -> None:
-        """The device is online while it has no cause: a tunnel, or the index of a timeline event."""
+        """The device is online while it has no cause: _RANDOM_OUTAGE, or the index of a timeline event."""
         causes = self._offline_causes = (
             self._offline_causes | {cause} if is_offline else self._offline_causes - {cause}
         )
@@ -324,24 +323,28 @@ class Installation:
             if self.session is None and not self.is_deferring:
                 self.send_queued_uploads()
 
-    def _leave_tunnel(self) -> None:
-        self.set_offline(_TUNNEL, False)
-        self._plan_tunnel()
+    def _end_outage(self) -> None:
+        self.set_offline(_RANDOM_OUTAGE, False)
+        self._schedule_outage()
 
-    def _plan_tunnel(self) -> None:
+    def _schedule_outage(self) -> None:
         """Draw the online interval whose mean makes the device offline for `offline_fraction` of the time."""
-        context, knobs = self._context, self._context.workload.connectivity
-        if knobs.offline_fraction and self.session is not None:
-            offline_seconds = knobs.offline_median_sim_s * math.exp(knobs.offline_sigma**2 / 2)
-            online_seconds = offline_seconds * (1 / knobs.offline_fraction - 1) * self.link.rng.expovariate(1)
-            self.session.tunnel_timer = context.call_at(
-                time.time() + online_seconds / context.time_scale, self._enter_tunnel
+        context, connectivity = self._context, self._context.workload.connectivity
+        if connectivity.offline_fraction and self.session is not None:
+            offline_seconds = connectivity.offline_median_sim_s * math.exp(connectivity.offline_sigma**2 / 2)
+            online_seconds = (
+                offline_seconds * (1 / connectivity.offline_fraction - 1) * self.link.rng.expovariate(1)
+            )
+            self.session.outage_timer = context.call_at(
+                time.time() + online_seconds / context.time_scale, self._start_outage
             )
 
-    def _enter_tunnel(self) -> None:
-        context, knobs = self._context, self._context.workload.connectivity
+    def _start_outage(self) -> None:
+        context, connectivity = self._context, self._context.workload.connectivity
         if not context.drain_started.is_set():
             context.usage_counts["offline_fraction"] += 1
-            seconds = draw_log_normal(self.link.rng, knobs.offline_median_sim_s, knobs.offline_sigma)
-            self.set_offline(_TUNNEL, True)
-            context.call_at(time.time() + seconds / context.time_scale, self._leave_tunnel)
+            seconds = draw_log_normal(
+                self.link.rng, connectivity.offline_median_sim_s, connectivity.offline_sigma
+            )
+            self.set_offline(_RANDOM_OUTAGE, True)
+            context.call_at(time.time() + seconds / context.time_scale, self._end_outage)

@@ -17,7 +17,7 @@ from splitrank.simulation.checker.records import Exchange, Origin
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import DefectInjector, corrupt_bytes
 from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection
-from splitrank.simulation.sampling import draw_log_normal
+from splitrank.simulation.sampling import draw_bernoulli, draw_log_normal
 
 _HANDSHAKE_DOWNLOAD_BYTES = 1000
 _IGNORED_BACKOFF_SECONDS = 0.1
@@ -57,21 +57,23 @@ class AccessLink:
     )
 
     def __init__(self, context: PartContext, device_index: int, rng: Random) -> None:
-        knobs, misbehaviour = context.workload.connectivity, context.workload.misbehaviour
+        connectivity, misbehaviour = context.workload.connectivity, context.workload.misbehaviour
         self.context = context
         self.device_index = device_index
         self.rng = rng
         self.is_online = True
         self.validation_time = time.time()  # When the cache was copied or its last sync was sent.
         self.eligible_time = 0.0  # No request was due before this time.
-        self.round_trip_seconds = draw_log_normal(rng, knobs.rtt_median_ms / 1000, knobs.rtt_sigma)
-        bytes_per_kbit = draw_log_normal(rng, 125, knobs.bandwidth_sigma)
-        self.bytes_down_per_second = knobs.downlink_median_kbit_s * bytes_per_kbit
-        self.bytes_up_per_second = knobs.uplink_median_kbit_s * bytes_per_kbit
-        self.ignores_backoff = self.draw_parameter(
-            "ignore_backoff_fraction", misbehaviour.ignore_backoff_fraction
+        self.round_trip_seconds = draw_log_normal(
+            rng, connectivity.rtt_median_ms / 1000, connectivity.rtt_sigma
         )
-        is_skewed = self.draw_parameter("clock_skew_fraction", misbehaviour.clock_skew_fraction)
+        bytes_per_kbit = draw_log_normal(rng, 125, connectivity.bandwidth_sigma)
+        self.bytes_down_per_second = connectivity.downlink_median_kbit_s * bytes_per_kbit
+        self.bytes_up_per_second = connectivity.uplink_median_kbit_s * bytes_per_kbit
+        self.ignores_backoff = draw_bernoulli(rng, misbehaviour.ignore_backoff_fraction)
+        is_skewed = self.draw_parameter(
+            "clock_skew_fraction", misbehaviour.clock_skew_fraction * bool(misbehaviour.clock_skew_sim_s)
+        )
         skew_seconds = rng.uniform(-1, 1) * misbehaviour.clock_skew_sim_s * is_skewed
         self.clock = DeviceClock(context.time_scale, skew_seconds)
 
@@ -80,7 +82,7 @@ class AccessLink:
 
 
 @dataclass(slots=True, eq=False)
-class _Leg:
+class _Attempt:
     """The use of one connection for one request. A hedged request has several."""
 
     connection: "SimulatedConnection"
@@ -94,22 +96,22 @@ class _Leg:
 
 
 class SimulatedConnection(HarnessConnection):
-    leg: _Leg
+    attempt: _Attempt
 
     def __init__(self, endpoint: Endpoint, link: AccessLink) -> None:
         super().__init__(endpoint)
         self._link = link
         misbehaviour = link.context.workload.misbehaviour
-        self._is_slow = link.draw_parameter("slow_reader_fraction", misbehaviour.slow_reader_fraction)
+        self._is_slow = draw_bernoulli(link.rng, misbehaviour.slow_reader_fraction)
 
     async def _inject_delay(self, seconds: float) -> None:
         if seconds >= 0.0005:  # Half the resolution of the event loop's timers.
-            self.leg.injected_seconds += seconds
+            self.attempt.injected_seconds += seconds
             await asyncio.sleep(seconds)
 
     async def _lose_message(self) -> None:
         """Loss is silent: only a hedge or a timeout ends the wait."""
-        self.leg.is_fault = True
+        self.attempt.is_fault = True
         self.has_response_started = False
         await asyncio.Future()
 
@@ -125,28 +127,29 @@ class SimulatedConnection(HarnessConnection):
         )
 
     async def exchange(self, request: bytes) -> HttpResponse:
-        link, leg = self._link, self.leg
-        knobs = link.context.workload.connectivity
+        link, attempt = self._link, self.attempt
+        connectivity = link.context.workload.connectivity
         self.has_response_started = False
-        leg.wire_request, leg.send_time = request, time.time()
+        attempt.wire_request, attempt.send_time = request, time.time()
         await self._inject_delay(link.round_trip_seconds + len(request) / link.bytes_up_per_second)
-        if link.draw_parameter("request_loss_fraction", knobs.request_loss_fraction):
+        if link.draw_parameter("request_loss_fraction", connectivity.request_loss_fraction):
             await self._lose_message()
-        if link.draw_parameter("reorder_fraction", knobs.reorder_fraction):
-            leg.is_fault = leg.is_delayed_in_transit = True
-            await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
-            leg.is_delayed_in_transit = False
-        if self._is_slow:
-            leg.is_fault = True
+        if link.draw_parameter("reorder_fraction", connectivity.reorder_fraction):
+            attempt.is_fault = attempt.is_delayed_in_transit = True
+            await self._inject_delay(link.rng.uniform(0, connectivity.reorder_delay_s))
+            attempt.is_delayed_in_transit = False
+        if self._is_slow and not link.context.plan.is_pooled:  # A load balancer buffers whole messages.
+            link.context.usage_counts["slow_reader_fraction"] += 1
+            attempt.is_fault = True
             self.stall_next_transfer(link.rng.uniform(0, _MAX_STALL_SECONDS))
         response = await super().exchange(request)
-        if link.draw_parameter("response_loss_fraction", knobs.response_loss_fraction):
+        if link.draw_parameter("response_loss_fraction", connectivity.response_loss_fraction):
             await self._lose_message()
-        if link.draw_parameter("reorder_fraction", knobs.reorder_fraction):
-            leg.is_fault, self.has_response_started = True, False
-            await self._inject_delay(link.rng.uniform(0, knobs.reorder_delay_s))
+        if link.draw_parameter("reorder_fraction", connectivity.reorder_fraction):
+            attempt.is_fault, self.has_response_started = True, False
+            await self._inject_delay(link.rng.uniform(0, connectivity.reorder_delay_s))
         await self._inject_delay(len(response.wire) / link.bytes_down_per_second)
-        leg.response = response
+        attempt.response = response
         return response
 
 
@@ -166,24 +169,24 @@ class SimulatedTransport(Transport):
         self.link = link
         self.sync_attempt_count = 0
         self.is_failing = False  # The last sync got no response.
-        self._legs: dict[Request, list[_Leg]] = {}
+        self._attempts: dict[Request, list[_Attempt]] = {}
         self._last_use_time = 0.0
         self._defects = DefectInjector(context, link.device_index, link.rng)
 
     def acquire_connection(self, request: Request, gateway: GatewayAddress) -> Connection:
         connection = super().acquire_connection(request, gateway)
         assert isinstance(connection, SimulatedConnection)
-        connection.leg = _Leg(connection, time.time())
-        self._legs[request].append(connection.leg)
+        connection.attempt = _Attempt(connection, time.time())
+        self._attempts[request].append(connection.attempt)
         return connection
 
     def disconnect(self) -> None:
         """Break every connection, as when the radio loses its signal."""
         self.close_idle_connection()
-        for legs in self._legs.values():
-            for leg in legs:
-                leg.is_fault = True
-                leg.connection.close()
+        for attempts in self._attempts.values():
+            for attempt in attempts:
+                attempt.is_fault = True
+                attempt.connection.close()
 
     async def send(self, request: Request) -> Response:
         link = self.link
@@ -196,6 +199,7 @@ class SimulatedTransport(Transport):
                     return response
             except TransportError:
                 request = replace(request, gateways=(*request.gateways[1:], request.gateways[0]))
+            link.context.usage_counts["ignore_backoff_fraction"] += 1
             intended_time = time.time() + _IGNORED_BACKOFF_SECONDS
             await asyncio.sleep(_IGNORED_BACKOFF_SECONDS)
         return await self._send_once(request, intended_time)
@@ -205,10 +209,11 @@ class SimulatedTransport(Transport):
         if not link.is_online:
             raise TransportError("the device is offline")
         idle_seconds = (time.time() - self._last_use_time) * context.time_scale
-        if idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
+        if self._last_use_time and idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
+            context.usage_counts["idle_timeout_sim_s"] += 1
             self.close_idle_connection()
         self._defects.inject_extra_requests(request)
-        legs = self._legs[request] = []
+        attempts = self._attempts[request] = []
         response = None
         try:
             response = await super().send(request)
@@ -216,21 +221,25 @@ class SimulatedTransport(Transport):
                 response = None
                 raise TransportError("the device is offline")
         finally:
-            del self._legs[request]
+            del self._attempts[request]
             self._last_use_time = time.time()
-            is_corrupt = self._record_legs(request, intended_time, legs, response)
-        self._defects.follow_response(request, response)
+            is_corrupt = self._record_attempts(request, intended_time, attempts, response)
+        self._defects.inject_conflicting_retry(request, response)
         return response._replace(body=corrupt_bytes(response.body, link.rng)) if is_corrupt else response
 
-    def _record_legs(
-        self, request: Request, intended_time: float, legs: list[_Leg], response: Response | None
+    def _record_attempts(
+        self, request: Request, intended_time: float, attempts: list[_Attempt], response: Response | None
     ) -> bool:
-        """Record each leg that sent bytes, the answered one last. Return True to corrupt the response."""
+        """Record each attempt that sent bytes, the answered one last. Return True to corrupt the response."""
         link, context = self.link, self.link.context
         is_abandoned = bool((task := asyncio.current_task()) and task.cancelling())
         last = next(
-            (leg for leg in legs if response and leg.response and leg.response.body is response.body),
-            legs[-1],
+            (
+                attempt
+                for attempt in attempts
+                if response and attempt.response and attempt.response.body is response.body
+            ),
+            attempts[-1],
         )
         is_slate = request.path == SYNC_PATH and response is not None and response.status == HTTPStatus.OK
         is_corrupt = is_slate and link.draw_parameter(
@@ -241,13 +250,20 @@ class SimulatedTransport(Transport):
             self.is_failing = response is None
             if is_slate and not is_corrupt:
                 link.validation_time = last.send_time
-        # A hedge starts one round trip after the leg that it replaces, and that wait is the network's.
-        earlier_seconds = sum(leg.injected_seconds for leg in legs[: legs.index(last)])
-        network_seconds = last.injected_seconds + min(earlier_seconds, last.start_time - legs[0].start_time)
-        is_fault = is_corrupt or is_abandoned or not link.is_online or any(leg.is_fault for leg in legs)
+        # A hedge starts one round trip after the attempt that it replaces, and that wait is the network's.
+        earlier_seconds = sum(attempt.injected_seconds for attempt in attempts[: attempts.index(last)])
+        network_seconds = last.injected_seconds + min(
+            earlier_seconds, last.start_time - attempts[0].start_time
+        )
+        is_fault = (
+            is_corrupt or is_abandoned or not link.is_online or any(attempt.is_fault for attempt in attempts)
+        )
         held_seconds = min(request.held_seconds / context.time_scale, intended_time - link.eligible_time)
-        for leg in (*(leg for leg in legs if leg is not last and leg.wire_request), last):
-            answer = leg.response if leg is last and response is not None else None
+        for attempt in (
+            *(attempt for attempt in attempts if attempt is not last and attempt.wire_request),
+            last,
+        ):
+            answer = attempt.response if attempt is last and response is not None else None
             context.checker.record(
                 Exchange(
                     device=link.device_index,
@@ -257,17 +273,17 @@ class SimulatedTransport(Transport):
                     end_time=self._last_use_time,
                     status=answer.status if answer else 0,
                     response=answer.body if answer else b"",
-                    network_seconds=network_seconds if leg is last else 0.0,
+                    network_seconds=network_seconds if attempt is last else 0.0,
                     is_network_fault=is_fault,
                     held_seconds=max(held_seconds, 0.0),
-                    request_head=leg.wire_request[: -len(request.body)],
+                    request_head=attempt.wire_request[: -len(request.body)],
                     response_head_size=len(answer.wire) - len(answer.body) if answer else 0,
                     is_corrupted=is_corrupt,
                 )
             )
-            if leg.is_delayed_in_transit and request.path == UPLOADS_PATH:
+            if attempt.is_delayed_in_transit and request.path == UPLOADS_PATH:
                 self._defects.send_later(request, request.body, Origin.REPLAY, link.rng.random())
-        for leg in legs:
-            leg.response = None  # An idle connection keeps its last leg.
-            del leg.connection  # Breaks a reference cycle.
+        for attempt in attempts:
+            attempt.response = None  # An idle connection keeps its last attempt.
+            del attempt.connection  # Breaks a reference cycle.
         return is_corrupt

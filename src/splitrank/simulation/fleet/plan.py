@@ -40,10 +40,10 @@ class FleetPlan:
             _HANDSHAKES_PER_SERVER_CORE_SECOND * core_count, _HANDSHAKES_PER_PART_SECOND * self.part_count
         )
         # Over one mean session, handshakes arrive at their steady rate.
-        gentle_seconds = min(
+        steady_rate_seconds = min(
             _RAMP_WARMUP_FRACTION * workload.run.warmup_s, compute_mean_session_seconds(workload)
         )
-        return max(workload.population.scrolling_count / rate, gentle_seconds)
+        return max(workload.population.scrolling_count / rate, steady_rate_seconds)
 
     @property
     def lead_seconds(self) -> float:
@@ -51,7 +51,7 @@ class FleetPlan:
         return max(self.workload.run.warmup_s, self.ramp_seconds + 1)
 
     def get_share(self, count: int, part_index: int) -> int:
-        """Return how many of `count` things belong to one part."""
+        """Return how many of `count` objects belong to one part."""
         return len(range(part_index, count, self.part_count))
 
     def create_inventory(self) -> Inventory:

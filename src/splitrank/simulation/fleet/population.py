@@ -8,7 +8,7 @@ from collections.abc import Callable
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.installation import Installation
 from splitrank.simulation.fleet.plan import compute_arrival_rate, compute_sync_interval
-from splitrank.simulation.sampling import draw_log_normal, draw_zipf_index
+from splitrank.simulation.sampling import draw_bernoulli, draw_log_normal, draw_zipf_index
 
 _MAX_DRAW_COUNT = 50
 _RESTORE_DELAY_SECONDS = 120.0
@@ -23,19 +23,19 @@ class Population:
 
     def __init__(self, context: PartContext) -> None:
         self._context = context
-        plan, knobs = context.plan, context.workload.population
+        plan, config = context.plan, context.workload.population
         self.installations: dict[int, Installation] = {}
         self.scrolling: dict[int, Installation] = {}
         self.deferred: dict[int, Installation] = {}
         self.session_hooks: list[Callable[[Installation], None]] = []  # Called before a session starts.
-        self.first_pair_index = 2 * knobs.registered_count
-        self.first_flood_index = self.first_pair_index + 2 * knobs.privacy_pair_count
+        self.first_pair_index = 2 * config.registered_count
+        self.first_flood_index = self.first_pair_index + 2 * config.privacy_pair_count
         self.steady_rate = compute_arrival_rate(context.workload) / plan.part_count
-        self._registered_count = plan.get_share(knobs.registered_count, context.part_index)
+        self._registered_count = plan.get_share(config.registered_count, context.part_index)
         self._full_indexes: set[int] = set()
         # Rounded up, because a part's light clients sample the deltas of its own full clients.
-        self._full_limit: float = math.ceil(knobs.full_client_count / plan.part_count)
-        if knobs.full_client_count >= knobs.scrolling_count:
+        self._full_limit: float = math.ceil(config.full_client_count / plan.part_count)
+        if config.full_client_count >= config.scrolling_count:
             self._full_limit = math.inf
         self._rate_factors: list[float] = []
         self._arrival_timer: asyncio.Handle | None = None
@@ -58,15 +58,15 @@ class Population:
             context.part_index, workload.population.privacy_pair_count, context.plan.part_count
         ):
             context.call_at(start_time + rng.random() * ramp_seconds, self._start_pair_session, pair_index)
-        self._plan_arrival(start_time + ramp_seconds)
+        self._schedule_arrival(start_time + ramp_seconds)
 
     def add_rate_factor(self, factor: float) -> None:
         self._rate_factors.append(factor)
-        self._plan_arrival(time.time())
+        self._schedule_arrival(time.time())
 
     def remove_rate_factor(self, factor: float) -> None:
         self._rate_factors.remove(factor)
-        self._plan_arrival(time.time())
+        self._schedule_arrival(time.time())
 
     def draw_idle_device(self, *, is_uniform: bool = False) -> Installation | None:
         """Return None if nearly every registered device is in a session."""
@@ -93,7 +93,7 @@ class Population:
         seconds = draw_log_normal(context.rng, behaviour.session_median_sim_s, behaviour.session_sigma)
         return seconds / context.time_scale
 
-    def _plan_arrival(self, previous_time: float) -> None:
+    def _schedule_arrival(self, previous_time: float) -> None:
         if self._arrival_timer is not None:
             self._arrival_timer.cancel()
         if rate := self.steady_rate * math.prod(self._rate_factors):
@@ -103,7 +103,7 @@ class Population:
 
     def _handle_arrival(self, arrival_time: float) -> None:
         self._start_drawn_session(arrival_time + self._draw_duration())
-        self._plan_arrival(arrival_time)
+        self._schedule_arrival(arrival_time)
 
     def _start_drawn_session(self, end_time: float, skipped_seconds: float | None = None) -> None:
         if installation := self.draw_idle_device():
@@ -114,8 +114,8 @@ class Population:
     ) -> None:
         if self._context.drain_started.is_set() or installation.session is not None:
             return
-        is_full = installation.pair_member is not None
-        if not is_full and len(self._full_indexes) < self._full_limit and not installation.is_inverted:
+        is_full = installation.traits.pair_member is not None
+        if not is_full and len(self._full_indexes) < self._full_limit and not installation.traits.is_inverted:
             self._full_indexes.add(installation.index)
             is_full = True
         for hook in self.session_hooks:
@@ -150,9 +150,8 @@ class Population:
             context.call_at(
                 now + delay_seconds, self._restore_backup, installation, installation.storage.create_backup()
             )
-        if link.draw_parameter(
-            "deferred_upload_fraction", context.workload.behaviour.deferred_upload_fraction
-        ):
+        if draw_bernoulli(link.rng, context.workload.behaviour.deferred_upload_fraction):
+            context.usage_counts["deferred_upload_fraction"] += installation.has_queued_upload
             installation.is_deferring = True
             self.deferred[installation.index] = installation
             context.call_at(

@@ -1,7 +1,6 @@
 """A full client's scrolling, and the tile and quality measurements made on it."""
 
 import time
-from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,12 +10,11 @@ from splitrank.device.device import Device
 from splitrank.device.feed import Tile
 from splitrank.device.observer import Ranking
 from splitrank.simulation.fleet.app import App
+from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.reaction import check_reaction
+from splitrank.simulation.fleet.traits import DeviceTraits
 from splitrank.simulation.sampling import create_random, draw_log_normal
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, Reaction, ShopperSession
-
-if TYPE_CHECKING:
-    from splitrank.simulation.fleet.installation import Installation
 
 DEFAULT_SLATE_AGE_BOUND_SECONDS = 120.0
 _REACTION_SAMPLE_FRACTION = 0.1
@@ -39,19 +37,20 @@ class Scroller:
     popularity order.
     """
 
-    def __init__(self, installation: "Installation", app: App, start_time: float) -> None:
-        self._context = context = installation.link.context
-        self._installation = installation
-        index, behaviour = installation.index, context.workload.behaviour
-        self._rng = create_random(context.workload.run.seed, "scrolling", index, installation.session_count)
+    def __init__(
+        self, link: AccessLink, traits: DeviceTraits, session_index: int, app: App, start_time: float
+    ) -> None:
+        self._context = context = link.context
+        self._link, self._traits = link, traits
+        context.usage_counts["full_client_count"] += 1
+        index, behaviour = link.device_index, context.workload.behaviour
+        self._rng = create_random(context.workload.run.seed, "scrolling", index, session_index)
         self._shopper, self._server_order_shopper, self._popularity_shopper = (
-            ShopperSession(
-                context.preferences, index, installation.session_count, is_late_cohort=installation.is_late
-            )
+            ShopperSession(context.preferences, index, session_index, is_late_cohort=traits.is_late)
             for _ in range(3)
         )
         tile_rate = draw_log_normal(self._rng, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
-        self._is_accelerated = (installation.pair_member or 0) % 2 == 1
+        self._is_accelerated = (traits.pair_member or 0) % 2 == 1
         if self._is_accelerated:  # Faster than the workload's shoppers, so it gives no tile samples.
             tile_rate *= _PAIR_SPEED_FACTOR
         self._step_seconds = VIEWPORT_TILE_COUNT / tile_rate / context.time_scale
@@ -121,7 +120,7 @@ class Scroller:
         )
         popularity_reactions = self._popularity_shopper.view_tiles(popular_tiles)
         previous_intent, self._intent = self._intent, self._shopper.intent
-        if not is_measured:
+        if not is_measured or self._traits.is_old_app:
             return
         for name, shown in (
             ("displayed_quality", reactions[: len(popularity_reactions)]),
@@ -163,7 +162,8 @@ class Scroller:
 
     def _measure_rerank(self, intended_time: float, rerank_seconds: float) -> None:
         """An event that arrives during an install is assumed to wait for all of it."""
-        cpu_factor = self._installation.cpu_factor
+        cpu_factor = self._context.workload.population.slow_device_factor if self._traits.is_slow else 1.0
+        self._context.usage_counts["slow_device_fraction"] += cpu_factor != 1
         install_time, install_seconds = self._app.install_interval
         wait_seconds = install_time + cpu_factor * install_seconds - intended_time
         wait_seconds = max(wait_seconds, 0.0) if intended_time >= install_time else 0.0
@@ -171,11 +171,15 @@ class Scroller:
 
     def _measure_tiles(self, tiles: list[Tile], indexes: list[int]) -> None:
         context, statistics, transport = self._context, self._context.statistics, self._app.transport
-        is_online, now = self._installation.link.is_online, time.time()
+        is_online, now = self._link.is_online, time.time()
         reranked_count = sum(tile.is_reranked for tile in tiles)
+        # The workload decides that an old app falls back, so its tiles are no evidence about re-ranking.
+        can_rerank = not self._traits.is_old_app
         statistics.add_total("displayed_tiles", len(tiles))
-        statistics.add_total("fallback_tiles", len(tiles) - reranked_count)
-        if not is_online or transport.is_failing:
+        statistics.add_total("current_app_tiles", len(tiles) * can_rerank)
+        statistics.add_total("fallback_tiles" if can_rerank else "old_app_tiles", len(tiles) - reranked_count)
+        context.usage_counts["old_app_fraction"] += bool(tiles) and not can_rerank
+        if can_rerank and (not is_online or transport.is_failing):
             unseen_count = len(set(self._pool_indexes.tolist()) - self._seen)
             statistics.add_total("offline_tiles", max(min(unseen_count, VIEWPORT_TILE_COUNT), len(tiles)))
             statistics.add_total("offline_reranked_tiles", reranked_count)
@@ -184,7 +188,7 @@ class Scroller:
         is_fresh = True
         if tiles and transport.sync_attempt_count:  # Otherwise the session's first request is in flight.
             superseded_time = context.catalog.get_superseded_time(self._app.client.cache.catalog_revision)
-            validation_time = min(self._installation.link.validation_time, superseded_time)
+            validation_time = min(self._link.validation_time, superseded_time)
             age_seconds = (now - validation_time) * context.time_scale
             statistics.add_sample("slate_age_sim_seconds", age_seconds)
             is_fresh = age_seconds <= self._age_bound_seconds
@@ -195,6 +199,7 @@ class Scroller:
             tile.is_reranked and not is_repeat for tile, is_repeat in zip(tiles, repeats, strict=True)
         )
         statistics.add_total("online_demanded_tiles", VIEWPORT_TILE_COUNT)
+        statistics.add_total("current_app_demanded_tiles", VIEWPORT_TILE_COUNT * can_rerank)
         statistics.add_total("online_displayed_tiles", len(tiles))
         statistics.add_total("empty_tiles", VIEWPORT_TILE_COUNT - len(tiles))
         statistics.add_total("repeated_tiles", sum(repeats))

@@ -34,6 +34,7 @@ class Fragment(msgspec.Struct):
     log: TimelineLog
     manifests: list[Manifest]  # All from the operator; from others, those published after the drain.
     results: list[PartResult] = []
+    limitations: dict[str, str] = {}  # From the operator: parameters that the servers do not follow.
 
 
 def encode_fragment(fragment: Fragment) -> bytes:
@@ -52,6 +53,21 @@ async def import_catalog(workload: Workload, config: NodeConfig) -> None:
         await operations.call(Operations.import_catalog, None)
 
 
+def list_server_limitations(workload: Workload, config: NodeConfig) -> dict[str, str]:
+    """Return the reason for each parameter that `config` contradicts or that the harness cannot apply."""
+    interval, aggregation = workload.releases.interval_sim_s, config.aggregation
+    return {"server": "the harness did not start these servers; `capacity` assumes the stated cores"} | {
+        name: f"the node's configuration has {actual!r}"
+        for name, expected, actual in (
+            ("run.time_scale", workload.run.time_scale, config.time_scale),
+            ("connectivity.tls_enabled", workload.connectivity.tls_enabled, config.gateway.tls_enabled),
+            ("releases.interval_sim_s", interval, aggregation.min_publish_interval_seconds),
+            ("releases.interval_sim_s", interval, aggregation.max_publish_interval_seconds),
+        )
+        if expected not in (None, actual)
+    }
+
+
 async def run_operator(workload: Workload, config: NodeConfig, start_time: float) -> Fragment:
     """Apply the catalog and release events, and publish during the drain. Run it on a server."""
     settings = phases.create_settings(workload, start_time)
@@ -62,8 +78,9 @@ async def run_operator(workload: Workload, config: NodeConfig, start_time: float
         await asyncio.sleep(settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - time.time())
         await operations.call(Operations.publish)
     await asyncio.sleep(settings.end_time + workload.run.drain_s - time.time())
+    manifests = await phases.fetch_lineage(phases.create_plan(workload, config, 1))
     return Fragment(
-        None, 0, start_time, timeline.log, await phases.fetch_lineage(phases.create_plan(workload, config, 1))
+        None, 0, start_time, timeline.log, manifests, limitations=list_server_limitations(workload, config)
     )
 
 
@@ -131,6 +148,8 @@ def merge_fragments(workload: Workload, fragments: Sequence[Fragment]) -> Report
         [manifests[version] for version in sorted(manifests)],
         log,
     )
+    report.not_exercised_reasons |= operators[0].limitations
+    report.details["simulator_machine_count"] = machine_count
     for record in external_faults:
         report.not_exercised_reasons[f"timeline[{record.index}].{record.kind}"] = (
             "the harness does not control these servers; the metrics assume that it was applied at at_s"

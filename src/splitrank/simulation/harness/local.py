@@ -49,7 +49,7 @@ class LocalSimulation:
     faults: ServerFaults
     operations: Worker[Operations]
     parts: phases.Parts
-    limitations: dict[str, str]  # Knobs that this host cannot follow, with the reason.
+    limitations: dict[str, str]  # Parameters that this host cannot follow, with the reason.
 
     def _list_node_processes(self) -> list[psutil.Process]:
         return [process for node in self.faults.cluster.nodes for process in node.list_processes()]
@@ -140,6 +140,8 @@ async def open_simulation(
         limitations["server.cores_per_machine"] = "the host has too few cores, so no process was pinned"
     elif server.cores_per_machine % 1:
         limitations["server.cores_per_machine"] = "rounded up to whole cores"
+    if options.is_pooled and workload.connectivity.tls_enabled:
+        limitations["connectivity.tls_enabled"] = "with --pooled, connections are plaintext"
     process_count = options.process_count or choose_process_count(workload, cores.simulator_core_count)
     async with contextlib.AsyncExitStack() as stack:
         directory = options.directory or Path(
@@ -214,7 +216,7 @@ def create_control_workload(workload: Workload) -> Workload:
             workload.connectivity, late_upload_fraction=0.0, offline_fraction=0.0
         ),
         misbehaviour=MisbehaviourConfig(),
-        timeline=tuple(event for event in workload.timeline if event.kind not in ("offline", "flapping")),
+        timeline=tuple(event for event in workload.timeline if not event.is_outage),
     )
 
 

@@ -15,6 +15,7 @@ from splitrank.simulation.checker.summary import decode_summary
 from splitrank.simulation.checker.verdict import CheckResult, evaluate_run
 from splitrank.simulation.fleet.part import PartResult
 from splitrank.simulation.fleet.statistics import FleetStatistics
+from splitrank.simulation.harness.coverage import list_unexercised_events, list_unexercised_parameters
 from splitrank.simulation.harness.metrics import compute_lifts, compute_model_metrics, compute_tile_metrics
 from splitrank.simulation.harness.resources import ServerUsage
 from splitrank.simulation.harness.timeline import TimelineLog
@@ -29,12 +30,10 @@ WELL_SERVED_BOUNDS = {
     "max_slate_p99_ms": 100,
     "max_adoption_p99_s": 120,
 }
-_COUNTED_POPULATIONS = ("privacy_pair_count", "flood_device_count")
-_COUNTED_TABLES = ("population", "behaviour", "catalog", "connectivity", "misbehaviour")
 
 
 class Report(msgspec.Struct):
-    """`build_report` fills it, and `apply_bounds` judges it."""
+    """`build_report` fills it, and `apply_bounds` compares it with the bounds."""
 
     metrics: dict[str, float]
     failed_bounds: list[str]
@@ -67,27 +66,6 @@ def apply_bounds(report: Report, workload: Workload) -> None:
     report.failed_bounds = list_failed_bounds(workload.bounds, report.metrics)
 
 
-def _list_unused(workload: Workload, usage_counts: Counter[str], log: TimelineLog) -> dict[str, str]:
-    reasons = {
-        f"{table}.{name}": "no device, message or item was selected"
-        for table in _COUNTED_TABLES
-        for name, value in msgspec.structs.asdict(getattr(workload, table)).items()
-        if value and not usage_counts[name] and ("_fraction" in name or name in _COUNTED_POPULATIONS)
-    }
-    if workload.cluster is not None:
-        reasons["cluster"] = "the table applies only with --cluster"
-    for record in log.events:
-        name, event = f"timeline[{record.index}].{record.kind}", workload.timeline[record.index]
-        reasons |= {
-            f"{name}.{field}": "this kind has no such parameter" for field in event.list_unused_fields()
-        }
-        if record.error:
-            reasons[name] = record.error
-        elif event.trigger == "between_model_and_slate":
-            reasons[f"{name}.trigger"] = "one response carries both, so the event followed that download"
-    return reasons
-
-
 def _describe_capacity(
     workload: Workload, statistics: FleetStatistics, metrics: dict[str, float], usage: ServerUsage | None
 ) -> dict[str, Any]:
@@ -118,9 +96,14 @@ def build_report(
     log: TimelineLog,
     usage: ServerUsage | None = None,
 ) -> Report:
-    statistics, usage_counts = (
-        FleetStatistics(),
-        Counter({"churn_fraction_per_sim_hour": log.churn_change_count}),
+    statistics = FleetStatistics()
+    requested_versions = {release.version for release in log.releases}
+    usage_counts = Counter(
+        churn_fraction_per_sim_hour=log.churn_change_count,
+        interval_sim_s=sum(
+            settings.is_measured(each.published_at) and each.model.version not in requested_versions
+            for each in manifests
+        ),
     )
     for result in results:
         statistics.merge(result.statistics)
@@ -135,7 +118,8 @@ def build_report(
     if usage is not None and usage.memory_mib_by_second[0]:
         measured["memory_growth_ratio"] = max(usage.memory_mib_by_second) / usage.memory_mib_by_second[0]
     metrics = {name: value for name, value in measured.items() if value is not None}
-    reasons = _list_unused(workload, usage_counts, log)
+    reasons = list_unexercised_parameters(workload, usage_counts)
+    reasons |= list_unexercised_events(workload, usage_counts, log.events)
     reasons |= {
         f"check {name}": "no qualifying records" for name in verdict.not_exercised if name in verdict.checks
     }

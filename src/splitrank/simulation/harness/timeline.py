@@ -18,7 +18,6 @@ from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_
 from splitrank.simulation.sampling import create_random, draw_rounded
 from splitrank.simulation.server_faults.injector import ServerFaults
 from splitrank.simulation.workload import (
-    DeviceEventKind,
     OperatorEventKind,
     ServerFaultKind,
     TimelineEvent,
@@ -59,7 +58,7 @@ class TimelineLog(msgspec.Struct):
         for record in self.events:
             event = workload.timeline[record.index]
             is_overload = event.kind in ("session_burst", "upload_burst") and event.get_factor() > 1
-            is_fault = event.kind in (*get_args(ServerFaultKind), "offline", "flapping")
+            is_fault = event.is_outage or event.kind in get_args(ServerFaultKind)
             if record.start_s is not None and not record.error and (is_overload or is_fault):
                 # A fault that only the drain ends is permanent as far as the measured interval can tell.
                 is_permanent = record.end_s is None or (
@@ -100,7 +99,7 @@ class Timeline:
                 await self._faults.recover_waiting_store()
 
     def _get_handler(self, event: TimelineEvent) -> _Handler | None:
-        if event.kind in get_args(DeviceEventKind):
+        if event.is_device_event:
             return self._apply_to_devices if self._parts else None
         if event.kind in get_args(OperatorEventKind):
             return functools.partial(self._apply_as_operator, self._operations) if self._operations else None
@@ -136,7 +135,7 @@ class Timeline:
             record.error = str(error)
 
     async def _wait_for_trigger(self, event: TimelineEvent) -> None:
-        if event.trigger == "between_model_and_slate" and event.kind in ("offline", "flapping"):
+        if event.trigger == "between_model_and_slate" and event.is_outage:
             return  # Each device waits for its own download.
         if event.trigger == "after_ack" and self._parts:
             waits = [
@@ -182,11 +181,14 @@ class Timeline:
         spread_seconds = min(event.duration_s or 0, self._settings.end_time - request_time)
         step_count = max(1, min(item_count, int(spread_seconds / _CHANGE_INTERVAL_SECONDS)))
         argument = "insertion_count" if event.kind == "item_insertion" else "removal_count"
+        changed_count = 0
         for step in range(step_count):
             await asyncio.sleep(request_time + step * spread_seconds / step_count - time.time())
-            await self._change_catalog(
+            changed_count += await self._change_catalog(
                 operations, target=event.target, **{argument: len(range(step, item_count, step_count))}
             )
+        if not changed_count:
+            raise SplitRankError("it changed no item")
 
     async def _run_churn(self, operations: Worker[Operations]) -> None:
         rate, rng = compute_churn_rate(self._workload) / 3, create_random(self._workload.run.seed, "churn")
@@ -200,7 +202,9 @@ class Timeline:
                 )
                 self.log.churn_change_count += 3 * count
 
-    async def _change_catalog(self, operations: Worker[Operations], **arguments: Any) -> None:
+    async def _change_catalog(self, operations: Worker[Operations], **arguments: Any) -> int:
+        """Return the number of inserted and removed items."""
         notice = await operations.call(Operations.change_catalog, **arguments)
         self.log.removed_item_count += len(notice.removed_indexes)
         await asyncio.gather(*(part.call(FleetPart.apply_catalog_notice, notice) for part in self._parts))
+        return notice.inserted_count + len(notice.removed_indexes)

@@ -73,7 +73,9 @@ class ServerFaults:
         self._settings, self._cores = dict(settings or {}), cores
         self._rng = random.Random(seed)
         self._network: PrivateNetwork | None = None
-        self._obstacles = dict.fromkeys(_REPLICA_KINDS if node_count == 1 else (), "the cluster has one node")
+        self._unsupported_reasons = dict.fromkeys(
+            _REPLICA_KINDS if node_count == 1 else (), "the cluster has one node"
+        )
         self._is_draining = asyncio.Event()
         self._fault_tasks: set[asyncio.Task[object]] = set()
         self._disk_loss_lock = asyncio.Lock()
@@ -112,7 +114,7 @@ class ServerFaults:
         try:
             await network.create()
         except FaultNotExercisedError as error:
-            self._obstacles |= dict.fromkeys(_NETWORK_KINDS, str(error))
+            self._unsupported_reasons |= dict.fromkeys(_NETWORK_KINDS, str(error))
             with contextlib.suppress(FaultNotExercisedError):
                 await network.close()
         else:
@@ -127,7 +129,7 @@ class ServerFaults:
             await disks.create()
             machine.disks = disks
         except FaultNotExercisedError as error:
-            self._obstacles |= dict.fromkeys(_DISK_KINDS, str(error))
+            self._unsupported_reasons |= dict.fromkeys(_DISK_KINDS, str(error))
 
     def get_store_command_prefix(self) -> Sequence[str]:
         """Return the prefix of a command that opens the store. A single node's is a file on its own disk."""
@@ -143,7 +145,7 @@ class ServerFaults:
             return machines
         if target == "busiest":
             machines.sort(key=_measure_cpu_seconds, reverse=True)
-        else:  # Random without replacement, so that successive faults strike each machine in turn.
+        else:  # Random without replacement, so that successive faults select each machine in turn.
             counts = Counter(name for record in self.records for name in record.node_names)
             machines.sort(key=lambda machine: (counts[machine.node.config.name], self._rng.random()))
         machines.sort(key=lambda machine: machine.fault_count > 0)
@@ -154,8 +156,8 @@ class ServerFaults:
 
         Cancelling the call leaves the fault to its own timer, or to `repair_all`.
         """
-        if event.kind in self._obstacles:
-            raise FaultNotExercisedError(self._obstacles[event.kind])
+        if event.kind in self._unsupported_reasons:
+            raise FaultNotExercisedError(self._unsupported_reasons[event.kind])
         is_repaired_loss = event.kind == "machine_loss" and event.duration_s is not None
         run_fault = (
             self._run_disk_loss if is_repaired_loss or event.kind in _DISK_LOSS_KINDS else self._run_fault

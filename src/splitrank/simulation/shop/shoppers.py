@@ -17,7 +17,7 @@ from scipy.special import expit
 from splitrank.simulation.sampling import create_generator, create_random, draw_rounded, draw_zipf_index
 from splitrank.simulation.shop.inventory import STYLE_COUNT, Inventory
 from splitrank.simulation.shop.vocabulary import REGIONS
-from splitrank.simulation.workload import BehaviourConfig
+from splitrank.simulation.workload import BehaviourConfig, Workload
 
 VIEWPORT_TILE_COUNT = 4
 NO_ORDER_FRACTION = 0.4
@@ -62,10 +62,10 @@ class PreferenceModel:
     """The population. Any user is derived from the seed and an index, so none is stored."""
 
     def __init__(
-        self, inventory: Inventory, knobs: BehaviourConfig, seed: int, late_interest_skew: float = 0.0
+        self, inventory: Inventory, behaviour: BehaviourConfig, seed: int, late_interest_skew: float = 0.0
     ) -> None:
         self.inventory = inventory
-        self.knobs = knobs
+        self.behaviour = behaviour
         self.seed = seed
         self.coefficients = Coefficients()
         self.demand_shifts: list[tuple[int, float]] = []  # (category, fraction of intents)
@@ -80,7 +80,7 @@ class PreferenceModel:
         self.complements = generator.choice(
             category_count, (category_count, 2), p=inventory.category_popularity
         )
-        self.attention = np.arange(1.0, VIEWPORT_TILE_COUNT + 1) ** -knobs.position_bias_exponent
+        self.attention = np.arange(1.0, VIEWPORT_TILE_COUNT + 1) ** -behaviour.position_bias_exponent
 
     def draw_popular_category(self, rng: Random) -> int:
         return rng.choices(self._category_range, cum_weights=self._cumulative_popularity)[0]
@@ -91,7 +91,7 @@ class PreferenceModel:
 
     def create_profile(self, user_index: int, *, is_late_cohort: bool = False) -> Profile:
         rng = create_random(self.seed, "profile", user_index)
-        interest_count = max(1, draw_rounded(rng, self.knobs.interest_count * rng.uniform(0.5, 1.5)))
+        interest_count = max(1, draw_rounded(rng, self.behaviour.interest_count * rng.uniform(0.5, 1.5)))
         interests: dict[int, None] = {}
         for _ in range(min(4 * interest_count, 10_000)):
             category = self.draw_popular_category(rng)
@@ -139,9 +139,15 @@ class PreferenceModel:
                 session.react_to_tiles(tiles, viewports[-1], bias=-3.5, median_utility=0.0)
         self.demand_shifts = demand_shifts
         utilities = np.array(viewports)
-        target = np.clip(self.knobs.tap_probability, 1e-9, 0.999 * self.attention.mean())
+        target = np.clip(self.behaviour.tap_probability, 1e-9, 0.999 * self.attention.mean())
         bias = brentq(lambda bias: (expit(utilities + bias) * self.attention).mean() - target, -60, 60)
         return float(bias), float(np.median(utilities))
+
+
+def create_preferences(inventory: Inventory, workload: Workload) -> PreferenceModel:
+    return PreferenceModel(
+        inventory, workload.behaviour, workload.run.seed, workload.connectivity.late_interest_skew
+    )
 
 
 class ShopperSession:
@@ -251,8 +257,10 @@ class ShopperSession:
             elif is_tap or dwell_factor >= LONG_DWELL_FACTOR:
                 self._skip_counts[category] = 0
                 self._is_complement[model.complements[category]] = True
-            reactions.append(Reaction(kind, dwell_factor * model.knobs.dwell_median_sim_s, tap_probability))
+            reactions.append(
+                Reaction(kind, dwell_factor * model.behaviour.dwell_median_sim_s, tap_probability)
+            )
         for _ in range(VIEWPORT_TILE_COUNT):
-            if self._intent_rng.random() < model.knobs.intent_shift_probability:
+            if self._intent_rng.random() < model.behaviour.intent_shift_probability:
                 self.intent = self._draw_intent()
         return reactions

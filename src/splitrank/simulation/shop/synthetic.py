@@ -56,16 +56,16 @@ def _compute_zipf_probabilities(count: int, exponent: float) -> NDArray[np.float
 
 
 class SyntheticCatalog:
-    """`knobs.item_count` listed items, followed by `reserve_count` items without a sales rank."""
+    """`config.item_count` listed items, followed by `reserve_count` items without a sales rank."""
 
-    def __init__(self, knobs: CatalogConfig, seed: int, reserve_count: int = 0) -> None:
+    def __init__(self, config: CatalogConfig, seed: int, reserve_count: int = 0) -> None:
         generator = create_generator(seed, "catalog")
-        listed_count, total_count = knobs.item_count, knobs.item_count + reserve_count
-        category_count = min(knobs.category_count, listed_count)
+        listed_count, total_count = config.item_count, config.item_count + reserve_count
+        category_count = min(config.category_count, listed_count)
         self._categories = _list_categories(category_count)
-        popularity = _compute_zipf_probabilities(category_count, knobs.category_zipf_exponent)
+        popularity = _compute_zipf_probabilities(category_count, config.category_zipf_exponent)
         # A shop stocks popular categories more deeply, but less than in proportion to demand.
-        stock_shares = _compute_zipf_probabilities(category_count, knobs.category_zipf_exponent / 2)
+        stock_shares = _compute_zipf_probabilities(category_count, config.category_zipf_exponent / 2)
         categories = generator.choice(category_count, total_count, p=stock_shares)
         categories[:category_count] = np.arange(category_count)
 
@@ -104,7 +104,7 @@ class SyntheticCatalog:
             listed_count=listed_count,
             category_names=[CATEGORY_SEPARATOR.join(category) for category in self._categories],
             category_popularity=popularity,
-            item_zipf_exponent=knobs.item_zipf_exponent,
+            item_zipf_exponent=config.item_zipf_exponent,
             categories=categories.astype(np.int32),
             brands=brands.astype(np.int32),
             relative_log_prices=relative_log_prices.astype(np.float32),
