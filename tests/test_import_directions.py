@@ -21,7 +21,7 @@ ALLOWED_IMPORTS = {
     "runtime": PURE | {"config"},
     "store": {"errors", "protocol", "config", "runtime"},
     "membership": SERVER_BASE,
-    "catalog": SERVER_BASE,
+    "catalog": SERVER_BASE | {"aggregation", "versions"},
     "candidates": SERVER_BASE | {"catalog"},
     "aggregation": SERVER_BASE | {"membership"},
     "versions": SERVER_BASE | {"aggregation"},

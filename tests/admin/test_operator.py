@@ -26,12 +26,12 @@ def read_metric(config, name):
 async def test_rollback_keeps_its_feature_space_from_delayed_maintenance(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         await operator.import_catalog(create_items())
-        second = await operator.reencode_catalog()
-        await operator.catalog.record_served_space(second.model.feature_space)
-        third = await operator.reencode_catalog()
+        await operator.reencode_catalog()
+        await operator.catalog.record_served_space()
+        await operator.reencode_catalog()
         rollback = await operator.roll_back(1)
         # Maintenance read the served model before the rollback, and commits after it.
-        await operator.catalog.record_served_space(third.model.feature_space)
+        await operator.catalog.record_served_space()
         assert rollback.model.feature_space in (await operator.catalog.get_summary()).feature_spaces
 
 
@@ -44,8 +44,8 @@ async def test_space_that_is_dropped_while_nodes_load_it_is_not_published(tmp_pa
         async def release_twice(*_):
             monkeypatch.undo()
             for _ in range(2):
-                manifest = await operator.reencode_catalog()
-                await operator.catalog.record_served_space(manifest.model.feature_space)
+                await operator.reencode_catalog()
+                await operator.catalog.record_served_space()
 
         monkeypatch.setattr(operator_module, "wait_for_preloading", release_twice)
         with pytest.raises(SplitRankError, match="feature space"):

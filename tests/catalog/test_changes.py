@@ -1,7 +1,6 @@
 import asyncio
 import tempfile
 import threading
-from contextlib import asynccontextmanager
 from functools import partial
 from pathlib import Path
 
@@ -10,8 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fixtures.catalog import create_item, create_items, open_catalog
-from fixtures.waiting import wait_until
+from fixtures.catalog import create_item, create_items, open_catalog, pause_build
 from splitrank.catalog.grouping import get_display_fields
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
@@ -96,25 +94,6 @@ async def test_reencoding_changes_tag_and_vectors_and_both_spaces_follow_changes
     assert all(
         old[key].item_number == new[key].item_number and old[key].vector != new[key].vector for key in old
     )
-
-
-@asynccontextmanager
-async def pause_build(start_build):
-    """Run the body while the task that `start_build(report_progress)` creates is encoding items."""
-    has_started, may_continue = threading.Event(), threading.Event()
-
-    def report_progress(stage, fraction):
-        if stage == "Encoding items":
-            has_started.set()
-            may_continue.wait(120)
-
-    task = asyncio.create_task(start_build(report_progress))
-    await wait_until(has_started.is_set)
-    try:
-        yield
-    finally:
-        may_continue.set()
-        await task
 
 
 async def test_changes_during_reencoding_reach_the_new_space(tmp_path):

@@ -1,17 +1,21 @@
 import asyncio
+import contextlib
 import os
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import create_item, create_items, open_catalog
+from fixtures.catalog import create_item, create_items, open_catalog, pause_build
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
 from splitrank.catalog import leases
 from splitrank.catalog.blobs import BlobStore, MissingBlobError
-from splitrank.catalog.head import HEAD_KEY, commit_head, read_head
+from splitrank.catalog.head import HEAD_KEY, commit_head, read_head, read_space_condition
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.maintenance import GarbageCollector, run_catalog_maintenance
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.model.weights import FEATURE_SCHEMA, create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
@@ -19,6 +23,7 @@ from splitrank.protocol.versions import Model
 from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
+from splitrank.versions import releases
 
 CONTENT = bytes(range(256)) * 5000
 
@@ -90,18 +95,42 @@ async def test_store_and_cache_stay_flat_under_churn(tmp_path):
     await store.close()
 
 
+def create_config(directory):
+    return NodeConfig(
+        name="a", nodes=(NodeAddress("a"),), data_directory=directory, secrets_directory=directory
+    )
+
+
 async def test_served_and_previous_spaces_outlive_unpublished_ones(tmp_path):
     async with open_catalog(tmp_path, create_items(10)) as catalog:
-        writer = catalog.writer
+        writer, cluster = catalog.writer, (create_config(tmp_path), Stores((catalog.store,)))
         first, _ = await catalog.wait_for_index()
-        await writer.record_served_space(first)
+        await releases.publish_initial_version(*cluster, first)
         second = await writer.reencode()
-        await writer.record_served_space(second)
+        await releases.publish_feature_space(*cluster, second)
         unpublished = [await writer.reencode() for _ in range(4)]
         assert (await writer.get_summary()).feature_spaces == (*unpublished[:0:-1], second, first)
-        await writer.record_served_space(unpublished[-1])
+        condition = await read_space_condition(catalog.store, first)
+        await releases.publish_feature_space(*cluster, unpublished[-1])
+        await writer.record_served_space()
         assert (await writer.get_summary()).feature_spaces == (*unpublished[:1:-1], second)
         await wait_until(lambda: catalog.replica.get_index(first) is None)
+        assert not await catalog.store.commit(expected=condition, puts={"rollback": b""})
+        assert await read_space_condition(catalog.store, first) is None
+
+
+async def test_paused_import_does_not_drop_a_space_that_was_published_meanwhile(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.writer.MAX_DELTA_IMPORT_COUNT", 1)
+    # The lease of a paused process expires.
+    monkeypatch.setattr("splitrank.catalog.writer.hold_lease", lambda *_: contextlib.nullcontext())
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await operator.import_catalog(create_items(10))
+        await operator.reencode_catalog()
+        with pytest.raises(CatalogError, match="try again"):
+            async with pause_build(partial(operator.import_catalog, create_items(20))):
+                served_space = (await operator.reencode_catalog()).model.feature_space
+                await operator.catalog.record_served_space()
+        assert served_space in (await operator.catalog.get_summary()).feature_spaces
 
 
 async def test_unknown_format_is_a_clear_error_and_the_replica_keeps_serving(tmp_path, caplog):
@@ -122,14 +151,13 @@ async def test_lease_of_a_dead_writer_expires(tmp_path, monkeypatch):
 
 
 async def test_maintenance_follows_the_served_model_and_compacts(tmp_path):
-    config = NodeConfig(
-        name="a", nodes=(NodeAddress("a"),), data_directory=tmp_path, secrets_directory=tmp_path
-    )
+    config = create_config(tmp_path)
     weights = encode_weights(2 * create_initial_weights())
     async with open_catalog(tmp_path, create_items(400)) as catalog:
         feature_space, _ = await catalog.wait_for_index()
         await catalog.writer.apply_changes([], [f"item-{index}" for index in range(60)])
         model = Model(1, feature_space, FEATURE_SCHEMA, weights, b"", DEFAULT_PRIVACY, 0, b"", 0.0)
+        await releases.publish_initial_version(config, Stores((catalog.store,)), feature_space)
         task = asyncio.create_task(run_catalog_maintenance(config, Stores((catalog.store,)), lambda: model))
 
         async def is_maintained():

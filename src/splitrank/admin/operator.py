@@ -95,8 +95,6 @@ class Operator:
                 await wait_for_preloading(
                     self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
                 )
-            # Otherwise, maintenance that has yet to see the rollback could drop this space.
-            await self.catalog.record_served_space(feature_space)
         if not await self._has_feature_space(feature_space):
             raise SplitRankError(
                 f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "

@@ -113,7 +113,7 @@ class _Indexer:
         if head is None or model is None:
             return
         if head.served_feature_spaces[:1] != (model.feature_space,):
-            await self._writer.record_served_space(model.feature_space)
+            await self._writer.record_served_space()
         if time.monotonic() - self._planned_at >= self._planning_interval:
             await self._writer.apply_model(model.feature_space, model.weights)
             self._planned_at = time.monotonic()

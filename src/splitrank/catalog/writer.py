@@ -27,6 +27,7 @@ from splitrank.catalog.head import (
     ChangeLog,
     commit_head,
     read_head,
+    read_served_space,
 )
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.leases import hold_lease
@@ -70,7 +71,7 @@ def _summarize_head(head: CatalogHead) -> CatalogSummary:
     return CatalogSummary(
         revision=head.revision,
         item_count=head.item_count,
-        feature_spaces=tuple(space.feature_space for space in head.spaces),
+        feature_spaces=head.feature_spaces,
         stored_bytes=sum(blob.size for blob in head.list_blobs()),
     )
 
@@ -164,6 +165,7 @@ class CatalogWriter:
             )
 
             async def add_space(head: CatalogHead) -> CatalogHead:
+                head = await self._update_served_spaces(head)
                 # The newest two may have been served since maintenance last looked.
                 kept_tags = {*head.served_feature_spaces, *(old.feature_space for old in head.spaces[:2])}
                 kept_spaces = [old for old in head.spaces if old.feature_space in kept_tags]
@@ -195,28 +197,30 @@ class CatalogWriter:
 
         await self._update_head(replan_pages)
 
-    async def record_served_space(self, feature_space: bytes) -> None:
-        """Keep `feature_space`, the space served before it and newer ones; drop the others."""
+    async def record_served_space(self) -> None:
+        """Keep the latest version's space, the space served before it and newer ones; drop the others."""
+        await self._update_head(self._update_served_spaces)
 
-        async def drop_spaces(head: CatalogHead) -> CatalogHead:
-            tags = [space.feature_space for space in head.spaces]
-            if feature_space not in tags:
-                return head
-            next_index = tags.index(feature_space) + 1
-            earlier_tags = head.served_feature_spaces or tags[next_index:]
-            served = tuple(dict.fromkeys([feature_space, *earlier_tags]))[:2]
-            kept_tags = {*tags[: next_index + 1], *served}
-            spaces = tuple(space for space in head.spaces if space.feature_space in kept_tags)
-            return replace(head, spaces=spaces, served_feature_spaces=served)
-
-        await self._update_head(drop_spaces)
+    async def _update_served_spaces(self, head: CatalogHead) -> CatalogHead:
+        feature_space, tags = await read_served_space(self._store), head.feature_spaces
+        if feature_space is None or feature_space not in tags:
+            return head
+        next_index = tags.index(feature_space) + 1
+        earlier_tags = head.served_feature_spaces or tags[next_index:]
+        served = tuple(dict.fromkeys([feature_space, *earlier_tags]))[:2]
+        kept_tags = {*tags[: next_index + 1], *served}
+        spaces = tuple(space for space in head.spaces if space.feature_space in kept_tags)
+        return replace(head, spaces=spaces, served_feature_spaces=served)
 
     async def start_epoch(self, epoch: int) -> None:
         """After a restore, continue above every revision of earlier epochs, whose pools devices replace."""
 
         async def raise_revision(head: CatalogHead) -> CatalogHead:
-            revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
-            return replace(head, revision=revision, change_log=ChangeLog(revision))
+            revision = epoch << EPOCH_SHIFT
+            if head.epoch >= epoch:
+                return head
+            revision = max(head.revision + 1, revision)
+            return replace(head, revision=revision, epoch=epoch, change_log=ChangeLog(revision))
 
         await self._update_head(raise_revision)
 
