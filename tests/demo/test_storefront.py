@@ -153,12 +153,16 @@ async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
     assert len(bodies) >= 2
 
 
-async def test_second_tab_cannot_share_the_storage(shop):
+async def test_second_tab_gets_a_feed_and_shares_consent(shop):
     async with await shop.browser.new_context() as context:
-        for expected_selector in (".tile", "text=is open in another tab"):
-            page = await context.new_page()
+        pages = [await context.new_page() for _ in range(2)]
+        for page in pages:
             await page.goto(shop.url)
-            await expect(page.locator(expected_selector).first).to_be_visible()
+            await expect(page.locator(".tile").first).to_be_visible()
+        await pages[0].check("#consent")
+        await expect(pages[1].locator("#consent")).to_be_checked()
+        await pages[1].uncheck("#consent")
+        await expect(pages[0].locator("#consent")).not_to_be_checked()
 
 
 async def test_taken_port_is_a_clear_error(shop):

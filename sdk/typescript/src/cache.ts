@@ -46,7 +46,9 @@ export type Cache = Omit<Parsed<typeof CacheRecord>, "slates"> & { slates: Slate
 const getSlateKey = (sequence: number) => `slate/${sequence % MAX_SLATE_COUNT}`;
 
 const hasMatchingModel = (cache: Cache): cache is Cache & { model: Model } =>
-  cache.model !== undefined && areBytesEqual(cache.model.featureSpace, cache.featureSpace);
+  cache.model !== undefined &&
+  cache.featureSpace.length > 0 &&
+  areBytesEqual(cache.model.featureSpace, cache.featureSpace);
 
 /** Return the tag for a sync request. An empty one asks for both a model and a slate. */
 export const getReportedFeatureSpace = (cache: Cache) =>

@@ -1,9 +1,9 @@
 /** The protocol state machine: syncs, installs and uploads. Every change is committed before it takes effect. */
 
-import { type Cache, applySyncResponse, getReportedFeatureSpace, loadCache } from "./cache.js";
-import { Feed } from "./feed.js";
+import { applySyncResponse, getReportedFeatureSpace } from "./cache.js";
+import type { Feed } from "./feed.js";
 import {
-  GatewayAddress,
+  type GatewayAddress,
   MAX_RECEIPTS_PER_SYNC,
   OUTCOME_STATUSES,
   SYNC_PATH,
@@ -15,37 +15,29 @@ import {
   parseRefusal,
   parseToken,
 } from "./messages.js";
-import { Budget, type PrivacyLimits, canSpend, expireDebits } from "./privacy.js";
+import { type PrivacyLimits, type RandomSource, canSpend, expireDebits, resolveLimits } from "./privacy.js";
 import { Schedule } from "./schedule.js";
-import {
-  ProtocolError,
-  areBytesEqual,
-  check,
-  decodeFrame,
-  defineList,
-  encodeFrame,
-  uint32,
-} from "./schema.js";
-import { BUDGET_KEY, type DeviceStorage, type Records, readRecord } from "./storage.js";
+import { ProtocolError, areBytesEqual, check, decodeFrame, encodeFrame } from "./schema.js";
+import { DeviceState, GatewaysRecord, drawIdentifier } from "./state.js";
+import { type DeviceStorage, RecordStore, type Records, readRecord } from "./storage.js";
+import type { Session } from "./training.js";
 import { type GatewayResponse, Transport } from "./transport.js";
-import { MAX_UNRESOLVED_COUNT, type QueuedUpload, UploadQueue, createUpload } from "./uploads.js";
+import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
 
-const STORAGE_FORMAT = 1;
 // From the start of training or installing to the next request, so that no send time reveals their duration.
 const QUIET_PERIOD_MS = 1000;
 const MAX_BACKGROUND_FAILURE_COUNT = 6; // After this many, a request waits for the next sync or opportunity.
+const DEFAULT_SYNC_INTERVAL_MS = 60_000;
 const MAX_BACKOFF_MS = 16_000;
 const MAX_FIRST_SLATE_BACKOFF_MS = 4000;
 const MAX_RECEIPT_BYTES = 128;
-const DEFAULT_LIMITS = { uploadEpsilon: 4, dailyEpsilon: 8 };
-
-const GatewaysRecord = defineList(GatewayAddress);
 
 export type DeviceEvent =
   | { type: "install"; modelVersion: number }
   | { type: "queued" | "acknowledged"; uploadId: Uint8Array }
   | { type: "refused"; uploadId: Uint8Array; code: string }
   | { type: "outcome"; uploadId: Uint8Array; status: (typeof OUTCOME_STATUSES)[number]; version: number }
+  | { type: "consent"; hasConsent: boolean }
   | { type: "tokenRefused" }
   | { type: "error"; error: unknown };
 
@@ -55,62 +47,65 @@ export interface DeviceOptions {
   storage: DeviceStorage;
   /** The app owns this setting and passes it at every start; without it, queued uploads are deleted. */
   hasConsent?: boolean;
-  privacyLimits?: PrivacyLimits;
+  privacyLimits?: Partial<PrivacyLimits>;
+  /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */
+  getRandomValues?: RandomSource;
   fetch?: typeof fetch;
   onEvent?: (event: DeviceEvent) => void;
 }
 
 const getUnixTime = () => Date.now() / 1000;
 
+function checkConsent(hasConsent: unknown): void {
+  if (typeof hasConsent !== "boolean")
+    throw new TypeError(`hasConsent must be true or false, got ${JSON.stringify(hasConsent)}`);
+}
+
+const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
+  entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
+
 export class ProtocolClient {
+  readonly state: DeviceState;
   readonly feed: Feed;
-  cache: Cache;
-  hasConsent: boolean;
   isInSession = false;
   private token: Uint8Array;
-  private queue: UploadQueue;
-  private budget: Budget;
   private readonly limits: PrivacyLimits;
   private readonly transport: Transport;
   private readonly syncs = new Schedule();
   private readonly uploads = new Schedule();
+  private syncIntervalMs = DEFAULT_SYNC_INTERVAL_MS;
   private quietUntil = -Infinity;
   private isSyncRequested = false;
   private mayUpload = false;
   private isClosed = false;
   private timer?: ReturnType<typeof setTimeout>;
-  private lastTask: Promise<void> = Promise.resolve();
   private pendingTaskCount = 0;
 
-  constructor(
+  private constructor(
     private readonly options: DeviceOptions,
-    records: Records,
+    private readonly store: RecordStore,
   ) {
-    const format = readRecord(records, "format", uint32) ?? STORAGE_FORMAT;
-    check(
-      format === STORAGE_FORMAT,
-      `device storage has format ${format}, not ${STORAGE_FORMAT}; upgrade the app`,
-    );
     this.token = parseToken(options.token);
-    this.limits = { ...DEFAULT_LIMITS, ...options.privacyLimits };
-    this.hasConsent = options.hasConsent === true;
+    this.limits = resolveLimits(options.privacyLimits);
     this.transport = new Transport(options.gateways, options.fetch ?? fetch);
-    this.transport.setListed(readRecord(records, "gateways", GatewaysRecord));
-    this.cache = loadCache(records);
-    this.feed = new Feed(records);
-    this.feed.installCache(this.cache);
-    this.queue = readRecord(records, "uploads", UploadQueue) ?? {
-      deviceId: getDeviceId(this.token),
-      queued: [],
-      receipts: [],
-    };
-    const exhaustedBudget = [
-      { epsilon: this.limits.dailyEpsilon, deviceTime: getUnixTime(), serverTime: null },
-    ];
-    this.budget =
-      readRecord(records, BUDGET_KEY, Budget) ?? (Object.keys(records).length > 0 ? exhaustedBudget : []);
-    void this.setToken(options.token);
-    void this.setConsent(this.hasConsent);
+    this.transport.setListed(readRecord(store.records, "gateways", GatewaysRecord));
+    this.state = new DeviceState(store, getDeviceId(this.token), this.limits.dailyEpsilon);
+    this.state.onChange = (changes) => this.handleForeignCommit(changes);
+    this.feed = this.state.feed;
+  }
+
+  static async open(options: DeviceOptions): Promise<ProtocolClient> {
+    const hasConsent = options.hasConsent ?? false;
+    checkConsent(hasConsent);
+    const store = RecordStore.getInstance(options.storage);
+    return store.runExclusive(async () => {
+      await store.load();
+      const client = new ProtocolClient(options, store);
+      if (hasConsent !== client.state.account.hasConsent) client.state.changeAccount({ hasConsent });
+      client.adoptIdentity();
+      void client.saveAccount(); // It also reserves the history's space before there is any behaviour.
+      return client;
+    });
   }
 
   startSession(): void {
@@ -124,28 +119,19 @@ export class ProtocolClient {
 
   endSession(): Promise<void> {
     const [session, sessionSpace] = this.feed.takeSession();
-    const hadConsent = this.hasConsent;
+    const { trainingId } = this.state.account;
     this.isInSession = false;
     this.quietUntil = performance.now() + QUIET_PERIOD_MS;
     return this.enqueue(async () => {
-      const { cache, queue, budget } = this;
-      const privacy = cache.model?.privacy;
-      const hasRoom = queue.queued.length + queue.receipts.length < MAX_UNRESOLVED_COUNT;
-      const isAllowed = hadConsent && this.hasConsent && cache.isTrainingEnabled && hasRoom;
-      const upload =
-        isAllowed &&
-        privacy &&
-        canSpend(budget, privacy, this.limits) &&
-        createUpload(cache, session, sessionSpace, queue.deviceId);
-      if (!upload) return this.commit(queue);
-      const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
-      await this.commit({ ...queue, queued: [...queue.queued, upload] }, [...budget, debit]);
-      this.emit({ type: "queued", uploadId: upload.uploadId });
+      const saving = this.saveHistory();
+      // A closing tab runs no callback, so there the second commit cannot wait for the first.
+      if (!this.store.shared) await saving;
+      await this.queueUpload(session, sessionSpace, trainingId).finally(() => saving);
     });
   }
 
   allowBackgroundUpload(): void {
-    void this.enqueue(async () => void (this.mayUpload = this.queue.queued.length > 0));
+    void this.enqueue(async () => void (this.mayUpload = this.state.queue.queued.length > 0));
   }
 
   requestSync(): void {
@@ -160,74 +146,130 @@ export class ProtocolClient {
     this.poll();
   }
 
-  async setConsent(hasConsent: boolean): Promise<void> {
-    this.hasConsent = hasConsent;
-    if (hasConsent) return;
-    this.uploads.inFlight?.abort();
-    return this.enqueue(() => this.discard({ ...this.queue, queued: [] }));
+  setConsent(hasConsent: boolean): Promise<void> {
+    checkConsent(hasConsent);
+    // A withdrawal is always committed, because another tab's grant may not have been loaded yet.
+    if (!hasConsent || !this.state.account.hasConsent) this.state.changeAccount({ hasConsent });
+    return this.saveAccount();
   }
 
-  /** Another identity loses its queued uploads, because a retry under this one would be counted again. */
   setToken(tokenText: string): Promise<void> {
-    const token = parseToken(tokenText);
-    return this.enqueue(async () => {
-      if (!areBytesEqual(token, this.token)) this.notifyOnline();
-      this.token = token;
-      const deviceId = getDeviceId(token);
-      if (!areBytesEqual(deviceId, this.queue.deviceId))
-        await this.discard({ deviceId, queued: [], receipts: [] });
-    });
+    const [previousToken, token] = [this.token, parseToken(tokenText)];
+    this.token = token;
+    this.adoptIdentity();
+    const saving = this.saveAccount();
+    if (!areBytesEqual(token, previousToken)) this.notifyOnline();
+    return saving;
+  }
+
+  reset(): Promise<void> {
+    this.state.changeAccount({ historyId: drawIdentifier() });
+    return this.saveAccount();
   }
 
   close(): Promise<void> {
     this.isClosed = true;
     this.syncs.inFlight?.abort();
     this.uploads.inFlight?.abort();
-    return this.enqueue(async () => {});
+    return this.enqueue(async () => this.state.close());
   }
 
-  /** Run `task` after all earlier ones, so that no two commits interleave. Nothing is sent meanwhile. */
-  private enqueue(task: () => Promise<void>): Promise<void> {
+  /** False while another tab has switched the storage to another identity. This device then sends nothing. */
+  private get hasCurrentIdentity(): boolean {
+    return areBytesEqual(getDeviceId(this.token), this.state.account.deviceId);
+  }
+
+  private get canUpload(): boolean {
+    const { account, cache } = this.state;
+    return this.hasCurrentIdentity && account.hasConsent && cache.isTrainingEnabled;
+  }
+
+  private adoptIdentity(): void {
+    if (this.hasCurrentIdentity) return;
+    this.syncs.inFlight?.abort();
+    this.syncs.dueTime = -Infinity;
+    this.state.changeAccount({ deviceId: getDeviceId(this.token), historyId: drawIdentifier() });
+  }
+
+  private saveAccount(): Promise<void> {
+    if (!this.state.isAccountSaved) this.uploads.inFlight?.abort();
+    return this.enqueue(() =>
+      this.state.update(() => (this.state.isAccountSaved ? undefined : {})).finally(() => this.saveHistory()),
+    );
+  }
+
+  /** A failure is only reported: nothing that the server sees may depend on this commit. */
+  private saveHistory(): Promise<void> {
+    return this.state.saveHistory().catch((error) => this.emit({ type: "error", error }));
+  }
+
+  private handleForeignCommit(changes: Records): void {
+    if (changes.cache) {
+      this.syncs.recordSuccess(this.syncIntervalMs);
+      this.transport.setListed(readRecord(changes, "gateways", GatewaysRecord));
+      this.emit({ type: "install", modelVersion: this.state.cache.modelVersion });
+    }
+    if (changes.account) {
+      this.uploads.inFlight?.abort();
+      this.emit({ type: "consent", hasConsent: this.state.account.hasConsent });
+      if (!this.hasCurrentIdentity) this.emit({ type: "tokenRefused" });
+    }
+    // After a reset, this also erases a history that this device stored at the same moment.
+    if (changes.cache || changes.account) void this.enqueue(() => this.saveHistory());
+  }
+
+  private async queueUpload(session: Session, sessionSpace: string, trainingId: number): Promise<void> {
+    const { state } = this;
+    const privacy = state.cache.model?.privacy;
+    if (!privacy) return;
+    const isAllowed = () =>
+      this.canUpload &&
+      state.account.trainingId === trainingId &&
+      state.queue.queued.length + state.queue.receipts.length < MAX_UNRESOLVED_COUNT &&
+      canSpend(state.budget, privacy, this.limits);
+    if (!isAllowed()) return;
+    const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
+    if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
+    const upload = createUpload(state.cache, session, sessionSpace, state.queue.deviceId, random);
+    if (!upload) return;
+    const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
+    const update = await state.update(() =>
+      isAllowed()
+        ? {
+            queue: { ...state.queue, queued: [...state.queue.queued, upload] },
+            budget: [...state.budget, debit],
+          }
+        : undefined,
+    );
+    if (update) this.emit({ type: "queued", uploadId: upload.uploadId });
+  }
+
+  /** Run `task` after all earlier ones on the storage, so that no two interleave. Nothing is sent meanwhile. */
+  private async enqueue(task: () => Promise<unknown>): Promise<void> {
     this.pendingTaskCount++;
-    return (this.lastTask = this.lastTask
-      .then(task)
-      .catch((error) => this.emit({ type: "error", error }))
-      .finally(() => (this.pendingTaskCount--, this.poll())));
+    await this.store.runExclusive(task).catch((error) => this.emit({ type: "error", error }));
+    this.pendingTaskCount--;
+    this.poll();
   }
 
-  /** A callback that throws must not interrupt a state change, so it runs in a microtask of its own. */
+  /** The callback runs in a microtask of its own, so that it cannot interrupt a state change. */
   private emit(event: DeviceEvent): void {
-    queueMicrotask(() => this.options.onEvent?.(event));
-  }
-
-  private async commit(queue: UploadQueue, budget = this.budget, changes: Records = {}): Promise<void> {
-    await this.options.storage.commit({
-      ...changes,
-      ...this.feed.encodeRecords(),
-      format: encodeFrame(uint32, STORAGE_FORMAT),
-      uploads: encodeFrame(UploadQueue, queue),
-      [BUDGET_KEY]: encodeFrame(Budget, budget),
-    });
-    [this.queue, this.budget] = [queue, budget];
-  }
-
-  /** Take effect in memory first: a failed write must not let a discarded upload be sent. */
-  private async discard(queue: UploadQueue): Promise<void> {
-    const hadEntries = this.queue.queued.length + this.queue.receipts.length > 0;
-    this.queue = queue;
-    if (hadEntries) await this.commit(queue);
+    Promise.resolve(event)
+      .then(this.options.onEvent)
+      .catch((error) => console.error(`onEvent failed for the event ${event.type}:`, error));
   }
 
   private poll(): void {
     clearTimeout(this.timer);
-    if (this.isClosed || this.pendingTaskCount > 0) return;
-    const { syncs, uploads, cache, queue } = this;
-    const canUpload = this.mayUpload && this.hasConsent && cache.isTrainingEnabled && queue.queued.length > 0;
+    if (this.isClosed || this.pendingTaskCount > 0 || !this.hasCurrentIdentity) return;
+    const { syncs, uploads } = this;
+    const { queue } = this.state;
+    const canUpload = this.mayUpload && this.canUpload && queue.queued.length > 0;
     const syncTime = (this.isInSession || this.isSyncRequested) && !syncs.inFlight ? syncs.dueTime : Infinity;
     const uploadTime = canUpload && !uploads.inFlight ? uploads.dueTime : Infinity;
     const delayMs = Math.max(Math.min(syncTime, uploadTime), this.quietUntil) - performance.now();
     if (delayMs <= 0) {
-      void (syncTime <= uploadTime ? this.sendSync() : this.sendUpload(queue.queued[0]));
+      void (syncTime <= uploadTime ? this.sendSync() : this.startUpload());
       this.poll();
     } else if (delayMs < Infinity) {
       this.timer = setTimeout(() => this.poll(), Math.ceil(delayMs));
@@ -235,45 +277,74 @@ export class ProtocolClient {
   }
 
   private sendSync(): Promise<void> {
-    const pending = this.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
-    const featureSpace = getReportedFeatureSpace(this.cache);
+    const { state } = this;
+    const { cache, account } = state;
+    const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
+    const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
-    const body = encodeFrame(SyncRequest, { ...this.cache, token: this.token, featureSpace, receipts });
+    const body = encodeFrame(SyncRequest, { ...cache, token: this.token, featureSpace, receipts });
     return this.send(this.syncs, body, featureSpace.length === 0, async (answer) => {
       // A response that arrives during training is handled after it, so the quiet periods add up.
       const uploadTime = Math.max(performance.now(), this.quietUntil) + QUIET_PERIOD_MS;
-      const { response, cache, changes } = applySyncResponse(this.cache, answer.body);
-      check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
-      const resolved = pending.filter(
-        (_, index) => OUTCOME_STATUSES[response.outcomes[index].status] !== "pending",
-      );
-      await this.commit(
-        { ...this.queue, receipts: this.queue.receipts.filter((each) => !resolved.includes(each)) },
-        expireDebits(this.budget, getUnixTime(), response.serverTime),
-        { ...changes, gateways: encodeFrame(GatewaysRecord, response.gateways) },
-      );
-      this.cache = cache;
-      this.syncs.recordSuccess(response.nextSyncMs);
-      this.feed.installCache(cache);
-      this.transport.setListed(response.gateways, answer.gateway);
+      const update = await state.update(() => {
+        // Another tab has installed a response since this request, or the identity has changed.
+        if (state.cache !== cache || !areBytesEqual(state.account.deviceId, account.deviceId))
+          return undefined;
+        const { response, ...installed } = applySyncResponse(cache, answer.body);
+        check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
+        const outcomes = response.outcomes
+          .map(({ status, version }, index) => ({
+            uploadId: pending[index].uploadId,
+            status: OUTCOME_STATUSES[status],
+            version,
+          }))
+          .filter(({ status }) => status !== "pending");
+        const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
+        return {
+          response,
+          outcomes,
+          cache: installed.cache,
+          queue: { ...state.queue, receipts },
+          budget: expireDebits(state.budget, getUnixTime(), response.serverTime),
+          changes: { ...installed.changes, gateways: encodeFrame(GatewaysRecord, response.gateways) },
+        };
+      });
       this.isSyncRequested = false;
+      if (!update) return;
+      this.syncs.recordSuccess((this.syncIntervalMs = update.response.nextSyncMs));
+      this.transport.setListed(update.response.gateways, answer.gateway);
       if (!this.mayUpload) this.uploads.dueTime = Math.max(this.uploads.dueTime, uploadTime);
-      this.mayUpload = this.queue.queued.length > 0;
-      this.emit({ type: "install", modelVersion: cache.modelVersion });
-      for (const each of resolved) {
-        const { status, version } = response.outcomes[pending.indexOf(each)];
-        this.emit({ type: "outcome", uploadId: each.uploadId, status: OUTCOME_STATUSES[status], version });
-      }
+      this.mayUpload = state.queue.queued.length > 0;
+      this.emit({ type: "install", modelVersion: update.cache.modelVersion });
+      for (const outcome of update.outcomes) this.emit({ type: "outcome", ...outcome });
+      await this.saveHistory();
+    });
+  }
+
+  /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */
+  private startUpload(): Promise<void> {
+    return this.enqueue(async () => {
+      this.mayUpload = false;
+      await this.state.update(() => ({}));
+      const [upload] = this.state.queue.queued;
+      this.mayUpload = upload !== undefined;
+      if (upload && this.canUpload && !this.isClosed) void this.sendUpload(upload);
     });
   }
 
   private sendUpload(upload: QueuedUpload): Promise<void> {
+    const { state } = this;
     const { uploadId } = upload;
-    const finish = async (receipts: UploadQueue["receipts"], event: DeviceEvent) => {
-      const queued = this.queue.queued.filter((each) => each !== upload);
-      await this.commit({ ...this.queue, queued, receipts: [...this.queue.receipts, ...receipts] });
+    const { deviceId } = state.queue;
+    const finish = async (newReceipts: UploadQueue["receipts"], event: DeviceEvent) => {
+      await state.update(() => {
+        if (!areBytesEqual(state.queue.deviceId, deviceId)) return undefined;
+        const isOther = (entry: { uploadId: Uint8Array }) => !areBytesEqual(entry.uploadId, uploadId);
+        const receipts = [...state.queue.receipts.filter(isOther), ...newReceipts];
+        return { queue: { deviceId, queued: state.queue.queued.filter(isOther), receipts } };
+      });
       this.uploads.recordSuccess();
-      this.mayUpload = queued.length > 0;
+      this.mayUpload = state.queue.queued.length > 0;
       this.emit(event);
     };
     const acknowledge = ({ body }: GatewayResponse) => {

@@ -10,12 +10,12 @@ export class Device {
 
   /** Load the stored model, pool and queue. It needs no network. */
   static async open(options: DeviceOptions): Promise<Device> {
-    return new Device(new ProtocolClient(options, await options.storage.load()));
+    return new Device(await ProtocolClient.open(options));
   }
 
   /** The active version; 0 before the first sync. */
   get modelVersion(): number {
-    return this.client.cache.modelVersion;
+    return this.client.state.cache.modelVersion;
   }
 
   /** Call it when the feed becomes visible. The device syncs on a timer until `endSession`. */
@@ -60,11 +60,15 @@ export class Device {
 
   /** Withdrawal deletes queued uploads. Events from before a grant are never trained on. */
   async setConsent(hasConsent: boolean): Promise<void> {
-    if (hasConsent === this.client.hasConsent) return;
-    this.client.feed.takeSession();
-    await this.client.setConsent(hasConsent === true);
+    await this.client.setConsent(hasConsent);
   }
 
+  /** Call it at logout. It erases behaviour and queued uploads, and keeps the budget, the cache and consent. */
+  async reset(): Promise<void> {
+    await this.client.reset();
+  }
+
+  /** A token of another identity also has the effect of `reset`, and deletes receipts. */
   async setToken(token: string): Promise<void> {
     await this.client.setToken(token);
   }

@@ -6,6 +6,7 @@ import {
   bytes,
   check,
   decodeFrame,
+  decodeText,
   defineInteger,
   defineList,
   defineOptional,
@@ -22,11 +23,12 @@ export const UPLOADS_PATH = "/v1/uploads";
 export const MAX_RECEIPTS_PER_SYNC = 16;
 export const MAX_RESPONSE_BYTES = 1 << 20;
 export const OUTCOME_STATUSES = ["pending", "counted", "stale", "lost", "invalid_receipt"] as const;
-export const GAUSSIAN_MECHANISM = 1;
+export const MECHANISMS = ["codebook", "gaussian"] as const;
 export const DELTA_UPLOAD = 0;
 export const COMPARISON_UPLOAD = 1;
 
 const TOKEN_SIZE = 126;
+const BASE64_DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const PERMANENT_REFUSAL_STATUSES = new Map([
   ["malformed", 400],
   ["too_large", 413],
@@ -104,7 +106,7 @@ export interface Refusal {
 
 export function parseRefusal(status: number, body: Uint8Array): Refusal {
   try {
-    const { code, retry_after_ms = 0 } = JSON.parse(new TextDecoder().decode(body));
+    const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body));
     const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
     return { code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
   } catch {
@@ -120,7 +122,11 @@ export function parseToken(token: string): Uint8Array {
     trimmed.length === expectedLength && /^[\w-]+$/.test(trimmed),
     `token must be ${expectedLength} characters of URL-safe Base64, got ${trimmed.length} characters`,
   );
-  return Uint8Array.from(atob(trimmed.replace(/-/g, "+").replace(/_/g, "/")), (byte) => byte.charCodeAt(0));
+  const digits = Array.from(trimmed, (digit) => BASE64_DIGITS.indexOf(digit));
+  return Uint8Array.from({ length: TOKEN_SIZE }, (_, index) => {
+    const digitIndex = Math.floor((4 * index) / 3);
+    return ((digits[digitIndex] << 6) | digits[digitIndex + 1]) >> (4 - 2 * (index % 3));
+  });
 }
 
 export const getDeviceId = (token: Uint8Array) => token.subarray(2, 18);

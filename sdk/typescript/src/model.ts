@@ -9,10 +9,10 @@ export const WEIGHT_COUNT = FEATURE_COUNT + 128;
 export const POSITION_FEATURE_INDEX = 2;
 export const CATEGORY_BIAS_SCALE = 0.5;
 export const DIVERSITY_WINDOW = 8;
+export const MAX_INTEREST_COUNT = 48;
+export const MAX_SKIP_COUNT = 32;
 
 const MAX_WEIGHT_MAGNITUDE = 64;
-const MAX_INTEREST_COUNT = 48;
-const MAX_SKIP_COUNT = 32;
 const MIN_DWELL_MS = 500;
 const HALF_STRENGTH_DWELL_MS = 4000;
 const POPULARITY_UNIT = 48;

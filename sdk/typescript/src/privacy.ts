@@ -1,6 +1,6 @@
 /** Clipping, the local randomizers and the privacy budget. docs/privacy.md is the specification. */
 
-import { GAUSSIAN_MECHANISM, type PrivacyParameters } from "./messages.js";
+import { MECHANISMS, type PrivacyParameters } from "./messages.js";
 import { computeDotProduct } from "./model.js";
 import {
   type Parsed,
@@ -9,11 +9,14 @@ import {
   defineList,
   defineOptional,
   defineRecord,
+  encodeText,
   float,
 } from "./schema.js";
 
 const MIN_EPSILON = 0.1;
 const MAX_EPSILON = 16;
+const MIN_CLIP_NORM = 1e-6;
+const MAX_CLIP_NORM = 1e6;
 const COMPARISON_MARGIN = 0.25;
 const DAY_SECONDS = 86400;
 const GAUSSIAN_DELTA = 1e-8;
@@ -25,6 +28,46 @@ const SEED_PREFIX = "splitrank codebook 1";
 export interface PrivacyLimits {
   uploadEpsilon: number;
   dailyEpsilon: number;
+  dailyUploadCount: number;
+  minUploadEpsilon: number;
+  minClipNorm: number;
+  maxClipNorm: number;
+  mechanisms: readonly (typeof MECHANISMS)[number][];
+}
+
+/** A cryptographically secure generator with the interface of `crypto.getRandomValues`. */
+export type RandomSource = (array: Uint32Array<ArrayBuffer>) => Uint32Array;
+
+/** Return `limits` with its defaults, or throw RangeError. */
+export function resolveLimits(limits: Partial<PrivacyLimits> = {}): PrivacyLimits {
+  const {
+    uploadEpsilon = 4,
+    dailyEpsilon = 8,
+    dailyUploadCount = Math.floor(dailyEpsilon / uploadEpsilon) || 1,
+    minUploadEpsilon = MIN_EPSILON,
+    minClipNorm = 0.001,
+    maxClipNorm = 1000,
+    mechanisms = ["codebook"],
+    ...unknown
+  } = limits;
+  const numbers = {
+    uploadEpsilon,
+    dailyEpsilon,
+    dailyUploadCount,
+    minUploadEpsilon,
+    minClipNorm,
+    maxClipNorm,
+  };
+  for (const name in unknown) throw new RangeError(`privacyLimits has no field ${name}`);
+  for (const [name, value] of Object.entries(numbers)) {
+    if (typeof value !== "number" || !(value >= 0))
+      throw new RangeError(`privacyLimits.${name} must be a non-negative number, got ${value}`);
+  }
+  if (!Array.isArray(mechanisms) || !mechanisms.every((name) => MECHANISMS.includes(name)))
+    throw new RangeError(
+      `privacyLimits.mechanisms must be a list of ${MECHANISMS.join(" or ")}, got ${mechanisms}`,
+    );
+  return { ...numbers, mechanisms: [...mechanisms] };
 }
 
 /** `serverTime` is the first one seen after the debit; an earlier one could be stale. */
@@ -33,10 +76,20 @@ export const Budget = defineList(
 );
 export type Budget = Parsed<typeof Budget>;
 
-export function canSpend(budget: Budget, { epsilon, clipNorm }: PrivacyParameters, limits: PrivacyLimits) {
-  const totalEpsilon = budget.reduce((sum, debit) => sum + debit.epsilon, epsilon);
-  const isValid = epsilon >= MIN_EPSILON && epsilon <= MAX_EPSILON && clipNorm > 0 && clipNorm < Infinity;
-  return isValid && epsilon <= limits.uploadEpsilon && totalEpsilon <= limits.dailyEpsilon;
+export function canSpend(
+  budget: Budget,
+  { mechanism, epsilon, clipNorm }: PrivacyParameters,
+  limits: PrivacyLimits,
+) {
+  return (
+    limits.mechanisms.includes(MECHANISMS[mechanism]) &&
+    epsilon >= Math.max(limits.minUploadEpsilon, MIN_EPSILON) &&
+    epsilon <= Math.min(limits.uploadEpsilon, MAX_EPSILON) &&
+    clipNorm >= Math.max(limits.minClipNorm, MIN_CLIP_NORM) &&
+    clipNorm <= Math.min(limits.maxClipNorm, MAX_CLIP_NORM) &&
+    budget.length + 1 <= limits.dailyUploadCount &&
+    budget.reduce((sum, debit) => sum + debit.epsilon, epsilon) <= limits.dailyEpsilon
+  );
 }
 
 /** A debit expires once a day has passed on both clocks. A timestamp in the future restarts the day. */
@@ -50,9 +103,11 @@ export function expireDebits(budget: Budget, deviceTime: number, serverTime: num
     .filter((debit) => Math.min(deviceTime - debit.deviceTime, serverTime - debit.serverTime) < DAY_SECONDS);
 }
 
-const drawUint32 = () => crypto.getRandomValues(new Uint32Array(1))[0];
-const drawUniform = () => (drawUint32() * 2 ** 21 + (drawUint32() >>> 11)) / 2 ** 53;
-const drawNormal = () => Math.sqrt(-2 * Math.log(1 - drawUniform())) * Math.cos(2 * Math.PI * drawUniform());
+const drawUint32 = (random: RandomSource) => random(new Uint32Array(1))[0];
+const drawUniform = (random: RandomSource) =>
+  (drawUint32(random) * 2 ** 21 + (drawUint32(random) >>> 11)) / 2 ** 53;
+const drawNormal = (random: RandomSource) =>
+  Math.sqrt(-2 * Math.log(1 - drawUniform(random))) * Math.cos(2 * Math.PI * drawUniform(random));
 
 /** Return the probability that a standard normal value exceeds `x`, with a relative error below 1e-10. */
 function computeUpperTail(x: number): number {
@@ -99,9 +154,14 @@ export const computeKeepThreshold = (epsilon: number, valueCount: number) =>
   Math.floor((Math.expm1(epsilon) / (Math.expm1(epsilon) + valueCount)) * 2 ** 32);
 
 /** `valueCount` is a power of two, so the uniform draw is exact. */
-function randomizeResponse(value: number, valueCount: number, epsilon: number): Uint8Array {
-  const uniformValue = drawUint32() % valueCount;
-  return Uint8Array.of(drawUint32() < computeKeepThreshold(epsilon, valueCount) ? value : uniformValue);
+function randomizeResponse(
+  value: number,
+  valueCount: number,
+  epsilon: number,
+  random: RandomSource,
+): Uint8Array {
+  const uniformValue = drawUint32(random) % valueCount;
+  return Uint8Array.of(drawUint32(random) < computeKeepThreshold(epsilon, valueCount) ? value : uniformValue);
 }
 
 let gaussianQuantiles: Int8Array | undefined;
@@ -109,7 +169,7 @@ let gaussianQuantiles: Int8Array | undefined;
 /** Return codeword `2 * row`. Codeword `2 * row + 1` is its negation. */
 export function generateRow(deviceId: Uint8Array, baseVersion: number, row: number, dimension: number) {
   const quantiles = (gaussianQuantiles ??= computeGaussianQuantiles());
-  const seed = Uint8Array.of(...new TextEncoder().encode(SEED_PREFIX), 0, 0, 0, 0, ...deviceId, row);
+  const seed = Uint8Array.of(...encodeText(SEED_PREFIX), 0, 0, 0, 0, ...deviceId, row);
   createView(seed).setUint32(SEED_PREFIX.length, baseVersion, true);
   return Array.from(computeDigest(seed, dimension), (byte) => quantiles[byte]);
 }
@@ -120,15 +180,16 @@ export function randomizeDelta(
   privacy: PrivacyParameters,
   deviceId: Uint8Array,
   baseVersion: number,
+  random: RandomSource,
 ): Uint8Array {
   const { epsilon, clipNorm } = privacy;
   const norm = Math.hypot(...delta);
   const unitDelta = delta.map((value) => (Number.isFinite(norm) ? value / Math.max(norm, clipNorm) : 0));
-  if (privacy.mechanism === GAUSSIAN_MECHANISM) {
+  if (MECHANISMS[privacy.mechanism] === "gaussian") {
     const sigma = computeSigma(epsilon);
     const step = (1 + 5 * sigma) / MAX_LEVEL;
     return Uint8Array.from(unitDelta, (value) =>
-      Math.min(Math.max(Math.round((value + sigma * drawNormal()) / step), -MAX_LEVEL), MAX_LEVEL),
+      Math.min(Math.max(Math.round((value + sigma * drawNormal(random)) / step), -MAX_LEVEL), MAX_LEVEL),
     );
   }
   const codewordCount = computeCodewordCount(epsilon);
@@ -136,11 +197,21 @@ export function randomizeDelta(
     computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta),
   ).flatMap((alignment) => [alignment, -alignment]);
   const unitNorm = Math.hypot(...unitDelta);
-  const isNegated = drawUniform() < (1 - unitNorm) / 2;
+  const isNegated = drawUniform(random) < (1 - unitNorm) / 2;
   const bestIndex = alignments.indexOf(Math.max(...alignments)) ^ Number(isNegated);
-  return randomizeResponse(unitNorm > 0 ? bestIndex : drawUint32() % codewordCount, codewordCount, epsilon);
+  return randomizeResponse(
+    unitNorm > 0 ? bestIndex : drawUint32(random) % codewordCount,
+    codewordCount,
+    epsilon,
+    random,
+  );
 }
 
 /** Return 1 for a win and 0 for a loss, through randomized response. A small difference is nearly a fair bit. */
-export const randomizeComparison = (difference: number, epsilon: number) =>
-  randomizeResponse(Number(difference > COMPARISON_MARGIN * (2 * drawUniform() - 1)), 2, epsilon);
+export const randomizeComparison = (difference: number, epsilon: number, random: RandomSource) =>
+  randomizeResponse(
+    Number((difference || 0) > COMPARISON_MARGIN * (2 * drawUniform(random) - 1)),
+    2,
+    epsilon,
+    random,
+  );

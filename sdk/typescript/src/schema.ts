@@ -98,8 +98,31 @@ export const computeDigest = (content: Uint8Array, size = 16) => shake128(conten
 
 export const createView = (array: Uint8Array) => new DataView(array.buffer, array.byteOffset, array.length);
 
-export const areBytesEqual = (first: Uint8Array, second: Uint8Array) =>
-  first.length === second.length && first.every((byte, index) => byte === second[index]);
+export function areBytesEqual(first: Uint8Array, second: Uint8Array): boolean {
+  let index = first.length === second.length ? 0 : Infinity;
+  while (index < first.length && first[index] === second[index]) index++;
+  return index === first.length;
+}
+
+export const formatHex = (array: Uint8Array) =>
+  Array.from(array, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+const MAX_ARGUMENT_COUNT = 8192;
+
+/** Decode UTF-8 without `TextDecoder`, which React Native lacks. Throw ProtocolError if it is invalid. */
+export function decodeText(encoded: Uint8Array): string {
+  let latin1 = "";
+  for (let start = 0; start < encoded.length; start += MAX_ARGUMENT_COUNT)
+    latin1 += Reflect.apply(String.fromCharCode, null, encoded.subarray(start, start + MAX_ARGUMENT_COUNT));
+  try {
+    return decodeURIComponent(escape(latin1));
+  } catch {
+    throw new ProtocolError("text is not valid UTF-8");
+  }
+}
+
+export const encodeText = (value: string) =>
+  Uint8Array.from(unescape(encodeURIComponent(value)), (byte) => byte.charCodeAt(0));
 
 export function encodeFrame<T>(schema: Schema<T>, message: NoInfer<T>): Uint8Array<ArrayBuffer> {
   const encoded = encode(schema.format(message));

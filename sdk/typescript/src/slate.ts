@@ -1,8 +1,15 @@
 /** Item groups: verifying them, and unpacking their records and display fields. */
 
-import { inflateSync } from "fflate";
+import {
+  ZStream,
+  Z_FINISH,
+  Z_STREAM_END,
+  zlibInflate,
+  zlibInflateInit2,
+  zlibInflateSetDictionary,
+} from "pako";
 import { SyncResponse } from "./messages.js";
-import { check, computeCrc32, createView, splitFrame } from "./schema.js";
+import { check, computeCrc32, createView, decodeText, readOrSkip, splitFrame } from "./schema.js";
 
 export const VECTOR_DIMENSION = 24;
 
@@ -12,6 +19,7 @@ const GROUP_HEADER_SIZE = 11;
 const MAX_GROUP_COUNT = 64;
 const MAX_ITEM_COUNT = 2048;
 const MAX_DISPLAY_BYTES = 1 << 20;
+const MAX_SLATE_DISPLAY_BYTES = 4 << 20;
 const DISPLAY_FIELD_COUNT = 6;
 
 /** A value of 0 in `category`, `department`, `brand` or a price bucket means unknown. */
@@ -62,14 +70,18 @@ function parseItem(record: Uint8Array, groupScore: number): Item {
   };
 }
 
-/** Return undefined unless `block` is raw DEFLATE of fewer bytes than `out` holds. */
-function inflateBlock(block: Uint8Array, out: Uint8Array, dictionary?: Uint8Array): Uint8Array | undefined {
-  try {
-    const inflated = inflateSync(block, { dictionary, out });
-    return inflated.length < out.length ? inflated : undefined;
-  } catch {
-    return undefined;
-  }
+/** Inflate the raw DEFLATE stream `input`, and stop when `output` is full. */
+function inflateBlock(input: Uint8Array, output: Uint8Array, dictionary?: Uint8Array) {
+  const stream = Object.assign(new ZStream(), {
+    input,
+    avail_in: input.length,
+    output,
+    avail_out: output.length,
+  });
+  zlibInflateInit2(stream, -15);
+  if (dictionary?.length) zlibInflateSetDictionary(stream, dictionary);
+  const isComplete = zlibInflate(stream, Z_FINISH) === Z_STREAM_END;
+  return { size: stream.next_out, content: isComplete ? output.subarray(0, stream.next_out) : undefined };
 }
 
 /** Swap spaces with hyphens, and the case of each ASCII letter that starts a word. */
@@ -83,9 +95,9 @@ function restoreTitle(title: string): string {
 }
 
 /** Return no fields if the block is invalid, so that only its group is lost. */
-function inflateDisplayBlock(block: Uint8Array, count: number, dictionary: Uint8Array, out: Uint8Array) {
-  const inflated = inflateBlock(block, out, dictionary);
-  const fields = inflated ? new TextDecoder("utf-8", { ignoreBOM: true }).decode(inflated).split("\n") : [];
+function parseDisplayBlock(content: Uint8Array | undefined, count: number) {
+  const fields =
+    readOrSkip(() => content && decodeText(content).split("\n", count * DISPLAY_FIELD_COUNT + 1)) ?? [];
   return Array.from({ length: fields.length === count * DISPLAY_FIELD_COUNT ? count : 0 }, (_, index) => ({
     itemId: fields[index],
     title: restoreTitle(fields[count + index]),
@@ -99,12 +111,14 @@ function inflateDisplayBlock(block: Uint8Array, count: number, dictionary: Uint8
 /** Verify every checksum and tag of a sync response. Its candidates are returned in server order. */
 export function decodeSyncResponse(body: Uint8Array): [SyncResponse, Candidate[]] {
   let [response, groups] = splitFrame(SyncResponse, body);
+  check(response.featureSpace.length > 0, "featureSpace is empty");
   check(response.changes.evictedItemNumbers.length % 4 === 0, "evictedItemNumbers has a partial number");
   check(response.groupScores.length <= MAX_GROUP_COUNT, `a slate has at most ${MAX_GROUP_COUNT} groups`);
   const tagChecksum = computeCrc32(response.featureSpace);
-  const inflateBuffer = new Uint8Array(MAX_DISPLAY_BYTES + 1);
+  const inflateBuffer = new Uint8Array(MAX_DISPLAY_BYTES);
   const candidates: Candidate[] = [];
   let totalCount = 0;
+  let remainingBytes = MAX_SLATE_DISPLAY_BYTES;
   for (const groupScore of response.groupScores) {
     check(groups.length >= GROUP_HEADER_SIZE, "truncated slate");
     const count = groups[4];
@@ -119,11 +133,17 @@ export function decodeSyncResponse(body: Uint8Array): [SyncResponse, Candidate[]
     check(totalCount <= MAX_ITEM_COUNT, `a slate has at most ${MAX_ITEM_COUNT} items`);
     const planes = inflateBlock(
       groups.subarray(GROUP_HEADER_SIZE, recordsEnd),
-      new Uint8Array(count * ROW_SIZE + 1),
-    );
+      new Uint8Array(count * ROW_SIZE),
+    ).content;
     check(planes?.length === count * ROW_SIZE, `the record block does not hold ${count} items`);
     const block = groups.subarray(recordsEnd, end);
-    inflateDisplayBlock(block, count, response.displayDictionary, inflateBuffer).forEach((display, index) => {
+    const { size, content } = inflateBlock(
+      block,
+      inflateBuffer.subarray(0, remainingBytes),
+      response.displayDictionary,
+    );
+    remainingBytes -= size;
+    parseDisplayBlock(content, count).forEach((display, index) => {
       const record = Uint8Array.from({ length: ROW_SIZE }, (_, plane) => planes[plane * count + index]);
       candidates.push({ item: parseItem(record, groupScore), display });
     });

@@ -1,18 +1,29 @@
-/** Device storage: a small key-value store with atomic, durable commits. */
+/** Device storage: a key-value store with atomic, durable commits, and its copy in memory. */
 
-import { type Schema, decodeFrame, readOrSkip } from "./schema.js";
+import { type Schema, areBytesEqual, decodeFrame, readOrSkip } from "./schema.js";
 
 export type Records = Record<string, Uint8Array>;
 
 /** The one record that backups must leave out. Without it, a restored device treats its budget as spent. */
 export const BUDGET_KEY = "budget";
+/** The one record that depends on behaviour. It has a fixed size, and is always committed alone. */
+export const HISTORY_KEY = "history";
 
-/** Only one `Device` may use a storage at a time. */
 export interface DeviceStorage {
-  /** Return every record. Called once, before any commit. */
+  /** Return every record. */
   load(): Promise<Records>;
   /** Durably write all of `changes`, or none of them and reject. */
   commit(changes: Records): Promise<void>;
+}
+
+/** A storage that other tabs or processes write too. */
+export interface SharedStorage extends DeviceStorage {
+  /** Like `commit`, but write nothing and return false if another writer's call of it has not been loaded. */
+  commitIfCurrent(changes: Records): Promise<boolean>;
+  /** Return at least the records that other writers have committed since the last load. */
+  loadChanges(): Promise<Records>;
+  /** Set by the SDK. The storage calls it after another writer's commit. */
+  onChange?: () => void;
 }
 
 /** Return the record under `key`, or undefined if it is missing or corrupt. */
@@ -31,54 +42,71 @@ export class MemoryStorage implements DeviceStorage {
   }
 }
 
-const OBJECT_STORE = "records";
-const LOCK_TIMEOUT_MS = 3000;
+export type Subscriber = (changes: Records) => void;
 
-function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
+const recordStores = new WeakMap<DeviceStorage, RecordStore>();
 
-/** For browsers, on HTTPS or localhost. It is locked to one tab until `close` or until that tab closes. */
-export class IndexedDbStorage implements DeviceStorage {
-  private database?: IDBDatabase;
-  private releaseLock?: () => void;
+/** The current records of one storage. Its devices take turns, and each sees the others' commits. */
+export class RecordStore {
+  records: Records = {};
+  readonly subscribers = new Set<Subscriber>();
+  readonly shared?: SharedStorage;
+  private lastTask: Promise<unknown> = Promise.resolve();
 
-  constructor(private readonly name = "splitrank") {}
-
-  async load() {
-    await new Promise<void>((resolve, reject) => {
-      const holdLock = () => new Promise<void>((release) => ((this.releaseLock = release), resolve()));
-      navigator.locks
-        .request(this.name, { signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) }, holdLock)
-        .catch(() => reject(new Error(`the storage "${this.name}" is open in another tab; close that tab`)));
-    });
-    const opening = indexedDB.open(this.name, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(OBJECT_STORE);
-    this.database = await awaitRequest(opening);
-    const store = this.database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE);
-    const [keys, values] = await Promise.all([
-      awaitRequest(store.getAllKeys()),
-      awaitRequest(store.getAll()),
-    ]);
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+  private constructor(private readonly storage: DeviceStorage) {
+    if (!("commitIfCurrent" in storage)) return;
+    this.shared = storage as SharedStorage;
+    // After a failure here, the next conditional commit loads the changes.
+    this.shared.onChange = () => void this.runExclusive(() => this.loadChanges()).catch(() => {});
   }
 
-  commit(changes: Records) {
-    return new Promise<void>((resolve, reject) => {
-      const transaction = this.database!.transaction(OBJECT_STORE, "readwrite", { durability: "strict" });
-      for (const [key, value] of Object.entries(changes))
-        transaction.objectStore(OBJECT_STORE).put(value, key);
-      transaction.oncomplete = () => resolve();
-      transaction.onabort = () => reject(transaction.error);
-      transaction.commit();
-    });
+  static getInstance(storage: DeviceStorage): RecordStore {
+    if (!recordStores.has(storage)) recordStores.set(storage, new RecordStore(storage));
+    return recordStores.get(storage)!;
   }
 
-  close() {
-    this.database?.close();
-    this.releaseLock?.();
+  /** Run `task` after all earlier ones. The methods below may be called only from such a task. */
+  runExclusive<T>(task: () => Promise<T>): Promise<T> {
+    const result = this.lastTask.then(task);
+    this.lastTask = result.catch(() => {});
+    return result;
+  }
+
+  async load(): Promise<void> {
+    const records = await this.storage.load();
+    if (this.subscribers.size === 0) this.records = {};
+    this.publishChanges(records);
+  }
+
+  /** Commit the result of `prepare`, which is called again whenever another writer was first. */
+  async update<T extends { changes: Records }>(author: Subscriber, prepare: () => T | undefined) {
+    for (let result = prepare(); result; result = prepare()) {
+      if (!this.shared) await this.storage.commit(result.changes);
+      else if (!(await this.shared.commitIfCurrent(result.changes))) {
+        await this.loadChanges();
+        continue;
+      }
+      this.publishChanges(result.changes, author);
+      return result;
+    }
+    return undefined;
+  }
+
+  async overwrite(author: Subscriber, changes: Records): Promise<void> {
+    await this.storage.commit(changes);
+    this.publishChanges(changes, author);
+  }
+
+  private async loadChanges(): Promise<void> {
+    this.publishChanges(await this.shared!.loadChanges());
+  }
+
+  private publishChanges(records: Records, author?: Subscriber): void {
+    const changes: Records = {};
+    for (const [key, value] of Object.entries(records)) {
+      if (!this.records[key] || !areBytesEqual(this.records[key], value))
+        this.records[key] = changes[key] = value;
+    }
+    this.subscribers.forEach((subscriber) => subscriber === author || subscriber(changes));
   }
 }

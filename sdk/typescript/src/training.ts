@@ -44,34 +44,35 @@ function createList(items: Item[], history: History, getLabel: (item: Item) => n
   }));
 }
 
-function buildLists({ history, events, pool }: Session): Example[][] {
-  const getEvents = (item: Item) => events.filter((event) => event.item.itemNumber === item.itemNumber);
+/** Yield the session's lists, oldest first, until `isExpired` returns true. */
+function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<Example[]> {
+  const labels = new Map<number, number>();
+  const firstEvents = events.filter(({ item, strength }) => {
+    const label = labels.get(item.itemNumber);
+    labels.set(item.itemNumber, Math.max(label ?? 0, strength));
+    return label === undefined;
+  });
   const getHistoryBefore = (event: BehaviourEvent) =>
     addEvents(history, events.slice(0, events.indexOf(event)));
-  const firstEvents = events.filter((event) => getEvents(event.item)[0] === event);
   if (events.every((event) => event.isTap)) {
     const stride = Math.ceil(pool.length / MAX_NEGATIVE_COUNT);
     const negatives = pool.filter((_, index) => index % stride === 0);
     const taps = history.interests.length > 0 ? firstEvents : firstEvents.slice(1);
-    return taps.slice(0, MAX_TAP_LIST_COUNT).map((tap) => {
+    for (const tap of taps.slice(0, MAX_TAP_LIST_COUNT)) {
+      if (isExpired()) return;
       const items = [tap.item, ...negatives.filter((item) => item.itemNumber !== tap.item.itemNumber)];
-      return createList(items, getHistoryBefore(tap), (item) => Number(item === tap.item));
-    });
+      yield createList(items, getHistoryBefore(tap), (item) => Number(item === tap.item));
+    }
+    return;
   }
-  return Array.from({ length: Math.ceil(firstEvents.length / TILES_PER_LIST) }, (_, listIndex) => {
-    const tiles = firstEvents.slice(listIndex * TILES_PER_LIST, (listIndex + 1) * TILES_PER_LIST);
-    const getLabel = (item: Item) => Math.max(...getEvents(item).map((event) => event.strength));
-    const list = createList(
-      tiles.map((tile) => tile.item),
-      getHistoryBefore(tiles[0]),
-      getLabel,
-    );
-    list.forEach(
-      ({ features }, index) =>
-        (features[POSITION_FEATURE_INDEX] = -POSITION_SCALE * Math.log1p(tiles[index].position)),
-    );
-    return list;
-  });
+  for (let start = 0; start < firstEvents.length && !isExpired(); start += TILES_PER_LIST) {
+    const tiles = firstEvents.slice(start, start + TILES_PER_LIST);
+    const items = tiles.map((tile) => tile.item);
+    const list = createList(items, getHistoryBefore(tiles[0]), (item) => labels.get(item.itemNumber)!);
+    for (const [index, { features }] of list.entries())
+      features[POSITION_FEATURE_INDEX] = -POSITION_SCALE * Math.log1p(tiles[index].position);
+    yield list;
+  }
 }
 
 const scoreExample = (weights: number[], { features, biasIndex }: Example) =>
@@ -93,13 +94,13 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
 }
 
 /** Return the unclipped weight delta: one damped Newton step. Zero without an example. */
-export function trainSession(weights: number[], session: Session): number[] {
+export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
   const gradient: number[] = Array(WEIGHT_COUNT).fill(0);
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
-  for (const list of buildLists(session)) {
+  for (const list of generateLists(session, isExpired)) {
     const scores = list.map((example) => scoreExample(weights, example));
     const maxScore = Math.max(...scores);
     const odds = scores.map((score) => Math.exp(score - maxScore));
@@ -136,9 +137,15 @@ function computeLogLikelihood(weights: number[], list: Example[]): number {
 }
 
 /** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
-export const compareModels = (weights: number[], referenceWeights: number[], session: Session) =>
+export const compareModels = (
+  weights: number[],
+  referenceWeights: number[],
+  session: Session,
+  isExpired = () => false,
+) =>
   computeSum(
-    buildLists(session).map(
+    Array.from(
+      generateLists(session, isExpired),
       (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
     ),
   );

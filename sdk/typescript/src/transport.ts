@@ -1,6 +1,7 @@
 /** Where to send: the ordered list of gateways, and a hedged POST over `fetch`. */
 
-import { type GatewayAddress, MAX_RESPONSE_BYTES, SYNC_PATH } from "./messages.js";
+import { type HttpResponse, sendPost } from "./http.js";
+import { type GatewayAddress, SYNC_PATH } from "./messages.js";
 import type { Schedule } from "./schedule.js";
 
 const MAX_GATEWAY_COUNT = 16;
@@ -10,9 +11,7 @@ const ACKNOWLEDGMENT_MS = 900; // How much longer an upload may take, for batchi
 const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
 
-export interface GatewayResponse {
-  status: number;
-  body: Uint8Array;
+export interface GatewayResponse extends HttpResponse {
   gateway: GatewayAddress;
 }
 
@@ -83,24 +82,17 @@ export class Transport {
     const post = async (gateway: GatewayAddress): Promise<GatewayResponse> => {
       const startTime = performance.now();
       const url = (isFirstSlate ? gateway.firstSlateUrl : gateway.url).replace(/\/$/, "") + path;
-      const response = await (0, this.fetchResponse)(url, {
-        method: "POST",
-        body,
-        signal: controller.signal,
-        credentials: "omit",
-        referrerPolicy: "no-referrer",
-        redirect: "error",
-      });
-      hasResponseStarted = true;
-      if (Number(response.headers.get("content-length")) > MAX_RESPONSE_BYTES) {
-        throw new RangeError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-      }
-      if (isSync && response.ok) {
+      const onHeaders = (status: number) => {
+        hasResponseStarted = true;
+        if (!isSync || status !== 200) return;
         const elapsedMs = performance.now() - startTime;
         this.wasSyncOnTime = elapsedMs < expectedMs;
         this.responseMs = ((this.responseMs ?? elapsedMs) + elapsedMs) / 2;
-      }
-      return { status: response.status, body: new Uint8Array(await response.arrayBuffer()), gateway };
+      };
+      return {
+        ...(await sendPost({ url, body, signal: controller.signal, onHeaders }, this.fetchResponse)),
+        gateway,
+      };
     };
     return new Promise<GatewayResponse | Error>((resolve) => {
       let pendingCount = 0;

@@ -1,10 +1,12 @@
 /** The persistent upload queue, and turning a session into an upload. */
 
 import { type Cache, getUsableWeights } from "./cache.js";
+import { hashFeatureSpace } from "./history.js";
 import { COMPARISON_UPLOAD, DELTA_UPLOAD, UPLOAD_FIELDS, UploadResponse } from "./messages.js";
 import { decodeWeights } from "./model.js";
-import { randomizeComparison, randomizeDelta } from "./privacy.js";
-import { type Parsed, areBytesEqual, bytes, defineList, defineRecord, readOrSkip } from "./schema.js";
+import { type RandomSource, randomizeComparison, randomizeDelta } from "./privacy.js";
+import { type Parsed, bytes, defineList, defineRecord, readOrSkip } from "./schema.js";
+import { runInFixedTime } from "./timing.js";
 import { type Session, compareModels, trainSession } from "./training.js";
 
 /** At this many a session creates no upload; none is ever dropped to make room. */
@@ -25,26 +27,26 @@ export type QueuedUpload = UploadQueue["queued"][number];
 export function createUpload(
   cache: Cache,
   session: Session,
-  sessionSpace: Uint8Array,
+  sessionSpace: string,
   deviceId: Uint8Array,
+  random: RandomSource,
 ): QueuedUpload | undefined {
   const [model, weights] = [cache.model, getUsableWeights(cache)];
   if (!model || !weights) return undefined;
-  const examples = areBytesEqual(sessionSpace, model.featureSpace) ? session : { ...session, events: [] };
-  const header = {
-    uploadId: crypto.getRandomValues(new Uint8Array(UPLOAD_ID_SIZE)),
-    baseVersion: model.version,
+  const { privacy, version } = model;
+  const examples =
+    sessionSpace === hashFeatureSpace(model.featureSpace) ? session : { ...session, events: [] };
+  const isComparison = model.referenceVersion > 0 && Math.random() < model.comparisonFraction;
+  const reference = isComparison ? readOrSkip(() => decodeWeights(model.referenceWeights)) : undefined;
+  if (isComparison && !reference) return undefined;
+  return {
+    uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
+    baseVersion: version,
+    kind: reference ? COMPARISON_UPLOAD : DELTA_UPLOAD,
+    payload: runInFixedTime((isExpired) =>
+      reference
+        ? randomizeComparison(compareModels(weights, reference, examples, isExpired), privacy.epsilon, random)
+        : randomizeDelta(trainSession(weights, examples, isExpired), privacy, deviceId, version, random),
+    ),
   };
-  if (model.referenceVersion > 0 && Math.random() < model.comparisonFraction) {
-    return readOrSkip(() => {
-      const difference = compareModels(weights, decodeWeights(model.referenceWeights), examples);
-      return {
-        ...header,
-        kind: COMPARISON_UPLOAD,
-        payload: randomizeComparison(difference, model.privacy.epsilon),
-      };
-    });
-  }
-  const payload = randomizeDelta(trainSession(weights, examples), model.privacy, deviceId, model.version);
-  return { ...header, kind: DELTA_UPLOAD, payload };
 }

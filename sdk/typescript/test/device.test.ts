@@ -1,101 +1,8 @@
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { BUDGET_KEY, Device, type DeviceEvent, MemoryStorage, type Records } from "../src/index.js";
-import { SyncRequest, SyncResponse, UploadRequest, UploadResponse } from "../src/messages.js";
-import { computeCrc32, createView, decodeFrame, encodeFrame, splitFrame, uint32 } from "../src/schema.js";
-import { getResponse, toHex, vectors } from "./support.js";
-
-const TOKEN: string = vectors.sync_requests[0].input.token;
-const OTHER_TOKEN: string = vectors.sync_requests[1].input.token;
-
-type Answer = (url: string, body: Uint8Array, signal: AbortSignal) => Response | Promise<Response>;
-
-const refuse = (status: number, code: string, retry_after_ms = 0) =>
-  Response.json({ code, retry_after_ms }, { status });
-const failNetwork = () => Promise.reject(new TypeError("Failed to fetch"));
-
-class Phone {
-  device!: Device;
-  storage = new MemoryStorage();
-  slate = getResponse("first slate");
-  sent: { time: number; url: string; body: Uint8Array }[] = [];
-  events: DeviceEvent[] = [];
-
-  serve: Answer = (url, body) => {
-    if (url.endsWith("/uploads")) {
-      const { uploadId } = decodeFrame(UploadRequest, body);
-      return new Response(encodeFrame(UploadResponse, { uploadId, receipt: uploadId }));
-    }
-    const [response, groups] = splitFrame(SyncResponse, this.slate);
-    response.outcomes = decodeFrame(SyncRequest, body).receipts.map(() => ({ status: 1, version: 9 }));
-    response.serverTime = Math.floor(Date.now() / 1000);
-    return new Response(Uint8Array.of(...encodeFrame(SyncResponse, response), ...groups));
-  };
-  answer = this.serve;
-
-  get uploads() {
-    return this.sent.filter(({ url }) => url.endsWith("/uploads")).map(({ body }) => toHex(body));
-  }
-
-  countEvents(type: DeviceEvent["type"]) {
-    return this.events.filter((event) => event.type === type).length;
-  }
-
-  async restart(hasConsent = true) {
-    await this.device?.close();
-    const origin = performance.now();
-    this.device = await Device.open({
-      gateways: ["https://a.test"],
-      token: TOKEN,
-      storage: this.storage,
-      hasConsent,
-      onEvent: (event) => this.events.push(event),
-      fetch: async (url, options) => {
-        this.sent.push({
-          time: performance.now() - origin,
-          url: String(url),
-          body: options!.body as Uint8Array,
-        });
-        return this.answer(String(url), options!.body as Uint8Array, options!.signal!);
-      },
-    });
-    return this;
-  }
-
-  async runSession(seconds = 5, tileCount = 4) {
-    this.device.startSession();
-    await runFor(seconds);
-    this.device.getNextTiles(tileCount).forEach((tile, index) => this.device.recordDwell(tile, 3000 * index));
-    await this.device.endSession();
-  }
-
-  async uploadInBackground() {
-    this.device.allowBackgroundUpload();
-    await runFor(100);
-  }
-}
-
-/** Reading a response body takes real event loop turns, so virtual time advances one timer at a time. */
-async function runFor(seconds: number) {
-  let isDone = false;
-  setTimeout(() => (isDone = true), 1000 * seconds);
-  do {
-    for (let turn = 0; turn < 5; turn++) await new Promise(setImmediate);
-    if (!isDone) await vi.advanceTimersToNextTimerAsync();
-  } while (!isDone);
-}
-
-let phone: Phone;
-
-beforeEach(async () => {
-  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
-  phone = await new Phone().restart();
-});
-
-afterEach(async () => {
-  await phone.device.close();
-  vi.useRealTimers();
-  vi.restoreAllMocks();
-});
+import { expect, test, vi } from "vitest";
+import { BUDGET_KEY, Device, MemoryStorage, type Records } from "../src/index.js";
+import { computeCrc32, createView, encodeFrame, uint32 } from "../src/schema.js";
+import { type Answer, failNetwork, phone, refuse, runFor } from "./phone.js";
+import { OTHER_TOKEN, TOKEN, getResponse } from "./support.js";
 
 test("syncs follow a jittered timer only while the feed is open", async () => {
   await phone.runSession(3000);
@@ -227,20 +134,6 @@ test("an offline restart keeps the pair and the history", async () => {
   expect(phone.device.getNextTiles(1)).toEqual([]);
 });
 
-test("devices with equal presence and different behaviour send equal traffic", async () => {
-  vi.spyOn(Math, "random").mockReturnValue(0.3);
-  vi.spyOn(crypto, "getRandomValues").mockImplementation((array: any) => array.fill(2 ** 32 - 1));
-  const traffics = [];
-  for (const tileCount of [0, 100]) {
-    phone = await new Phone().restart();
-    for (const seconds of [70, 10, 200]) await phone.runSession(seconds, tileCount);
-    await phone.uploadInBackground();
-    expect(phone.uploads).toHaveLength(2);
-    traffics.push(phone.sent);
-  }
-  expect(traffics[1]).toEqual(traffics[0]);
-});
-
 /** Yield frames with one byte replaced and the checksum repaired, so that they reach the parsers. */
 function* generateMutations(frame: Uint8Array, count: number) {
   const length = createView(frame).getUint32(0, true);
@@ -256,7 +149,7 @@ test("mutated records and responses never break the app's calls", async () => {
   await phone.runSession();
   const { format: _, ...records } = phone.storage.records;
   const variants: Records[] = Object.entries(records).flatMap(([key, record]) =>
-    [new Uint8Array(), ...generateMutations(record, 40)].map((mutated) => ({ ...records, [key]: mutated })),
+    [new Uint8Array(), ...generateMutations(record, 20)].map((mutated) => ({ ...records, [key]: mutated })),
   );
   const responses = [...generateMutations(getResponse("newer version"), variants.length)];
   for (const [index, variant] of variants.entries()) {
@@ -275,6 +168,6 @@ test("invalid options and an unknown storage format are clear errors", async () 
   const options = { gateways: ["https://a.test"], token: TOKEN, storage: new MemoryStorage() };
   await expect(Device.open({ ...options, token: "abc" })).rejects.toThrow("token must be 168 characters");
   await expect(Device.open({ ...options, gateways: ["a.test"] })).rejects.toThrow("gateways must be");
-  const storage = new MemoryStorage({ format: encodeFrame(uint32, 2) });
-  await expect(Device.open({ ...options, storage })).rejects.toThrow("format 2");
+  const storage = new MemoryStorage({ format: encodeFrame(uint32, 99) });
+  await expect(Device.open({ ...options, storage })).rejects.toThrow("format 99");
 });

@@ -2,6 +2,7 @@
 import { expect, test } from "vitest";
 import { computeDotProduct } from "../src/model.js";
 import {
+  type RandomSource,
   computeKeepThreshold,
   computeSigma,
   generateRow,
@@ -12,6 +13,8 @@ import {
 const CODEBOOK = { mechanism: 0, epsilon: 4, clipNorm: 2 };
 const DEVICE_ID = new Uint8Array(16);
 const SAMPLE_COUNT = 3000;
+
+const random: RandomSource = (array) => crypto.getRandomValues(array);
 
 function expectFrequencies(draw: () => Uint8Array, probabilities: number[]) {
   const counts = probabilities.map(() => 0);
@@ -39,7 +42,7 @@ test.each([
       (_, index) =>
         (1 - keep) / 16 + keep * (index === best ? keptShare : index === (best ^ 1) ? 1 - keptShare : 0),
     );
-    expectFrequencies(() => randomizeDelta(delta, CODEBOOK, DEVICE_ID, 1), probabilities);
+    expectFrequencies(() => randomizeDelta(delta, CODEBOOK, DEVICE_ID, 1, random), probabilities);
   },
   60_000,
 );
@@ -47,22 +50,25 @@ test.each([
 test.each([0, NaN, Infinity])(
   "a delta of %f gives a uniform codeword",
   (value) => {
-    expectFrequencies(() => randomizeDelta([value, 0], CODEBOOK, DEVICE_ID, 1), Array(16).fill(1 / 16));
+    expectFrequencies(
+      () => randomizeDelta([value, 0], CODEBOOK, DEVICE_ID, 1, random),
+      Array(16).fill(1 / 16),
+    );
   },
   60_000,
 );
 
 test("a comparison is a randomized bit", () => {
   const truthful = Math.E / (1 + Math.E);
-  expectFrequencies(() => randomizeComparison(0.3, 1), [1 - truthful, truthful]);
-  expectFrequencies(() => randomizeComparison(-0.3, 1), [truthful, 1 - truthful]);
-  expectFrequencies(() => randomizeComparison(0, 1), [0.5, 0.5]);
+  expectFrequencies(() => randomizeComparison(0.3, 1, random), [1 - truthful, truthful]);
+  expectFrequencies(() => randomizeComparison(-0.3, 1, random), [truthful, 1 - truthful]);
+  expectFrequencies(() => randomizeComparison(0, 1, random), [0.5, 0.5]);
 });
 
 test("the Gaussian mechanism adds noise of the declared deviation to the clipped delta", () => {
   const sigma = computeSigma(4);
   const payloads = Array.from({ length: SAMPLE_COUNT }, () =>
-    randomizeDelta([-1000], { ...CODEBOOK, mechanism: 1 }, DEVICE_ID, 1),
+    randomizeDelta([-1000], { ...CODEBOOK, mechanism: 1 }, DEVICE_ID, 1, random),
   );
   const residuals = payloads.map((payload) => (new Int8Array(payload)[0] * (1 + 5 * sigma)) / 127 + 1);
   const mean = residuals.reduce((sum, value) => sum + value) / SAMPLE_COUNT;

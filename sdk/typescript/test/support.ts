@@ -1,11 +1,12 @@
-import { readFileSync } from "node:fs";
+import conformanceVectors from "../../conformance/vectors.json" with { type: "json" };
 
-export const vectors: Record<string, { input: any; expected: any }[]> = JSON.parse(
-  readFileSync(new URL("../../conformance/vectors.json", import.meta.url), "utf8"),
-);
+export const vectors: Record<string, { input: any; expected: any }[]> = conformanceVectors;
+export const TOKEN: string = vectors.sync_requests[0].input.token;
+export const OTHER_TOKEN: string = vectors.sync_requests[1].input.token;
 
-export const fromHex = (hex: string) => Uint8Array.from(Buffer.from(hex, "hex"));
-export const toHex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
+export const fromHex = (hex: string) => Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
+export const toHex = (bytes: Uint8Array) =>
+  Array.from(bytes, (byte) => (256 + byte).toString(16).slice(1)).join("");
 
 /** Return the body of the named response of the conformance sequence. */
 export const getResponse = (name: string) =>

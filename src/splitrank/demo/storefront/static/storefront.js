@@ -72,6 +72,7 @@ async function openStorefront() {
   };
   const eventHandlers = {
     install: showCache,
+    consent: ({ hasConsent }) => (getElement("consent").checked = hasConsent),
     queued: () => setText("upload-state", "Trained on the session. One randomized upload is queued."),
     acknowledged: () => setText("upload-state", "The server saved the upload. Waiting for the next version."),
     refused: ({ code }) => setText("upload-state", `The server refused the upload: ${code}.`),

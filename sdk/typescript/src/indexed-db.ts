@@ -1,0 +1,116 @@
+/** The storage for browsers, which all tabs of an origin share. */
+
+import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
+
+const DATABASE_VERSION = 2;
+const RECORDS = "records";
+const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
+const UPGRADE_TIMEOUT_MS = 3000;
+
+function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+/**
+ * It needs HTTPS or localhost. A conditional commit adds the next sequence number, which fails if another tab has
+ * taken it. That needs no callback and no exclusive lock, so a closing tab can commit and a frozen one blocks no other.
+ */
+export class IndexedDbStorage implements SharedStorage {
+  onChange?: () => void;
+  private database?: IDBDatabase;
+  private channel?: BroadcastChannel;
+  private releaseLock?: () => void;
+  private sequence = 0;
+
+  constructor(private readonly name = "splitrank") {}
+
+  async load() {
+    if (!this.database) await this.openDatabase();
+    const transaction = this.database!.transaction([RECORDS, COMMITS]);
+    const [keys, values, sequence] = await Promise.all([
+      awaitRequest(transaction.objectStore(RECORDS).getAllKeys()),
+      awaitRequest(transaction.objectStore(RECORDS).getAll()),
+      awaitRequest(transaction.objectStore(COMMITS).count()),
+    ]);
+    this.sequence = sequence;
+    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+  }
+
+  async loadChanges() {
+    const transaction = this.database!.transaction([RECORDS, COMMITS]);
+    const commits: string[][] = await awaitRequest(
+      transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
+    );
+    const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
+    const values = await Promise.all(
+      keys.map((key) => awaitRequest(transaction.objectStore(RECORDS).get(key))),
+    );
+    this.sequence += commits.length;
+    return Object.fromEntries(keys.map((key, index) => [key, values[index]]).filter(([, value]) => value));
+  }
+
+  async commit(changes: Records) {
+    await this.writeRecords(changes);
+  }
+
+  async commitIfCurrent(changes: Records) {
+    try {
+      await this.writeRecords(changes, this.sequence + 1);
+    } catch (error) {
+      if ((error as DOMException | null)?.name === "ConstraintError") return false;
+      throw error;
+    }
+    this.sequence++;
+    return true;
+  }
+
+  close() {
+    this.database?.close();
+    this.channel?.close();
+    this.releaseLock?.();
+    this.database = this.channel = undefined;
+  }
+
+  private async openDatabase() {
+    const opening = indexedDB.open(this.name, DATABASE_VERSION);
+    opening.onupgradeneeded = ({ oldVersion }) =>
+      [RECORDS, COMMITS].slice(oldVersion).forEach((name) => opening.result.createObjectStore(name));
+    const database = await new Promise<IDBDatabase>((resolve, reject) => {
+      const message = `the storage "${this.name}" is open in a tab with an older SDK; close that tab`;
+      opening.onblocked = () => setTimeout(() => reject(new Error(message)), UPGRADE_TIMEOUT_MS);
+      awaitRequest(opening).then(resolve, reject);
+    });
+    // Every open tab holds the lock in shared mode, so the sequence restarts only while none refers to it.
+    await navigator.locks.request(this.name, { ifAvailable: true }, async (lock) => {
+      if (lock) await awaitRequest(database.transaction(COMMITS, "readwrite").objectStore(COMMITS).clear());
+    });
+    await new Promise<void>((resolve, reject) => {
+      const holdLock = () => new Promise<void>((release) => ((this.releaseLock = release), resolve()));
+      navigator.locks.request(this.name, { mode: "shared" }, holdLock).catch(reject);
+    });
+    database.onversionchange = () => this.close();
+    this.database = database;
+    this.channel = new BroadcastChannel(`splitrank/${this.name}`);
+    this.channel.onmessage = () => this.onChange?.();
+  }
+
+  private writeRecords(changes: Records, sequence?: number) {
+    return new Promise<void>((resolve, reject) => {
+      if (!this.database)
+        throw new Error(`the storage "${this.name}" was closed, deleted or upgraded; reload`);
+      const transaction = this.database.transaction([RECORDS, COMMITS], "readwrite", {
+        durability: "strict",
+      });
+      if (sequence) transaction.objectStore(COMMITS).add(Object.keys(changes), sequence);
+      // A view would be stored with its whole buffer.
+      for (const [key, value] of Object.entries(changes))
+        transaction.objectStore(RECORDS).put(value.slice(), key);
+      transaction.oncomplete = () => (this.channel?.postMessage(null), resolve());
+      transaction.onabort = () => reject(transaction.error);
+      transaction.commit();
+    });
+  }
+}

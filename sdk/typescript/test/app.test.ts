@@ -1,0 +1,147 @@
+/** What an app does with a device: copies of tiles, logout, several devices on one storage, and upgrades. */
+
+import { expect, test, vi } from "vitest";
+import { MemoryStorage, type Tile } from "../src/index.js";
+import format1 from "./format-1.json" with { type: "json" };
+import { createSlate } from "./gateway.js";
+import { Phone, failNetwork, phone, runFor } from "./phone.js";
+import { OTHER_TOKEN, fromHex } from "./support.js";
+
+const openPhone = (storage = new MemoryStorage()) =>
+  Object.assign(new Phone(), { storage, slate: createSlate() }).restart();
+
+/** Return a tile of a category that the device does not favour yet. */
+async function showTile({ device }: Phone) {
+  device.startSession();
+  await runFor(2);
+  return device.getNextTiles(8)[7];
+}
+
+const countRelated = ({ device }: Phone, tile: Tile) =>
+  device.getNextTiles(5).filter(({ category }) => category === tile.category).length;
+
+test.each([(tile: Tile) => JSON.parse(JSON.stringify(tile)), structuredClone])(
+  "a copy of a tile has the effect of the tile (%#)",
+  async (copy: (tile: Tile) => Tile) => {
+    const orders = [];
+    for (const transform of [copy, (tile: Tile) => tile]) {
+      const phone = await new Phone().restart();
+      const tile = await showTile(phone);
+      expect(transform(tile)).toEqual(tile);
+      phone.device.recordDwell(transform(tile), 6000);
+      orders.push(await phone.listOrder());
+    }
+    expect(orders[0]).toEqual(orders[1]);
+  },
+);
+
+test("an object that is not a whole tile is refused", async () => {
+  const tile = await showTile(phone);
+  for (const other of [undefined, { itemId: "1" }, { ...tile, item: {} }, { ...tile, position: "0" }])
+    expect(() => phone.device.recordTap(other as Tile)).toThrow("tile must be a result of getNextTiles");
+});
+
+test("consent and limits of the wrong type are refused", async () => {
+  await expect(phone.device.setConsent("false" as any)).rejects.toThrow('must be true or false, got "false"');
+  await expect(phone.restart("false" as any)).rejects.toThrow(TypeError);
+  for (const privacyLimits of [
+    { dailyEpsilon: NaN },
+    { mechanisms: ["laplace"] },
+    { daily_epsilon: 1 },
+  ] as any[])
+    await expect(phone.restart(true, { privacyLimits })).rejects.toThrow(/^privacyLimits/);
+});
+
+test("an exception in onEvent is logged and stops nothing", async () => {
+  const logError = vi.spyOn(console, "error").mockImplementation(() => {});
+  await phone.restart(true, { onEvent: () => JSON.parse("") });
+  await phone.runSession(200);
+  expect(phone.sent.length).toBeGreaterThanOrEqual(3);
+  expect(logError).toHaveBeenCalled();
+});
+
+test.each<[string, (phone: Phone) => Promise<unknown>, object]>([
+  ["reset", ({ device }) => device.reset(), {}],
+  ["another identity", ({ device }) => device.setToken(OTHER_TOKEN), { token: OTHER_TOKEN }],
+  [
+    "a start with another identity",
+    (phone) => phone.restart(true, { token: OTHER_TOKEN }),
+    { token: OTHER_TOKEN },
+  ],
+])("%s erases behaviour and queued uploads, and keeps the budget", async (_, change, options) => {
+  const phone = await openPhone();
+  await phone.runSession(5, 0);
+  phone.answer = (url, ...rest) => (url.endsWith("/uploads") ? failNetwork() : phone.serve(url, ...rest));
+  const tile = await showTile(phone);
+  phone.device.recordTap(tile);
+  expect(countRelated(phone, tile)).toBeGreaterThanOrEqual(3);
+  await phone.device.endSession();
+  await change(phone);
+  phone.answer = phone.serve;
+  phone.device.recordDwell(tile, 9000); // As a component reports it while it unmounts.
+  await phone.runSession(5, 0);
+  expect(countRelated(phone, tile)).toBeLessThanOrEqual(1);
+  await (await phone.restart(true, options)).runSession(5, 0);
+  expect(countRelated(phone, tile)).toBeLessThanOrEqual(1);
+  expect([phone.countEvents("queued"), phone.countEvents("acknowledged")]).toEqual([2, 0]);
+});
+
+test("an acknowledgment for the previous identity leaves no receipt", async () => {
+  await phone.runSession();
+  phone.answer = async (...request) => (await phone.device.setToken(OTHER_TOKEN), phone.serve(...request));
+  await phone.uploadInBackground();
+  await phone.runSession(100);
+  expect([phone.uploads.length, phone.countEvents("outcome")]).toEqual([1, 0]);
+});
+
+test("devices on one storage share the budget, the version order and the history", async () => {
+  const first = await openPhone();
+  const second = await openPhone(first.storage);
+  first.slate = createSlate({ model: { version: 6 } });
+  second.slate = createSlate({ model: { version: 5 } });
+  const versions = [];
+  for (const each of [first, second, first, second]) {
+    await each.runSession(100, 0);
+    versions.push(each.device.modelVersion);
+  }
+  expect(versions).toEqual([6, 6, 6, 6]);
+  expect(first.countEvents("queued") + second.countEvents("queued")).toBe(2);
+  const tile = await showTile(first);
+  first.device.recordTap(tile);
+  await first.device.endSession();
+  expect(countRelated(second, tile)).toBeGreaterThanOrEqual(3);
+});
+
+test.each<[string, (phone: Phone) => Promise<void>]>([
+  ["withdrawal", ({ device }) => device.setConsent(false)],
+  ["another identity", ({ device }) => device.setToken(OTHER_TOKEN)],
+])("%s in one device stops the uploads of the other", async (_, change) => {
+  const first = await openPhone();
+  await first.runSession();
+  await change(await openPhone(first.storage));
+  await first.runSession();
+  await first.uploadInBackground();
+  expect([first.countEvents("queued"), first.uploads]).toEqual([1, []]);
+  expect(first.device.getNextTiles(1)).toHaveLength(1);
+});
+
+test("a withdrawal whose commit failed holds, and is stored with the next commit", async () => {
+  await phone.runSession();
+  const commit = vi.spyOn(phone.storage, "commit").mockRejectedValue(new Error("disk full"));
+  await phone.device.setConsent(false);
+  commit.mockRestore();
+  await phone.runSession(100);
+  await (await phone.restart()).uploadInBackground();
+  expect(phone.uploads).toEqual([]);
+});
+
+// Version 0.1.0 wrote format-1.json: a slate, a tap, a receipt and a queued upload, which spent the budget.
+test("storage of format 1 keeps its pool, history, queue, receipts and budget", async () => {
+  const records = Object.entries(format1.records).map(([key, hex]) => [key, fromHex(hex)]);
+  const phone = await openPhone(new MemoryStorage(Object.fromEntries(records)));
+  await phone.restart();
+  expect(countRelated(phone, { category: format1.tappedCategory } as Tile)).toBeGreaterThanOrEqual(3);
+  await phone.runSession(200);
+  const counts = (["queued", "acknowledged", "outcome"] as const).map((type) => phone.countEvents(type));
+  expect(counts).toEqual([0, 1, 2]);
+});

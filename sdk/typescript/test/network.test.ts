@@ -1,0 +1,135 @@
+/** Real sockets and real time, with Node's fetch and with React Native's. */
+
+import { once } from "node:events";
+import { type ClientRequest, type RequestListener, createServer, request } from "node:http";
+import type { AddressInfo } from "node:net";
+import { Readable } from "node:stream";
+import { buffer } from "node:stream/consumers";
+import { gzipSync } from "node:zlib";
+import { afterEach, describe, expect, onTestFinished, test, vi } from "vitest";
+// @ts-expect-error The package has no type declarations.
+import { fetch as polyfillFetch } from "whatwg-fetch";
+import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
+import { runInHermes } from "../hermes/run.mjs";
+import { answerRequest, createSlate } from "./gateway.js";
+import { TOKEN } from "./support.js";
+
+vi.setConfig({ testTimeout: 120_000 });
+afterEach(() => void vi.unstubAllGlobals());
+
+/** The part of React Native's XMLHttpRequest that its fetch uses, with Android's refusal of an untyped body. */
+class AndroidXhr {
+  [name: string]: any;
+  HEADERS_RECEIVED = 2;
+  responseType = "";
+  private headers: Record<string, string> = {};
+  private request?: ClientRequest;
+
+  open = (method: string, url: string) => Object.assign(this, { method, url });
+  setRequestHeader = (name: string, value: string) => (this.headers[name.toLowerCase()] = value);
+  getAllResponseHeaders = () => "";
+  abort = () => (this.request?.destroy(), this.onabort?.());
+
+  send(body: Uint8Array) {
+    if (!this.headers["content-type"]) return this.onerror();
+    this.request = request(this.url, { method: this.method, headers: this.headers }, (response) => {
+      const chunks: Buffer[] = [];
+      let loaded = 0;
+      Object.assign(this, { status: response.statusCode, readyState: 2 }).onreadystatechange?.();
+      response.on(
+        "data",
+        (chunk) => (chunks.push(chunk), this.onprogress?.({ loaded: (loaded += chunk.length), total: -1 })),
+      );
+      response.on("end", () =>
+        Object.assign(this, { response: new Uint8Array(Buffer.concat(chunks)).buffer }).onload(),
+      );
+    });
+    this.request.on("error", () => this.onerror()).end(body);
+  }
+}
+
+const serveNormally: RequestListener = async (request, response) =>
+  response.end(answerRequest(request.url!, await buffer(request), createSlate()));
+
+async function openDevice(listener: RequestListener, options: Partial<DeviceOptions>) {
+  vi.stubGlobal("XMLHttpRequest", AndroidXhr);
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const events: DeviceEvent[] = [];
+  const device = await Device.open({
+    gateways: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`],
+    token: TOKEN,
+    storage: new MemoryStorage(),
+    hasConsent: true,
+    onEvent: (event) => events.push(event),
+    ...options,
+  });
+  onTestFinished(() => device.close().then(() => server.close().closeAllConnections()));
+  device.startSession();
+  const waitForEvent = (type: DeviceEvent["type"]): Promise<any> =>
+    vi.waitUntil(() => events.find((event) => event.type === type), { timeout: 30_000 });
+  return { device, waitForEvent };
+}
+
+const wrapPolyfill: typeof fetch = (...request) => polyfillFetch(...request);
+
+test.each([
+  ["Node's fetch", fetch],
+  ["React Native's fetch", polyfillFetch],
+  ["an app's wrapper of React Native's fetch", wrapPolyfill],
+])("a device syncs and uploads through %s", async (_, fetch) => {
+  const { device, waitForEvent } = await openDevice(serveNormally, { fetch });
+  await waitForEvent("install");
+  expect(device.getNextTiles(1)[0].title).toBe("Café");
+  await device.endSession();
+  device.allowBackgroundUpload();
+  await waitForEvent("acknowledged");
+});
+
+describe.each([
+  ["Node", fetch],
+  ["React Native", polyfillFetch],
+])("%s", (_, fetch) => {
+  test("a chunked response of 256 MiB is abandoned early", async () => {
+    let sentBytes = 0;
+    function* generateChunks() {
+      for (; sentBytes < 256 << 20; sentBytes += 1 << 16) yield new Uint8Array(1 << 16);
+    }
+    let requestCount = 0;
+    const { waitForEvent } = await openDevice(
+      (_, response) => requestCount++ || Readable.from(generateChunks()).pipe(response),
+      { fetch },
+    );
+    expect(String((await waitForEvent("error")).error)).toContain("exceeds 1048576 bytes");
+    expect(sentBytes).toBeLessThan(64 << 20); // The kernel's buffers take several MiB.
+  });
+});
+
+test("the size limit applies after content decoding", async () => {
+  const bomb = gzipSync(new Uint8Array(32 << 20));
+  const { waitForEvent } = await openDevice(
+    (_, response) => response.setHeader("Content-Encoding", "gzip").end(bomb),
+    {},
+  );
+  expect(String((await waitForEvent("error")).error)).toContain("exceeds 1048576 bytes");
+});
+
+test("training blocks the thread equally long with and without taps", async () => {
+  const { device, waitForEvent } = await openDevice(serveNormally, { privacyLimits: { dailyEpsilon: 1000 } });
+  await waitForEvent("install");
+  const minPausesMs = [Infinity, Infinity]; // Other processes can only lengthen a pause.
+  for (let trial = 0; trial < 16; trial++) {
+    device.startSession();
+    device.getNextTiles(33 * (trial % 2)).forEach((tile) => device.recordTap(tile));
+    const startTime = performance.now();
+    await device.endSession();
+    minPausesMs[trial % 2] = Math.min(minPausesMs[trial % 2], performance.now() - startTime);
+  }
+  expect(minPausesMs[1] / minPausesMs[0]).toBeCloseTo(1, 1);
+});
+
+test("a device runs in Hermes, and trains once the app supplies random values", async () => {
+  const { tapped, next, errors } = await runInHermes("test/hermes-device.ts");
+  expect(next).toMatchObject({ title: "Café", category: tapped.category, isReranked: true });
+  expect(errors).toEqual([expect.stringContaining("the option getRandomValues")]);
+});

@@ -1,0 +1,100 @@
+/** A device in virtual time, with a scripted network. */
+
+import { afterEach, beforeEach, vi } from "vitest";
+import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
+import { answerRequest } from "./gateway.js";
+import { TOKEN, getResponse, toHex } from "./support.js";
+
+// Virtual time stands still while code runs. network.test.ts covers the duration of training.
+vi.mock("../src/timing.js", () => ({ runInFixedTime: (work: Function) => work(() => false) }));
+
+export type Answer = (url: string, body: Uint8Array, signal: AbortSignal) => Response | Promise<Response>;
+
+export const refuse = (status: number, code: string, retry_after_ms = 0) =>
+  Response.json({ code, retry_after_ms }, { status });
+export const failNetwork = () => Promise.reject(new TypeError("Failed to fetch"));
+
+export class Phone {
+  device!: Device;
+  storage = new MemoryStorage();
+  slate = getResponse("first slate");
+  sent: { time: number; url: string; body: Uint8Array }[] = [];
+  events: DeviceEvent[] = [];
+
+  serve: Answer = (url, body) => new Response(answerRequest(url, body, this.slate));
+  answer = this.serve;
+
+  get uploads() {
+    return this.sent.filter(({ url }) => url.endsWith("/uploads")).map(({ body }) => toHex(body));
+  }
+
+  countEvents(type: DeviceEvent["type"]) {
+    return this.events.filter((event) => event.type === type).length;
+  }
+
+  async restart(hasConsent = true, overrides: Partial<DeviceOptions> = {}) {
+    await this.device?.close();
+    const origin = performance.now();
+    this.device = await Device.open({
+      gateways: ["https://a.test"],
+      token: TOKEN,
+      storage: this.storage,
+      hasConsent,
+      onEvent: (event) => this.events.push(event),
+      fetch: async (url, options) => {
+        this.sent.push({
+          time: performance.now() - origin,
+          url: String(url),
+          body: options!.body as Uint8Array,
+        });
+        return this.answer(String(url), options!.body as Uint8Array, options!.signal!);
+      },
+      ...overrides,
+    });
+    return this;
+  }
+
+  async runSession(seconds = 5, tileCount = 4) {
+    this.device.startSession();
+    await runFor(seconds);
+    this.device.getNextTiles(tileCount).forEach((tile, index) => this.device.recordDwell(tile, 3000 * index));
+    await this.device.endSession();
+  }
+
+  /** Return the order of a new session. */
+  async listOrder() {
+    await this.device.endSession();
+    this.device.startSession();
+    await runFor(2);
+    return this.device.getNextTiles(100).map((tile) => tile.itemId);
+  }
+
+  async uploadInBackground() {
+    this.device.allowBackgroundUpload();
+    await runFor(100);
+  }
+}
+
+/** Reading a response body takes real event loop turns, so virtual time advances one timer at a time. */
+export async function runFor(seconds: number) {
+  let isDone = false;
+  setTimeout(() => (isDone = true), 1000 * seconds);
+  do {
+    for (let turn = 0; turn < 5; turn++) await new Promise(setImmediate);
+    if (!isDone) await vi.advanceTimersToNextTimerAsync();
+  } while (!isDone);
+}
+
+/** A new device for each test. */
+export let phone: Phone;
+
+beforeEach(async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
+  phone = await new Phone().restart();
+});
+
+afterEach(async () => {
+  await phone.device.close();
+  vi.useRealTimers();
+  vi.restoreAllMocks();
+});

@@ -1,0 +1,99 @@
+"""The TypeScript SDK in Chromium against a real node: tabs that share IndexedDB, and the pause of training."""
+
+import asyncio
+
+import pytest
+import pytest_asyncio
+
+from fixtures.browser import launch_chromium
+from fixtures.cluster import run_cluster
+from splitrank.demo.storefront.server import serve_storefront
+
+pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
+
+OPEN_DEVICE = """async ({ isNotified, ...options }) => {
+  const { Device, IndexedDbStorage } = await import("/splitrank.js");
+  const storage = new IndexedDbStorage();
+  window.events = [];
+  window.device = await Device.open({ ...options, storage, onEvent: ({ type }) => events.push(type) });
+  if (!isNotified) storage.onChange = undefined;  // As in a frozen tab.
+  device.startSession();
+}"""
+RUN_SESSIONS = """async (count) => {
+  for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
+  return events.filter((type) => type === "queued").length;
+}"""
+MEASURE_PAUSE = """async (tapCount) => {
+  device.startSession();
+  device.getNextTiles(tapCount).forEach((tile) => device.recordTap(tile));
+  let [maxPauseMs, time] = [0, performance.now()];
+  const measure = () => ([maxPauseMs, time] = [Math.max(maxPauseMs, performance.now() - time), performance.now()]);
+  const timer = setInterval(measure, 1);
+  await device.endSession();
+  clearInterval(timer);
+  return measure()[0];
+}"""
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def site(tmp_path_factory):
+    async with (
+        launch_chromium() as browser,
+        run_cluster(tmp_path_factory.mktemp("cluster")) as (cluster, operator),
+        serve_storefront(operator, cluster.gateways) as url,
+    ):
+        yield browser, url, {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def open_tab(site):
+    browser, url, identity = site
+
+    async def open_tab(**options):
+        tab = await context.new_page()
+        tab.set_default_timeout(120_000)
+        await tab.goto(url + "storefront.css")  # Any document of the origin that runs no script.
+        await tab.evaluate(OPEN_DEVICE, {"isNotified": True, "hasConsent": True, **identity, **options})
+        await tab.wait_for_function("device.modelVersion > 0")
+        return tab
+
+    async with await browser.new_context() as context:
+        yield open_tab
+
+
+@pytest.mark.parametrize("is_notified", [True, False])
+async def test_tabs_each_get_a_feed_and_share_one_budget(open_tab, is_notified):
+    tabs = await asyncio.gather(*(open_tab(isNotified=is_notified) for _ in range(3)))
+    for tab in tabs:
+        assert await tab.evaluate("device.getNextTiles(8).filter((tile) => tile.isReranked).length") == 8
+    assert sum(await asyncio.gather(*(tab.evaluate(RUN_SESSIONS, 3) for tab in tabs))) == 2
+
+
+@pytest.mark.parametrize("is_notified", [True, False])
+async def test_withdrawal_in_one_tab_stops_the_uploads_of_another(open_tab, is_notified):
+    tab = await open_tab(isNotified=is_notified)
+    urls = []
+    tab.on("request", lambda request: urls.append(request.url))
+    assert await tab.evaluate(RUN_SESSIONS, 1) == 1
+    await open_tab(hasConsent=False)
+    await tab.evaluate("device.allowBackgroundUpload()")
+    await tab.wait_for_function("events.includes('consent')")
+    assert await tab.evaluate(RUN_SESSIONS, 1) == 1
+    await tab.evaluate("events.length = 0, device.allowBackgroundUpload(), device.requestSync()")
+    await tab.wait_for_function("events.includes('install')")
+    assert not any(url.endswith("/uploads") for url in urls)
+
+
+async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):
+    tab = await open_tab()
+    await tab.evaluate("device.setConsent(true)")  # It resolves after the commits of the install.
+    await tab.evaluate("addEventListener('pagehide', () => device.endSession())")
+    await tab.reload()
+    tab = await open_tab()
+    await tab.wait_for_function("events.includes('acknowledged')")
+
+
+async def test_training_blocks_the_page_equally_long_with_and_without_taps(open_tab):
+    tab = await open_tab(privacyLimits={"dailyEpsilon": 1000})
+    pauses_ms = [await tab.evaluate(MEASURE_PAUSE, tap_count) for tap_count in [0, 33] * 8]
+    assert min(pauses_ms[1::2]) == pytest.approx(min(pauses_ms[::2]), rel=0.05)
