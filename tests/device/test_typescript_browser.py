@@ -1,4 +1,4 @@
-"""The TypeScript SDK in Chromium against a real node: tabs that share IndexedDB, and the pause of training."""
+"""The TypeScript SDK in Chromium: tabs that share IndexedDB, and the pause of training."""
 
 import asyncio
 
@@ -27,11 +27,11 @@ MEASURE_PAUSE = """async (tapCount) => {
   device.startSession();
   device.getNextTiles(tapCount).forEach((tile) => device.recordTap(tile));
   let [maxPauseMs, time] = [0, performance.now()];
-  const measure = () => ([maxPauseMs, time] = [Math.max(maxPauseMs, performance.now() - time), performance.now()]);
+  const measure = () => (maxPauseMs = Math.max(maxPauseMs, -time + (time = performance.now())));
   const timer = setInterval(measure, 1);
   await device.endSession();
   clearInterval(timer);
-  return measure()[0];
+  return measure();
 }"""
 
 
