@@ -1,131 +1,56 @@
-/** The stored behaviour history. Its size, compressed or not, is the same for any behaviour. */
+/** Behaviour events, and the bounded history that the model attends to. Neither leaves the device. */
 
-import {
-  type BehaviourEvent,
-  EMPTY_HISTORY,
-  type History,
-  MAX_INTEREST_COUNT,
-  MAX_SKIP_COUNT,
-  addEvents,
-} from "./model.js";
-import {
-  boolean,
-  bytes,
-  computeDigest,
-  decodeFrame,
-  defineInteger,
-  defineList,
-  defineOptional,
-  defineRecord,
-  encodeFrame,
-  float,
-  formatHex,
-  readOrSkip,
-  text,
-  uint32,
-  uint8,
-} from "./schema.js";
-import { type Item, VECTOR_DIMENSION } from "./slate.js";
+import { type Item, NO_VECTOR, unpackVector } from "./items.js";
 
-const ITEM_FIELDS = {
-  itemNumber: uint32,
-  category: defineInteger(65535),
-  department: uint8,
-  brand: defineInteger(65535),
-  priceBucket: uint8,
-  popularity: uint8,
-  typicalPriceBucket: uint8,
-  vector: defineOptional(defineList(float)),
-  serverScore: uint32,
-};
-export const ItemRecord = defineRecord<Item>(ITEM_FIELDS);
+export const MAX_INTEREST_COUNT = 48;
+export const MAX_SKIP_COUNT = 32;
+export const MIN_ANCHOR_STRENGTH = 0.1875;
 
-const SCALARS = Object.keys(ITEM_FIELDS).filter((name) => name !== "vector") as Exclude<
-  keyof Item,
-  "vector"
->[];
-const ROW_LENGTH = 2 + SCALARS.length + VECTOR_DIMENSION;
-const VALUE_COUNT = 2 + (MAX_INTEREST_COUNT + MAX_SKIP_COUNT) * ROW_LENGTH;
+const MAX_ANCHOR_COUNT = 4;
+const MIN_DWELL_MS = 500;
+const HALF_STRENGTH_DWELL_MS = 4000;
+const MAX_POSITION = 255;
 
-const HistoryRecord = defineRecord({ featureSpace: text, seed: bytes, values: bytes });
-const Format1Record = defineRecord({
-  featureSpace: bytes,
-  events: defineList(
-    defineRecord<BehaviourEvent>({ item: ItemRecord, isTap: boolean, position: uint32, strength: float }),
-  ),
+export interface BehaviourEvent {
+  item: Item;
+  unitVector: number[];
+  kind: "skip" | "tap" | "dwell" | "view";
+  position: number;
+  strength: number; // Interest in (0, 1], or 0 for a skip.
+}
+
+/** Oldest first. Immutable. */
+export interface History {
+  interests: BehaviourEvent[];
+  skips: BehaviourEvent[];
+}
+
+export const EMPTY_HISTORY: History = { interests: [], skips: [] };
+
+export const computeDwellStrength = (dwellMs: number) =>
+  dwellMs >= MIN_DWELL_MS ? 1 / (1 + (HALF_STRENGTH_DWELL_MS / dwellMs) ** 2) : 0;
+
+export const createEvent = (item: Item, kind: BehaviourEvent["kind"], strength: number, position = 0): BehaviourEvent =>
+  ({ item, unitVector: unpackVector(item), kind, position: Math.min(position, MAX_POSITION), strength });
+
+export const addEvents = ({ interests, skips }: History, events: BehaviourEvent[]): History => ({
+  interests: interests.concat(events.filter((event) => event.strength > 0)).slice(-MAX_INTEREST_COUNT),
+  skips: skips.concat(events.filter((event) => event.strength === 0)).slice(-MAX_SKIP_COUNT),
 });
 
-export interface StoredHistory {
-  historyId: number;
-  featureSpace: string;
-  history: History;
-}
+export const listEvents = ({ interests, skips }: History) => interests.concat(skips);
 
-/** Return a name of fixed length for `tag`, whose own length the server chooses. */
-export const hashFeatureSpace = (tag: Uint8Array) => formatHex(computeDigest(tag));
+export const dropVector = ({ item, kind, strength, position }: BehaviourEvent) =>
+  createEvent({ ...item, vector: NO_VECTOR }, kind, strength, position);
 
-/** XOR `buffer` with a xorshift stream. Otherwise a storage that compresses, as IndexedDB does, undoes the padding. */
-function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
-  const words = new Int32Array(buffer);
-  let state = seed.reduce((value, byte) => (value << 8) | byte, 0) | 1;
-  for (let index = 0; index < words.length; index++) {
-    state ^= state << 13;
-    state ^= state >>> 17;
-    words[index] ^= state ^= state << 5;
+/** Return the latest strong interests in distinct items, newest first. */
+export function findAnchors(interests: BehaviourEvent[]): BehaviourEvent[] {
+  const anchors: BehaviourEvent[] = [];
+  const isAnchor = ({ itemNumber, identifierCode }: Item) =>
+    anchors.some(({ item }) => item.itemNumber === itemNumber && item.identifierCode === identifierCode);
+  for (let index = interests.length - 1; index >= 0 && anchors.length < MAX_ANCHOR_COUNT; index--) {
+    const event = interests[index];
+    if (event.strength >= MIN_ANCHOR_STRENGTH && !isAnchor(event.item)) anchors.push(event);
   }
-  return buffer;
-}
-
-export function encodeHistory({ historyId, featureSpace, history }: StoredHistory): Uint8Array {
-  const events = [...history.interests, ...history.skips];
-  const values = new Float64Array(VALUE_COUNT);
-  values.set([historyId, events.length]);
-  events.forEach(({ item, strength }, index) => {
-    const row = [strength, Number(item.vector !== null), ...SCALARS.map((name) => item[name])];
-    values.set(row.concat(item.vector ?? []), 2 + index * ROW_LENGTH);
-  });
-  const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
-  return encodeFrame(HistoryRecord, {
-    featureSpace,
-    seed,
-    values: new Uint8Array(applyMask(values.buffer, seed)),
-  });
-}
-
-const createHistory = (events: BehaviourEvent[]) =>
-  addEvents(
-    EMPTY_HISTORY,
-    events.filter(
-      ({ item, strength }) =>
-        strength >= 0 && strength <= 1 && readOrSkip(() => ItemRecord.parse(ItemRecord.format(item))),
-    ),
-  );
-
-/** Return undefined if `encoded` is corrupt. */
-export function decodeHistory(encoded: Uint8Array): StoredHistory | undefined {
-  const record = readOrSkip(() => decodeFrame(HistoryRecord, encoded));
-  if (record?.values.length !== 8 * VALUE_COUNT) {
-    const old = readOrSkip(() => decodeFrame(Format1Record, encoded));
-    return (
-      old && {
-        historyId: 0,
-        featureSpace: hashFeatureSpace(old.featureSpace),
-        history: createHistory(old.events),
-      }
-    );
-  }
-  const values = new Float64Array(applyMask(new Uint8Array(record.values).buffer, record.seed));
-  const events = Array.from(
-    { length: Math.min(values[1], MAX_INTEREST_COUNT + MAX_SKIP_COUNT) },
-    (_, index) => {
-      const [strength, hasVector, ...row] = values.subarray(
-        2 + index * ROW_LENGTH,
-        2 + (index + 1) * ROW_LENGTH,
-      );
-      const item = { vector: hasVector ? row.slice(SCALARS.length) : null } as Item;
-      SCALARS.forEach((name, column) => (item[name] = row[column]));
-      return { item, strength, isTap: false, position: 0 };
-    },
-  );
-  return { historyId: values[0], featureSpace: record.featureSpace, history: createHistory(events) };
+  return anchors;
 }

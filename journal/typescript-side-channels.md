@@ -1,0 +1,36 @@
+# Side channels of the TypeScript SDK
+
+## Training time
+
+JavaScript trains on the thread that reads responses and closes connections. In Chromium, version 0.1.0 paused for 2 ms after
+a session without taps and for 106 ms after one with 33. A server that streamed a response saw that pause as a full TCP window.
+
+| Option | Result |
+|---|---|
+| Limit the response to 1 MiB | Needed, but not enough: the time at which the connection closes shows the same pause. |
+| Abort requests before training | Not built. Node serves idle connections on the same thread, and so does the rest of the app. |
+| Train in a worker | Not built. React Native has none. |
+| Short slices between timers | Not built. A session ends when the app is hidden, where timers slow down or stop, and the number of slices would have to be padded too. |
+| **One pause of a fixed length** | 200 ms with and without taps, in Node and Chromium. Training stops taking lists after 100 ms, and the thread then spins. |
+
+The cost is 200 ms of CPU twice a day, while the feed is hidden. The randomizer's guarantee holds for any delta, so stopping
+early is safe. If a phone is so slow that one list and the solver take over 100 ms, the pause is 400 ms, which is visible.
+
+What remains is the app's own thread: a request can start a few milliseconds late while it ranks or draws tiles.
+
+## Storage
+
+The history was in the install's commit, and its integers had variable lengths, so a nearly full storage revealed which item
+was tapped. It now has one size and its own commit. Padding with zeros is not enough where a storage compresses, so the record
+is masked with a pseudorandom stream. The mask is no encryption; its seed is in the record.
+
+## Tabs
+
+An exclusive Web Lock around each commit is the obvious design, but acquiring it needs a callback, which a closing tab never
+runs, and a suspended holder blocks every other tab. A commit instead adds the next sequence number to an object store, and
+IndexedDB aborts it if another tab has taken that number. The tab then loads the changed records and prepares the commit again.
+
+## Decompression
+
+fflate 0.8 keeps decoding a DEFLATE block after its output buffer is full, so 1 MiB of input could cost 1 GiB of work. pako
+stops at the end of the buffer. The bundle grew from 22.7 to 35.4 KB gzipped with all the changes here.

@@ -1,0 +1,59 @@
+/** Selecting a varied set of next tiles from scored candidates. docs/model.md is the specification. */
+
+import { type BehaviourEvent, MIN_ANCHOR_STRENGTH } from "./history.js";
+
+export const CACHED_IMAGE_BONUS = 0.25;
+
+const DIVERSITY_WINDOW = 8;
+const DIVERSITY_PENALTY = 1 / 32;
+const RESERVED_TILE_COUNT = 3;
+const MAX_RESERVED_TILE_GAP = 3;
+
+const repeatCounts = new Uint8Array(1 << 16); // By category, and all zero between calls.
+
+/** What the next selection needs to know of the session so far. */
+export class TileSelector {
+  private categories: number[] = []; // Of the last DIVERSITY_WINDOW tiles, oldest first.
+  private reservedCategory = 0;
+  private reservedCount = 0;
+
+  addEvent({ item, strength }: BehaviourEvent): void {
+    if (strength < MIN_ANCHOR_STRENGTH || !item.category) return;
+    this.reservedCategory = item.category;
+    this.reservedCount = RESERVED_TILE_COUNT;
+  }
+
+  addTile(category: number): void {
+    if (category === this.reservedCategory && this.reservedCount > 0) this.reservedCount--;
+    this.categories = [...this.categories, category].slice(-DIVERSITY_WINDOW);
+  }
+
+  /** Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. */
+  selectTiles(scores: number[], categories: number[], count: number): number[] {
+    return Array.from({ length: Math.min(count, scores.length) }, () => {
+      const isReserved = this.reservedCount > 0 && !this.categories.slice(-MAX_RESERVED_TILE_GAP).includes(this.reservedCategory);
+      const reservedIndex = isReserved ? this.findBest(scores, categories, this.reservedCategory) : -1;
+      const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0);
+      scores[index] = -Infinity;
+      this.addTile(categories[index]);
+      return index;
+    });
+  }
+
+  /** Return the best index after the diversity penalty, or -1. A `requiredCategory` of 0 allows any. */
+  private findBest(scores: number[], categories: number[], requiredCategory: number): number {
+    for (const category of this.categories) if (category) repeatCounts[category]++;
+    let bestIndex = -1;
+    let bestScore = -Infinity;
+    for (let index = 0, end = scores.length; index < end; index++) {
+      if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory)) continue;
+      const repeatCount = repeatCounts[categories[index]];
+      const score = scores[index] - DIVERSITY_PENALTY * repeatCount * repeatCount;
+      if (score <= bestScore) continue;
+      bestIndex = index;
+      bestScore = score;
+    }
+    for (const category of this.categories) repeatCounts[category] = 0;
+    return bestIndex;
+  }
+}
