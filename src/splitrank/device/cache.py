@@ -1,177 +1,142 @@
-"""The installed model and pool, and the rules by which a sync response replaces them."""
+"""The installed model, library and slate, and the rules by which a sync response replaces them."""
 
 import logging
-from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from splitrank.device.pool import (
-    MAX_SLATE_COUNT,
-    Slate,
-    apply_catalog_changes,
-    create_slate,
-    decode_sync_response,
-)
-from splitrank.device.records import read_record
+import msgspec
+
+from splitrank.device.library import Library, create_library
+from splitrank.device.slate import Slate, create_slate
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53, encode_frame
-from splitrank.protocol.groups import DecodedGroups
-from splitrank.protocol.messages import PriceChange, SyncResponse
+from splitrank.protocol.framing import Message, ProtocolError
+from splitrank.protocol.sync_body import SyncBody
 from splitrank.protocol.versions import Model
 
-_CACHE_KEY = "cache"
-_MODEL_KEY = "model"
-_FRAME_HEADER_SIZE = 8
+EMPTY_LIBRARY = create_library()
+EMPTY_SLATE = create_slate((), b"", b"")
 
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
-class Cache:
-    """Immutable, so that one assignment switches the feed from one complete pair to the next."""
+class SyncState(Message, frozen=True, kw_only=True):
+    """The cursor, and the other small values of the last installed response."""
 
-    model_version: int = 0  # The highest version ever installed, even if its record was lost.
-    model: Model | None = None
-    weights: Weights | None = None  # None unless this SDK can apply `model` to the pool.
-    feature_space: bytes = b""  # The tag of every slate in the pool.
-    slates: tuple[Slate, ...] = ()  # Newest first.
-    catalog_revision: int = 0
+    model_version: int = 0  # The highest version ever installed, even if the model's record was lost.
+    feature_space: bytes = b""  # The tag of every vector in the library and the slate.
     slate_counter: int = 0
+    library_id: bytes = b""
+    catalog_revision: int = 0
+    block_count: int = 0
+    vector_block_count: int = 0
+    total_block_count: int = 0
+    ordered_item_numbers: bytes = b""
     is_training_enabled: bool = True
     is_reranking_enabled: bool = True
+    clock_offset_seconds: float = 0.0  # The server's Unix time minus the device's.
+    price_time: float = 0.0  # Unix time on the device's clock at which the catalog revision was current.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Cache:
+    """Immutable, so that one assignment switches the feed from one complete state to the next."""
+
+    state: SyncState = SyncState()  # noqa: RUF009
+    model: Model | None = None
+    weights: Weights | None = None  # None unless this app can apply `model` to the items.
+    library: Library = EMPTY_LIBRARY
+    slate: Slate | None = None
+
+    @property
+    def model_version(self) -> int:
+        return self.state.model_version
+
+    @property
+    def feature_space(self) -> bytes:
+        return self.state.feature_space
 
     @property
     def reported_feature_space(self) -> bytes:
         """The tag for a sync request. An empty one asks for both a model and a slate."""
-        is_complete = self.slates and self.model and self.model.feature_space == self.feature_space
+        is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
         return self.feature_space if is_complete else b""
 
-
-class _SlateRecord(Message, frozen=True):
-    sequence: UInt32
-    frame_header: bytes  # Ties this overlay to one stored response.
-    evicted_item_numbers: tuple[UInt32, ...]
-    price_changes: tuple[PriceChange, ...]
-
-
-class _CacheRecord(Message, frozen=True):
-    model_version: UInt32
-    feature_space: bytes
-    slates: tuple[_SlateRecord, ...]
-    catalog_revision: UInt53
-    slate_counter: UInt32
-    is_training_enabled: bool
-    is_reranking_enabled: bool
+    def limit_blocks(self, block_count: int) -> "Cache":
+        """Return the cache with at most `block_count` blocks, and a cursor that says so."""
+        if block_count >= self.state.block_count:
+            return self
+        vector_block_count = min(self.state.vector_block_count, block_count)
+        return replace(
+            self,
+            state=msgspec.structs.replace(self.state, block_count=block_count, vector_block_count=vector_block_count),
+            library=self.library.resize_blocks(min(block_count, self.library.block_count)),
+        )
 
 
-def _get_usable_weights(model: Model | None, feature_space: bytes) -> Weights | None:
-    if model is None or model.feature_space != feature_space or model.feature_schema != FEATURE_SCHEMA:
+def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_schema: int) -> Weights | None:
+    if model is None or not feature_space or model.feature_space != feature_space:
         return None
     try:
-        return decode_weights(model.weights)
+        return decode_model_weights(model) if model.feature_schema <= max_feature_schema else None
     except ProtocolError as error:
-        _logger.warning("falling back to server order: version %d is invalid: %s", model.version, error)
+        _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
         return None
 
 
-def _get_slate_key(sequence: int) -> str:
-    return f"slate/{sequence % MAX_SLATE_COUNT}"
-
-
-def apply_sync_response(cache: Cache, response: SyncResponse, groups: DecodedGroups, body: bytes) -> Cache:
-    """Return the cache after `response`, or raise ProtocolError if that would be older or incomplete."""
-    if not response.feature_space:
-        raise ProtocolError("feature_space must not be empty")
+def _validate_response(cache: Cache, body: SyncBody) -> Model:
+    """Return the model that the response installs or keeps."""
+    response, state = body.response, cache.state
     model = response.model or cache.model
-    is_same_space = response.feature_space == cache.reported_feature_space
-    if response.model_version < cache.model_version:
-        raise ProtocolError(f"model_version {response.model_version} is below {cache.model_version}")
-    if is_same_space and response.catalog_revision < cache.catalog_revision:
-        raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {cache.catalog_revision}")
-    if model is None or (model.version, model.feature_space) != (
-        response.model_version,
-        response.feature_space,
-    ):
-        raise ProtocolError(f"no model of version {response.model_version} matches the slate's feature space")
+    if response.model_version < state.model_version:
+        raise ProtocolError(f"model_version {response.model_version} is below {state.model_version}")
+    if response.catalog_revision < state.catalog_revision:
+        raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {state.catalog_revision}")
+    if model is None or model.version != response.model_version or not model.feature_space:
+        raise ProtocolError(f"version {response.model_version} has no model, or an empty feature_space")
     if response.model and compute_digest(model.weights) != model.weights_digest:
         raise ProtocolError(f"the weights of version {model.version} do not match their digest")
-    slates = apply_catalog_changes(cache.slates, response.changes) if is_same_space else ()
-    slate_counter = cache.slate_counter
-    if response.group_scores:
-        slate_counter += 1
-        slates = (create_slate(slate_counter, body, groups), *slates[: MAX_SLATE_COUNT - 1])
-    elif cache.slates and not is_same_space:
-        raise ProtocolError("a response without groups cannot change the pool's feature space")
-    return Cache(
+    for table in (*body.updates, *body.groups):
+        if table.vectors is not None and table.feature_space != model.feature_space:
+            raise ProtocolError(f"a table's vectors lack the feature_space of version {model.version}")
+    if response.kept_block_count > state.block_count:
+        raise ProtocolError(f"kept_block_count {response.kept_block_count} exceeds {state.block_count}")
+    if len(response.ordered_item_numbers) % 4:
+        raise ProtocolError("the length of ordered_item_numbers must be a multiple of 4")
+    return model
+
+
+def apply_sync_response(
+    cache: Cache,
+    body: SyncBody,
+    unix_time: float,
+    *,
+    max_feature_schema: int = FEATURE_SCHEMA,
+    keeps_items: bool = True,
+) -> Cache:
+    """Return the cache after `body`, or raise ProtocolError if that would be older or inconsistent."""
+    response, model = body.response, _validate_response(cache, body)
+    library, slate = EMPTY_LIBRARY, EMPTY_SLATE
+    if keeps_items:
+        library = cache.library if response.kept_block_count else create_library(response.display_dictionary)
+        library = library.resize_blocks(response.kept_block_count).resize_blocks(response.block_count)
+        if model.feature_space != cache.feature_space:
+            library = library.drop_vectors()
+        library = library.apply_updates(body.updates)
+        slate = create_slate(body.groups, response.group_scores, library.dictionary)
+    state = SyncState(
         model_version=model.version,
-        model=model,
-        weights=_get_usable_weights(model, response.feature_space),
-        feature_space=response.feature_space,
-        slates=slates,
+        feature_space=model.feature_space,
+        slate_counter=cache.state.slate_counter + 1,
+        library_id=response.library_id,
         catalog_revision=response.catalog_revision,
-        slate_counter=slate_counter,
+        block_count=response.block_count,
+        vector_block_count=response.vector_block_count,
+        total_block_count=response.total_block_count,
+        ordered_item_numbers=response.ordered_item_numbers,
         is_training_enabled=response.is_training_enabled,
         is_reranking_enabled=response.is_reranking_enabled,
+        clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
+        price_time=float(unix_time) - response.catalog_age_seconds,
     )
-
-
-def encode_cache_changes(previous: Cache, cache: Cache) -> dict[str, bytes | None]:
-    """Return the records that turn the stored `previous` into `cache`."""
-    slate_records = tuple(
-        _SlateRecord(
-            each.sequence, each.body[:_FRAME_HEADER_SIZE], each.evicted_item_numbers, each.price_changes
-        )
-        for each in cache.slates
-    )
-    record = _CacheRecord(
-        cache.model_version,
-        cache.feature_space,
-        slate_records,
-        cache.catalog_revision,
-        cache.slate_counter,
-        cache.is_training_enabled,
-        cache.is_reranking_enabled,
-    )
-    changes: dict[str, bytes | None] = {_CACHE_KEY: encode_frame(record)}
-    if cache.model is not None and cache.model is not previous.model:
-        changes[_MODEL_KEY] = encode_frame(cache.model)
-    for slate in cache.slates:
-        if slate.sequence > previous.slate_counter:
-            changes[_get_slate_key(slate.sequence)] = slate.body
-    return changes
-
-
-def _load_slate(records: Mapping[str, bytes], record: _SlateRecord, feature_space: bytes) -> Slate | None:
-    body = records.get(_get_slate_key(record.sequence), b"")
-    try:
-        response, groups = decode_sync_response(body)
-    except ProtocolError as error:
-        _logger.warning("ignoring the corrupt stored slate %d: %s", record.sequence, error)
-        return None
-    if response.feature_space != feature_space or not body.startswith(record.frame_header):
-        return None
-    return create_slate(record.sequence, body, groups, record.evicted_item_numbers, record.price_changes)
-
-
-def load_cache(records: Mapping[str, bytes]) -> Cache:
-    """Return what is intact in `records`. Either of two records preserves the highest version."""
-    model = read_record(records, _MODEL_KEY, Model)
-    record = read_record(records, _CACHE_KEY, _CacheRecord)
-    if record is None:
-        return Cache(model_version=model.version if model else 0)
-    if not record.feature_space:
-        return Cache(model_version=max(record.model_version, model.version if model else 0))
-    if model is not None and model.version < record.model_version:
-        model = None
-    slates = (_load_slate(records, each, record.feature_space) for each in record.slates)
-    return Cache(
-        model_version=model.version if model else record.model_version,
-        model=model,
-        weights=_get_usable_weights(model, record.feature_space),
-        feature_space=record.feature_space,
-        slates=tuple(filter(None, slates)),
-        catalog_revision=record.catalog_revision,
-        slate_counter=record.slate_counter,
-        is_training_enabled=record.is_training_enabled,
-        is_reranking_enabled=record.is_reranking_enabled,
-    )
+    weights = get_usable_weights(model, model.feature_space, max_feature_schema)
+    return Cache(state=state, model=model, weights=weights, library=library, slate=slate)

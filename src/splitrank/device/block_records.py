@@ -1,0 +1,90 @@
+"""The stored form of a library: three records for each block, split by how often their columns change."""
+
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from splitrank.device.library import EMPTY_SLOT, Library, create_library
+from splitrank.protocol.framing import Message, decode_frame, encode_frame
+from splitrank.protocol.messages import BLOCK_SIZE
+
+
+class BlockPart(NamedTuple):
+    name: str
+    column_names: tuple[str, ...]
+    text_names: tuple[str, ...]
+    is_text_compressed: bool = False  # By this module. Display fields arrive compressed.
+
+    def get_key(self, block_index: int) -> str:
+        return f"{self.name}/{block_index}"
+
+
+BLOCK_PARTS = (
+    BlockPart(
+        "items",
+        ("item_number", "category", "department", "brand", "identifier_code", "image_key", "related_slots"),
+        ("display",),
+    ),
+    BlockPart("vectors", ("vector",), ()),
+    BlockPart(
+        "offers",
+        ("popularity", "typical_price_bucket", "availability", "price_bucket", "sale_price_bucket", "sale_start", "sale_end"),
+        ("price", "sale_price", "currency"),
+        is_text_compressed=True,
+    ),
+)
+
+
+class _PartRecord(Message, frozen=True):
+    planes: bytes  # Compressed: for each column, byte 0 of every slot, then byte 1, and so on.
+    texts: list[bytes]
+
+
+def _compress_bytes(content: bytes) -> bytes:
+    compressor = zlib.compressobj(wbits=12, memLevel=4)  # Small tables are faster to set up.
+    return compressor.compress(content) + compressor.flush()
+
+
+def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
+    slots = slice(block_index * BLOCK_SIZE, (block_index + 1) * BLOCK_SIZE)
+    columns = (library.columns[name][slots] for name in part.column_names)
+    planes = b"".join(column.view(np.uint8).reshape(BLOCK_SIZE, -1).tobytes("F") for column in columns)
+    texts = [library.texts[name][block_index] for name in part.text_names]
+    if part.is_text_compressed:
+        texts = list(map(_compress_bytes, texts))
+    return encode_frame(_PartRecord(_compress_bytes(planes), texts))
+
+
+def find_changed_blocks(previous: Library, library: Library, part: BlockPart) -> set[int]:
+    """Return the indexes of the blocks whose `part` is not the same in `previous`."""
+    shared_count = min(previous.block_count, library.block_count)
+    indexes = set(range(shared_count, library.block_count))
+    for name in part.column_names:
+        if shared_count and previous.columns[name] is not library.columns[name]:
+            old, new = (each.columns[name][: shared_count * BLOCK_SIZE] for each in (previous, library))
+            indexes.update(np.flatnonzero((old != new).reshape(shared_count, -1).any(axis=1)).tolist())
+    for name in part.text_names:
+        old_blocks, new_blocks = previous.texts[name], library.texts[name]
+        indexes.update(index for index in range(shared_count) if old_blocks[index] != new_blocks[index])
+    return indexes
+
+
+def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Library:
+    """Each of `blocks` has the records of BLOCK_PARTS, in that order."""
+    if not blocks:
+        return create_library(dictionary)
+    columns, texts = {}, {}
+    for part, encoded in zip(BLOCK_PARTS, zip(*blocks, strict=True), strict=True):
+        records = [decode_frame(each, _PartRecord) for each in encoded]
+        content = b"".join(zlib.decompress(record.planes) for record in records)
+        planes = np.frombuffer(content, np.uint8).reshape(len(records), -1, BLOCK_SIZE)
+        for name in part.column_names:
+            empty = EMPTY_SLOT[name]
+            rows, planes = planes[:, : empty.nbytes].swapaxes(1, 2).copy(), planes[:, empty.nbytes :]
+            columns[name] = rows.view(empty.dtype).reshape(-1, *empty.shape[1:])
+        for index, name in enumerate(part.text_names):
+            stored = (record.texts[index] for record in records)
+            texts[name] = tuple(map(zlib.decompress, stored) if part.is_text_compressed else stored)
+    return Library(columns, texts, dictionary)

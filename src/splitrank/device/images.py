@@ -1,0 +1,154 @@
+"""Which images to prefetch. No input of this module depends on behaviour, so no image request does."""
+
+import threading
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.device.candidates import NO_CANDIDATES, CandidateSet
+from splitrank.device.clock import Clock
+from splitrank.device.library import compute_image_key
+from splitrank.device.options import ImagePolicy, validate_count
+from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.privacy.budget import DAY_SECONDS
+from splitrank.protocol.framing import Message
+
+IMAGE_SPENDING_KEY = "images"
+MAX_PREFETCH_COUNT = 300
+SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
+RETRY_INSTALL_COUNT = 10  # A failed image is listed again after this many installs.
+
+
+class ImageSpending(Message, frozen=True):
+    day: int = 0  # Since the Unix epoch.
+    metered_bytes: int = 0
+    unmetered_bytes: int = 0
+
+
+class _Reservation(NamedTuple):
+    is_metered: bool
+    byte_count: int
+
+
+class ImagePlanner:
+    """Thread-safe. The app owns the image files, and reports which it has."""
+
+    def __init__(self, policy: ImagePolicy, spending: ImageSpending, clock: Clock) -> None:
+        self.spending = spending
+        self._policy = policy
+        self._clock = clock
+        self._lock = threading.Lock()
+        self._candidates = NO_CANDIDATES
+        self._sizes: dict[str, int] = {}  # Of the cached images, oldest first.
+        self._cached_bytes = 0
+        self._reservations: dict[str, _Reservation] = {}
+        self._retry_counters: dict[str, int] = {}  # The slate counter from which a failed URL is listed again.
+        self._retained_keys: NDArray[np.uint32] = np.zeros(0, np.uint32)
+        self._mask: tuple[CandidateSet, MaskArray | None] = NO_CANDIDATES, None
+
+    def can_show_image(self, url: str) -> bool:
+        return bool(url) and (self._policy.has_anonymous_path or url in self._sizes)
+
+    def get_image_mask(self, candidates: CandidateSet) -> MaskArray | None:
+        """Return which rows of `candidates` have a cached image, or None if that makes no difference."""
+        masked_candidates, mask = self._mask
+        return mask if masked_candidates is candidates and not self._policy.has_anonymous_path else None
+
+    def set_candidates(self, candidates: CandidateSet) -> None:
+        with self._lock:
+            self._candidates, counter = candidates, candidates.cache.state.slate_counter
+            self._retry_counters = {url: each for url, each in self._retry_counters.items() if each > counter}
+            self._rebuild_mask()
+
+    def set_cached_images(self, sizes: Mapping[str, int]) -> None:
+        for byte_count in sizes.values():
+            validate_count("byte_count", byte_count)
+        with self._lock:
+            self._sizes, self._cached_bytes = dict(sizes), sum(sizes.values())
+            self._rebuild_mask()
+
+    def list_urls(self, *, is_metered: bool) -> list[str]:
+        with self._lock:
+            if (day := int(self._clock.get_unix_time() // DAY_SECONDS)) != self.spending.day:
+                self.spending = ImageSpending(day)
+                self._reservations.clear()
+            policy, spending = self._policy, self.spending
+            reservation = _Reservation(is_metered, max(policy.max_image_bytes, self._get_mean_size()))
+            free_bytes = (
+                policy.metered_daily_bytes - spending.metered_bytes
+                if is_metered
+                else policy.unmetered_daily_bytes - spending.unmetered_bytes
+            )
+            urls = [url for url, each in self._reservations.items() if each.is_metered == is_metered]
+            max_count = min(len(urls) + max(free_bytes, 0) // reservation.byte_count, MAX_PREFETCH_COUNT)
+            for row in self._find_missing_rows().tolist() if len(urls) < max_count else ():
+                url = self._candidates.get_display(row).image
+                if url not in urls and url not in self._retry_counters:
+                    urls.append(url)
+                    self._reservations[url] = reservation
+                    self._add_spending(*reservation)
+                    if len(urls) == max_count:
+                        break
+            return urls
+
+    def record_image(self, url: str, byte_count: int, *, is_cached: bool) -> list[str]:
+        """Replace the reservation of `url` by `byte_count`, and return the URLs to evict."""
+        validate_count("byte_count", byte_count)
+        with self._lock:
+            # An image that the app fetched for its own reasons, such as a tap, must not change the list.
+            if (reservation := self._reservations.pop(url, None)) is None:
+                return [url] if is_cached and url not in self._sizes else []
+            self._add_spending(reservation.is_metered, byte_count - reservation.byte_count)
+            if not is_cached:
+                self._postpone_url(url)
+                return []
+            self._cached_bytes += byte_count - self._sizes.get(url, 0)
+            self._sizes[url] = byte_count
+            is_same_image, mask = self._candidates.image_keys == compute_image_key(url), self._mask[1]
+            self._mask = self._candidates, is_same_image if mask is None else is_same_image | mask
+            return self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
+
+    def _add_spending(self, is_metered: bool, byte_count: int) -> None:
+        self.spending = ImageSpending(
+            self.spending.day,
+            self.spending.metered_bytes + (byte_count if is_metered else 0),
+            self.spending.unmetered_bytes + (0 if is_metered else byte_count),
+        )
+
+    def _postpone_url(self, url: str) -> None:
+        self._retry_counters[url] = self._candidates.cache.state.slate_counter + RETRY_INSTALL_COUNT
+
+    def _get_mean_size(self) -> int:
+        return max(self._cached_bytes // len(self._sizes), 1) if self._sizes else self._policy.max_image_bytes
+
+    def _get_cached_keys(self) -> NDArray[np.uint32]:
+        return np.fromiter(map(compute_image_key, self._sizes), np.uint32, len(self._sizes))
+
+    def _rebuild_mask(self) -> None:
+        mask = np.isin(self._candidates.image_keys, self._get_cached_keys()) if self._sizes else None
+        self._mask = self._candidates, mask
+
+    def _find_missing_rows(self) -> IndexArray:
+        """Return the rows without a cached image, among as many of the best rows as the cache can hold."""
+        candidates, mask = self._candidates, self._mask[1]
+        rows = np.concatenate(
+            [candidates.server_order[:SLATE_PREFETCH_COUNT], np.flatnonzero(candidates.pool.is_listed)]
+        )
+        keys, first_indexes = np.unique(candidates.image_keys[rows], return_index=True)
+        rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]
+        self._retained_keys = candidates.image_keys[rows]
+        return rows if mask is None else rows[~mask[rows]]
+
+    def _evict_images(self) -> list[str]:
+        urls, is_retained = list(self._sizes), np.isin(self._get_cached_keys(), self._retained_keys)
+        evicted = []
+        for index in (*np.flatnonzero(~is_retained), *np.flatnonzero(is_retained)[::-1]):
+            if self._cached_bytes <= self._policy.cache_bytes:
+                break
+            evicted.append(urls[index])
+            self._cached_bytes -= self._sizes.pop(urls[index])
+            self._postpone_url(urls[index])
+        self._rebuild_mask()
+        return evicted

@@ -1,0 +1,65 @@
+"""Keeping the stored cache within the app's limits and the free space of the disk."""
+
+import logging
+from collections.abc import Callable, Mapping
+
+from splitrank.device.cache import Cache
+from splitrank.device.cache_records import encode_cache_changes, load_cache, load_state_record
+from splitrank.device.options import DeviceOptions
+from splitrank.device.storage import Changes, StorageError
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
+
+GROWTH_PAUSE_INSTALL_COUNT = 30  # After a failed commit.
+
+_logger = logging.getLogger(__name__)
+
+
+class Installer:
+    __slots__ = ("_options", "_remaining_pause_count", "_stored", "_stored_cache", "cache")
+
+    def __init__(self, records: Mapping[str, bytes], options: DeviceOptions) -> None:
+        self._options = options
+        self._stored = load_state_record(records)
+        self._remaining_pause_count = 0
+        self.cache = options.initial_cache or load_cache(records, self._stored, options.max_feature_schema)
+        is_stored = options.initial_cache is None or self._stored.state == self.cache.state
+        self._stored_cache = self.cache if is_stored else Cache()
+
+    def get_max_block_count(self) -> int:
+        """Return the value for a sync request. It follows from the limits and from earlier installs."""
+        count = self._stored.count_fitting_blocks(self._options.max_library_bytes)
+        if self._remaining_pause_count:
+            count = min(count, self.cache.state.block_count)
+        count = min(count, self._options.max_library_item_count // BLOCK_SIZE, MAX_BLOCK_COUNT)
+        return max(count, MIN_BLOCK_COUNT)
+
+    def install_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
+        """Commit and activate `cache`, with fewer blocks if it does not fit: changes matter more than size.
+
+        One failure may be transient, so blocks that are already held are given up only after a second.
+        """
+        cache = cache.limit_blocks(self._options.max_library_item_count // BLOCK_SIZE)
+        held_count = min(self.cache.state.block_count, cache.state.block_count)
+        block_counts = {cache.state.block_count, held_count}
+        if self._remaining_pause_count:
+            block_counts |= {held_count * 7 // 8, held_count // 2, 0}
+        for block_count in sorted(block_counts, reverse=True):
+            try:
+                return self._commit_cache(cache.limit_blocks(block_count), commit)
+            except StorageError as error:
+                self._remaining_pause_count = GROWTH_PAUSE_INSTALL_COUNT + 1
+                if block_count == min(block_counts):
+                    raise
+                _logger.warning("cannot store a library of %d blocks: %s", block_count, error)
+        return None
+
+    def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
+        changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
+        if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(stored.blocks):
+            cache = cache.limit_blocks(fitting_count)
+            changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
+        # The commit precedes activation: a version that has ranked once must survive a crash.
+        commit(changes)
+        self.cache = self._stored_cache = cache
+        self._stored = stored
+        self._remaining_pause_count = max(self._remaining_pause_count - 1, 0)

@@ -1,0 +1,172 @@
+"""The items that a device holds, by slot and by column, and how item tables change them."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.protocol.displays import DisplayFields, decode_display, inflate_display
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, compute_identifier_code, compute_price_bucket
+from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable
+
+# Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
+EMPTY_SLOT = np.zeros(
+    1,
+    [
+        *ITEM_DTYPE.descr,
+        ("image_key", "<u4"),
+        ("related_slots", "<u2", (MAX_RELATED_COUNT,)),
+        ("availability", "u1"),
+        ("sale_price_bucket", "u1"),
+        ("sale_start", "<u4"),
+        ("sale_end", "<u4"),
+    ],
+)
+EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
+COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
+TEXT_NAMES = ("display", "price", "sale_price", "currency")
+
+_encode_texts = msgspec.msgpack.Encoder().encode
+_decode_texts = msgspec.msgpack.Decoder(list[bytes]).decode
+_EMPTY_TEXTS = _encode_texts([b""] * BLOCK_SIZE)
+
+
+def compute_image_key(url: str) -> int:
+    """Return 0 for no image. Keys can collide, so they decide only scores and the order of prefetching."""
+    return zlib.crc32(url.encode())
+
+
+@dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)
+class Library:
+    """Immutable. It shares every unchanged column, and block of text, with the library it was made from."""
+
+    columns: Mapping[str, NDArray[Any]]
+    # One MessagePack array for each block. An object for each text would triple the memory.
+    texts: Mapping[str, tuple[bytes, ...]]
+    dictionary: bytes = b""
+
+    @property
+    def block_count(self) -> int:
+        return len(self.texts["display"])
+
+    @property
+    def slot_count(self) -> int:
+        return self.block_count * BLOCK_SIZE
+
+    def get_text(self, name: str, slot: int) -> bytes:
+        return _decode_texts(self.texts[name][slot // BLOCK_SIZE])[slot % BLOCK_SIZE]
+
+    def get_display(self, slot: int) -> DisplayFields:
+        """`slot` must hold an item. Its display fields were verified when it was installed."""
+        return decode_display(self.get_text("display", slot), self.dictionary)
+
+    def resize_blocks(self, block_count: int) -> "Library":
+        """Return the leading `block_count` blocks, with empty ones added as needed."""
+        if block_count == self.block_count:
+            return self
+        added_count = max(block_count - self.block_count, 0)
+        columns = {
+            name: np.concatenate(
+                [column[: block_count * BLOCK_SIZE], EMPTY_SLOT[name].repeat(added_count * BLOCK_SIZE, 0)]
+            )
+            for name, column in self.columns.items()
+        }
+        texts = {name: each[:block_count] + (_EMPTY_TEXTS,) * added_count for name, each in self.texts.items()}
+        return Library(columns, texts, self.dictionary)
+
+    def drop_vectors(self) -> "Library":
+        columns = {**self.columns, "vector": np.zeros_like(self.columns["vector"])}
+        return Library(columns, self.texts, self.dictionary)
+
+    def apply_updates(self, updates: Iterable[ItemTable]) -> "Library":
+        editor = _Editor(self)
+        for update in updates:
+            editor.apply_update(update)
+        return editor.build_library()
+
+
+def create_library(dictionary: bytes = b"") -> Library:
+    columns = {name: EMPTY_SLOT[name][:0] for name in COLUMN_NAMES}
+    return Library(columns, dict.fromkeys(TEXT_NAMES, ()), dictionary)
+
+
+class _Editor:
+    """Copies a column at its first change, and encodes each changed block of text once."""
+
+    def __init__(self, library: Library) -> None:
+        self._library = library
+        self._columns = dict(library.columns)
+        self._texts: dict[str, dict[int, bytes]] = {name: {} for name in TEXT_NAMES}
+
+    def apply_update(self, table: ItemTable) -> None:
+        assert table.slots is not None
+        rows = np.flatnonzero(table.slots < self._library.slot_count)
+        values: dict[str, NDArray[Any]] = {}
+        texts: dict[str, list[bytes]] = {}
+        if table.displays is None:
+            rows = rows[self._columns["item_number"][table.slots[rows]] != NO_ITEM_NUMBER]
+        else:
+            values = {name: EMPTY_SLOT[name] for name in COLUMN_NAMES} | {"availability": np.ones(1, "u1")}
+            texts = dict.fromkeys(TEXT_NAMES, [b""] * len(rows))
+            texts["display"] = [table.displays[row] for row in rows.tolist()]
+        if not len(rows):
+            return
+        for prefix, records in (("", table.attributes), ("", table.priors), ("sale_", table.sale_periods)):
+            if records is not None:
+                values.update((prefix + name, records[name][rows]) for name in records.dtype.names or ())
+        arrays = {"vector": table.vectors, "availability": table.availabilities, "related_slots": table.related_slots}
+        values.update((name, array[rows]) for name, array in arrays.items() if array is not None)
+        for name, lines in (("price", table.prices), ("sale_price", table.sale_prices), ("currency", table.currencies)):
+            if lines is not None:
+                texts[name] = [lines[row].encode() for row in rows.tolist()]
+                if name != "currency":
+                    buckets = {price: compute_price_bucket(price.decode()) for price in set(texts[name])}
+                    values[f"{name}_bucket"] = np.array([buckets[price] for price in texts[name]])
+        if table.displays is not None:
+            derived = np.array([self._derive_fields(display) for display in texts["display"]])
+            is_valid, values["identifier_code"], values["image_key"] = derived.T
+            values["item_number"][is_valid == 0] = NO_ITEM_NUMBER
+        self._set_rows(table.slots[rows], values, texts)
+
+    def build_library(self) -> Library:
+        library, texts = self._library, {}
+        for name, changes in self._texts.items():
+            changes_by_block: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+            for slot, text in changes.items():
+                changes_by_block[slot // BLOCK_SIZE][slot % BLOCK_SIZE] = text
+            blocks = list(library.texts[name])
+            for block_index, block_changes in changes_by_block.items():
+                block = _decode_texts(blocks[block_index])
+                for index, text in block_changes.items():
+                    block[index] = text
+                if (encoded := _encode_texts(block)) != blocks[block_index]:
+                    blocks[block_index] = encoded
+            texts[name] = tuple(blocks)
+        if texts == library.texts and all(self._columns[name] is library.columns[name] for name in COLUMN_NAMES):
+            return library
+        return Library(self._columns, texts, library.dictionary)
+
+    def _derive_fields(self, display: bytes) -> tuple[bool, int, int]:
+        try:
+            item_id, _, _, _, image, *_ = inflate_display(display, self._library.dictionary)
+        except ProtocolError:
+            return False, 0, 0
+        return bool(item_id), compute_identifier_code(item_id), compute_image_key(image)
+
+    def _set_rows(
+        self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]
+    ) -> None:
+        for name, value in values.items():
+            if (self._columns[name][slots] != value).any():
+                if self._columns[name] is self._library.columns[name]:
+                    self._columns[name] = self._columns[name].copy()
+                self._columns[name][slots] = value
+        for name, lines in texts.items():
+            self._texts[name].update(zip(slots.tolist(), lines, strict=True))
