@@ -1,84 +1,122 @@
-"""The pool unpacked for ranking. Built once per sync, off the event path."""
+"""A cache prepared for ranking. Built once for each install, off the event path and without behaviour."""
 
-import logging
 from dataclasses import dataclass
-from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
-from splitrank.device.cache import Cache
-from splitrank.device.pool import decode_sync_response
-from splitrank.model.features import Candidates, prepare_candidates
-from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.groups import DisplayFields, compute_server_scores, decode_display_block
-from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+from splitrank.device.cache import EMPTY_SLATE, Cache
+from splitrank.device.library import Library
+from splitrank.model.arrays import IndexArray
+from splitrank.model.library_index import LibraryIndex
+from splitrank.model.retrieval import Pool
+from splitrank.protocol.displays import DisplayFields
+from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray, compute_identifier_code
+from splitrank.protocol.tables import NO_SLOT
 
-MAX_SLATE_TEXT_LENGTH = 4 << 20
+_MAX_LOOKUP_COUNT = 64  # Items with one identifier code that are decoded to find an `item_id`.
 
-_logger = logging.getLogger(__name__)
-
-
-class _UnpackedSlate(NamedTuple):
-    """In wire order, and without later catalog changes."""
-
-    items: ItemArray
-    server_scores: list[int]
-    displays: list[DisplayFields | None]  # None for the items of an invalid display block.
+_indexes: WeakKeyDictionary[Library, LibraryIndex] = WeakKeyDictionary()  # Shared by simulated devices.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class CandidateList:
-    """The pool's distinct, listed items in server order: the newest slate first, each by descending score."""
+class CandidateSet:
+    """Rows are those of `pool`: the library's slots, then the slate's inline items."""
 
     cache: Cache
-    candidates: Candidates
-    displays: list[DisplayFields]
-    unpacked_slates: dict[bytes, _UnpackedSlate]  # By response body, for the next list to reuse.
+    pool: Pool
+    sorted_numbers: NDArray[np.uint32]  # The item numbers of the listed rows, ascending.
+    sorted_rows: NDArray[np.int32]
+
+    def locate_row(self, row: int) -> tuple[Library, int]:
+        library = self.cache.library
+        if row < library.slot_count:
+            return library, row
+        return (self.cache.slate or EMPTY_SLATE).inline_items, row - library.slot_count
+
+    def get_display(self, row: int) -> DisplayFields:
+        library, slot = self.locate_row(row)
+        return library.get_display(slot)
+
+    def get_column(self, name: str) -> NDArray[np.uint32]:
+        return _join_column(self.cache, name)[: len(self.pool.is_listed)]
+
+    def find_rows(self, item_numbers: ArrayLike) -> NDArray[np.int32]:
+        """Return the listed rows of those of `item_numbers` that have one."""
+        numbers = np.array(item_numbers, np.uint32)
+        if not len(self.sorted_numbers):
+            return self.sorted_rows
+        indexes = self.sorted_numbers.searchsorted(numbers)
+        return self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
+
+    def find_item(self, item_id: str) -> np.void | None:
+        """Return the record of `item_id`, if the device holds it."""
+        rows = np.flatnonzero(self.get_column("identifier_code") == compute_identifier_code(item_id))
+        rows = rows[self.get_column("item_number")[rows] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
+        items = zip(rows.tolist(), self.pool.get_items(rows), strict=True)
+        return next((item for row, item in items if self.get_display(row).item_id == item_id), None)
 
 
-def _unpack_slate(body: bytes) -> _UnpackedSlate:
-    response, groups = decode_sync_response(body)
-    displays: list[DisplayFields | None] = []
-    text_length = 0
-    for block, item_count in zip(groups.display_blocks, groups.item_counts, strict=True):
-        try:
-            group_displays = decode_display_block(block, item_count, response.display_dictionary)
-            text_length += sum(len("".join(display)) for display in group_displays)
-            is_within_limit = text_length <= MAX_SLATE_TEXT_LENGTH
-            displays += group_displays if is_within_limit else [None] * item_count
-        except ProtocolError as error:
-            _logger.warning("skipping an item group: %s", error)
-            displays += [None] * item_count
-    return _UnpackedSlate(
-        groups.items, compute_server_scores(groups, response.group_scores).tolist(), displays
-    )
+def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
+    return np.concatenate([cache.library.columns[name], (cache.slate or EMPTY_SLATE).inline_items.columns[name]])
 
 
-def build_candidate_list(cache: Cache, previous: CandidateList | None = None) -> CandidateList:
-    reusable = previous.unpacked_slates if previous else {}
-    unpacked_slates = {
-        each.body: reusable.get(each.body) or _unpack_slate(each.body) for each in cache.slates
-    }
-    records = bytearray()
-    server_scores: list[int] = []
-    displays: dict[int, DisplayFields] = {}
-    price_buckets: dict[int, int] = {}  # By candidate index.
-    for slate in cache.slates:
-        items, slate_scores, slate_displays = unpacked_slates[slate.body]
-        item_numbers, evicted = slate.item_numbers.tolist(), set(slate.evicted_item_numbers)
-        price_changes = {change.item_number: change for change in slate.price_changes}
-        indexes = []
-        for index in sorted(range(len(items)), key=slate_scores.__getitem__, reverse=True):
-            item_number, display = item_numbers[index], slate_displays[index]
-            if display and item_number not in evicted and item_number not in displays:
-                if change := price_changes.get(item_number):
-                    price_buckets[len(displays)] = change.price_bucket
-                    display = display._replace(price=change.price)
-                displays[item_number] = display
-                indexes.append(index)
-        records += items.take(indexes).tobytes()
-        server_scores += [slate_scores[index] for index in indexes]
-    all_items = np.frombuffer(records, ITEM_DTYPE)
-    all_items["price_bucket"][list(price_buckets)] = list(price_buckets.values())
-    candidates = prepare_candidates(all_items, np.array(server_scores, np.int32))
-    return CandidateList(cache, candidates, list(displays.values()), unpacked_slates)
+def _compute_price_buckets(library: Library, server_time: float) -> NDArray[np.uint8]:
+    buckets: NDArray[np.uint8] = library.columns["price_bucket"].copy()
+    slots = np.flatnonzero(library.columns["sale_price_bucket"] != 0)
+    slots = slots[library.is_on_sale(slots, server_time)]
+    buckets[slots] = library.columns["sale_price_bucket"][slots]
+    return buckets
+
+
+def _assemble_items(library: Library, price_buckets: NDArray[np.uint8]) -> ItemArray:
+    items = np.empty(library.slot_count, ITEM_DTYPE)
+    for name in ITEM_DTYPE.names or ():
+        items[name] = price_buckets if name == "price_bucket" else library.columns[name]
+    return items
+
+
+def _index_library(library: Library, server_time: float, previous: LibraryIndex | None) -> LibraryIndex:
+    index, buckets = _indexes.get(library), _compute_price_buckets(library, server_time)
+    if index is None or not np.array_equal(index.items["price_bucket"], buckets):
+        items = _assemble_items(library, buckets)
+        index = _indexes[library] = LibraryIndex(items, library.columns["related_slots"], index or previous)
+    return index
+
+
+def _order_slate(cache: Cache) -> tuple[IndexArray, NDArray[np.int32]]:
+    """Return the rows and scores of the slate in server order, without slots that are not held."""
+    slate, slot_count = cache.slate or EMPTY_SLATE, cache.library.slot_count
+    is_inline = slate.slots == NO_SLOT
+    rows = np.where(is_inline, slot_count - 1 + is_inline.cumsum(), slate.slots)
+    order = (-slate.server_scores).argsort(kind="stable")
+    order = order[(is_inline | (slate.slots < slot_count))[order]]
+    order = order[np.sort(np.unique(rows[order], return_index=True)[1])]
+    return rows[order], slate.server_scores[order]
+
+
+def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet | None = None) -> CandidateSet:
+    server_time, slate = unix_time + cache.state.clock_offset_seconds, cache.slate or EMPTY_SLATE
+    index = _index_library(cache.library, server_time, previous.pool.library if previous else None)
+    inline_items = _assemble_items(slate.inline_items, _compute_price_buckets(slate.inline_items, server_time))
+    inline_items = inline_items[: np.count_nonzero(slate.slots == NO_SLOT)]
+    row_count = len(index.items) + len(inline_items)
+    numbers = _join_column(cache, "item_number")
+    is_available = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
+    for ordered_number in np.frombuffer(cache.state.ordered_item_numbers, "<u4", len(cache.state.ordered_item_numbers) // 4):
+        is_available &= numbers != ordered_number
+    slate_rows, slate_scores = _order_slate(cache)
+    rows = np.concatenate([slate_rows[is_available[slate_rows]], np.flatnonzero(is_available)], dtype=np.int32)
+    # An item is listed at its first row in server order. Sorting keys is several times as fast as an argsort.
+    keys = np.sort(numbers.take(rows).astype(np.int64) << 20 | np.arange(len(rows)))
+    keys = keys[np.diff(keys >> 20, prepend=-1) != 0]
+    sorted_rows = rows.take(keys & (1 << 20) - 1)
+    is_listed = np.zeros(row_count, np.bool_)
+    is_listed[sorted_rows] = True
+    is_in_slate = is_listed[slate_rows]
+    pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
+    return CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
+
+
+NO_CANDIDATES = build_candidate_set(Cache(), 0.0)

@@ -1,112 +1,70 @@
 """The event path: behaviour in, tiles out. It touches neither storage nor the network."""
 
 import threading
-from collections import deque
-from dataclasses import dataclass, field
+from array import array
+from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from splitrank.device.behaviour import Behaviour
+from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem
 from splitrank.device.cache import Cache
-from splitrank.device.candidates import CandidateList, build_candidate_list
+from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
+from splitrank.device.clock import Clock
+from splitrank.device.images import ImagePlanner
 from splitrank.device.observer import Observer, Ranking
-from splitrank.model.examples import MAX_SESSION_EVENT_COUNT, Session
-from splitrank.model.features import Candidates
-from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
-from splitrank.model.ranking import DIVERSITY_WINDOW, score_candidates, select_tiles
-from splitrank.model.training import compare_models, train_session
-from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.device.tiles import Tile, read_catalog_fields
+from splitrank.device.trainers import SessionExamples
+from splitrank.model.arrays import MaskArray
+from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
+from splitrank.model.history import EventArray, EventKind, create_event
+from splitrank.model.ranking import DisplayState, RankedPool, rank_pool
+from splitrank.protocol.digests import compute_item_key
+from splitrank.protocol.items import NO_ITEM_NUMBER
 
-MAX_DISPLAYED_COUNT = 20_000  # A longer session may repeat its oldest tiles.
-
-_NO_CANDIDATES = build_candidate_list(Cache())
-
-
-@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
-class Tile:
-    """The text fields are plain text from the shop's catalog; all but `item_id` may be empty."""
-
-    item_id: str
-    title: str
-    category: str
-    brand: str
-    price: str
-    image: str
-    is_reranked: bool  # False for server order.
-    model_version: int
-    position: int  # Index in the result of `get_next_tiles`.
-    item: np.void = field(repr=False)  # The ITEM_DTYPE record.
-    server_score: int = field(repr=False)
-    feature_space: bytes = field(repr=False)
-    reset_count: int = field(default=0, repr=False)  # Of the feed, when it returned this tile.
-
-    @property
-    def item_number(self) -> int:
-        return int(self.item["item_number"])
-
-
-@dataclass(slots=True, eq=False)
-class SessionExamples:
-    """Training examples. They exist only in memory, so no backup can hold them."""
-
-    feature_space: bytes
-    history: History
-    events: list[EventArray] = field(default_factory=list)
-    pool: Candidates = _NO_CANDIDATES.candidates  # As at the end of the session.
-
-    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
-        if feature_space != self.feature_space:
-            return np.zeros(WEIGHT_COUNT)
-        return train_session(weights, self._create_session())
-
-    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float:
-        if feature_space != self.feature_space:
-            return 0.0
-        return compare_models(weights, reference_weights, self._create_session())
-
-    def _create_session(self) -> Session:
-        return Session(history=self.history, events=join_events(*self.events), slate=self.pool)
+MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
+UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
+MAX_HIDDEN_COUNT = 256
+MAX_ORDERED_COUNT = 16
 
 
 class Feed:
-    """Thread-safe. The lock is never held during parsing, training or a write."""
+    """Thread-safe. The network thread uses only `install_cache` and `behaviour`, which take no lock."""
 
-    def __init__(self, history: History, history_feature_space: bytes, observer: Observer) -> None:
+    def __init__(self, behaviour: Behaviour, images: ImagePlanner, observer: Observer, clock: Clock) -> None:
+        self.behaviour = behaviour
+        self.candidates = self._adopted = NO_CANDIDATES
         self._lock = threading.Lock()
+        self._images = images
         self._observer = observer
-        self._examples = SessionExamples(history_feature_space, history)
-        self._displayed: deque[int] = deque(maxlen=MAX_DISPLAYED_COUNT)
-        self._displayed_categories: deque[int] = deque(maxlen=DIVERSITY_WINDOW)
-        self._is_available = np.ones(0, np.bool_)
+        self._clock = clock
+        self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
-        self.pool = self._adopted_pool = _NO_CANDIDATES
-        # A snapshot, so that the network thread never waits for the lock.
-        self.behaviour = Behaviour(history, history_feature_space)
+        self._clear_displayed()
 
     def install_cache(self, cache: Cache) -> None:
         """The work that depends on behaviour is left to the next call on the app's thread."""
-        self.pool = build_candidate_list(cache, self.pool)
+        candidates = build_candidate_set(cache, self._clock.get_unix_time(), self.candidates)
+        self._images.set_candidates(candidates)
+        self.candidates = candidates
+
+    def start_session(self) -> None:
+        self.take_examples()
+        with self._lock:
+            self._clear_displayed()
 
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
-            self._set_history(History(), self.behaviour.feature_space)
-        self.clear_displayed()
+            self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
+            self._clear_displayed()
 
     def take_examples(self) -> SessionExamples:
         with self._lock:
-            pool = self._adopt_pool()
+            pool = self._adopt_candidates().pool
             examples = self._examples
-            examples.pool = pool.candidates
-            self._examples = SessionExamples(examples.feature_space, self.behaviour.history)
+            examples.pool = pool
+            self._restart_examples(self.behaviour)
             return examples
-
-    def clear_displayed(self) -> None:
-        with self._lock:
-            self._displayed.clear()
-            self._displayed_categories.clear()
-            self._is_available = np.ones_like(self._is_available)
 
     def record_event(self, tile: Tile, kind: EventKind, dwell_ms: float = 0.0) -> None:
         if not isinstance(tile, Tile):
@@ -115,79 +73,169 @@ class Feed:
             tile.item, kind, dwell_ms=dwell_ms, server_score=tile.server_score, position=tile.position
         )
         with self._lock:
-            if tile.reset_count != self._reset_count:
-                return
-            self._adopt_pool()
-            if tile.feature_space != self._examples.feature_space:  # Displayed before the space changed.
-                stable = History().add_events(event).drop_vectors()
-                event = join_events(stable.interests, stable.skips)
-            elif len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
-                self._examples.events.append(event)
-            self.behaviour = self.behaviour._replace(history=self.behaviour.history.add_events(event))
+            if tile.reset_count == self._reset_count:
+                is_same_space = tile.feature_space == self._adopt_candidates().cache.feature_space
+                if not is_same_space:
+                    event["item"]["vector"] = 0
+                self._add_event(event, is_example=is_same_space)
+
+    def record_view(self, item_id: str, external_item: np.void) -> None:
+        """`external_item` stands in for an item that the device does not hold."""
+        with self._lock:
+            item = self._adopt_candidates().find_item(item_id)
+            item = external_item if item is None else item
+            event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
+            self._add_event(event, is_example=True)
+
+    def exclude_item(self, item_id: str, *, is_order: bool) -> None:
+        with self._lock:
+            item = self._adopt_candidates().find_item(item_id)
+            added = ExcludedItem(compute_item_key(item_id), NO_ITEM_NUMBER if item is None else int(item["item_number"]))
+            previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
+            items = (*(each for each in previous if each.key != added.key), added)
+            if is_order:
+                self.behaviour = self.behaviour._replace(ordered_items=items[-MAX_ORDERED_COUNT:])
+            else:
+                self.behaviour = self.behaviour._replace(hidden_items=items[-MAX_HIDDEN_COUNT:])
+            self._rebuild_masks()
+
+    def unhide_item(self, item_id: str) -> None:
+        key = compute_item_key(item_id)
+        with self._lock:
+            items = tuple(each for each in self.behaviour.hidden_items if each.key != key)
+            self.behaviour = self.behaviour._replace(hidden_items=items)
+            self._rebuild_masks()
 
     def get_next_tiles(self, count: int) -> list[Tile]:
+        tiles: list[Tile] = []
+        rankings = []
         with self._lock:
-            pool, ranking = self._adopt_pool(), self._rank(count)
-            reset_count = self._reset_count
-        if ranking.selected_indexes:
+            self._adopt_candidates()
+            while len(tiles) < count and self._is_available.any():
+                ranking = self._rank_candidates(*self._limit_repeats(count - len(tiles)))
+                rows, selected = ranking.selected_rows, self._create_tiles(ranking, len(tiles))
+                if excluded_rows := self._find_excluded_rows(rows, selected):
+                    self._remove_rows(excluded_rows)
+                    continue
+                self._remove_rows(rows)
+                self._display_state = ranking.result.display_state
+                self._record_displayed([tile.item_number for tile in selected])
+                tiles += selected
+                rankings.append(ranking)
+        for ranking in rankings:
             self._observer.on_rank(ranking)
-        items = pool.candidates.items.take(ranking.selected_indexes)  # A copy, so a tile retains no pool.
-        return [
-            Tile(
-                **pool.displays[index]._asdict(),
-                is_reranked=ranking.is_reranked,
-                model_version=pool.cache.model_version,
-                position=position,
-                item=items[position],
-                server_score=int(pool.candidates.server_scores[index]),
-                feature_space=pool.cache.feature_space,
-                reset_count=reset_count,
-            )
-            for position, index in enumerate(ranking.selected_indexes)
-        ]
+        return tiles
 
-    def _set_history(self, history: History, feature_space: bytes) -> None:
-        self.behaviour = Behaviour(history, feature_space)
-        self._examples = SessionExamples(feature_space, history)
+    def _restart_examples(self, behaviour: Behaviour) -> None:
+        self.behaviour = behaviour
+        self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
 
-    def _adopt_pool(self) -> CandidateList:
-        pool = self.pool
-        if pool is not self._adopted_pool:
-            if pool.cache.feature_space != self.behaviour.feature_space:
-                self._set_history(self.behaviour.history.drop_vectors(), pool.cache.feature_space)
-            displayed = np.fromiter(self._displayed, np.uint32, len(self._displayed))
-            self._is_available = ~np.isin(pool.candidates.items["item_number"], displayed)
-            self._adopted_pool = pool
-        return pool
+    def _add_event(self, event: EventArray, *, is_example: bool) -> None:
+        if is_example and len(self._examples.events) < MAX_SESSION_EVENT_COUNT:
+            self._examples.events.append(event)
+        self._display_state = self._display_state.add_events(event)
+        self.behaviour = self.behaviour._replace(history=self.behaviour.history.add_events(event))
 
-    def _rank(self, count: int) -> Ranking:
-        cache, candidates, is_available = (
-            self._adopted_pool.cache,
-            self._adopted_pool.candidates,
-            self._is_available,
-        )
-        categories = tuple(self._displayed_categories)
+    def _adopt_candidates(self) -> CandidateSet:
+        candidates = self.candidates
+        if candidates is not self._adopted:
+            if (feature_space := candidates.cache.feature_space) != self.behaviour.feature_space:
+                history = self.behaviour.history.drop_vectors()
+                self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
+            self._adopted = candidates
+            self._rebuild_masks()
+        return candidates
+
+    def _clear_displayed(self) -> None:
+        self._displayed = array("I")
+        self._display_state = DisplayState()
+        self._previous_bitmap = self.behaviour.display_bitmap
+        self._rebuild_masks()
+
+    def _rebuild_masks(self) -> None:
+        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
+        self._excluded_keys = {each.key for each in excluded}
+        self._is_unrepeated: MaskArray | None = None
+        self._is_available = self._adopted.pool.is_listed
+        self._remove_rows(self._adopted.find_rows(self._displayed + array("I", (each.item_number for each in excluded))).tolist())
+
+    def _remove_rows(self, rows: list[int]) -> None:
+        self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
+        self._is_available[rows] = False
+
+    def _find_excluded_rows(self, rows: Sequence[int], tiles: Sequence[Tile]) -> list[int]:
+        """Recognize the items that were hidden or ordered before the device held them."""
+        if not self._excluded_keys:
+            return []
+        keys = (compute_item_key(tile.item_id) for tile in tiles)
+        return [row for row, key in zip(rows, keys, strict=True) if key in self._excluded_keys]
+
+    def _record_displayed(self, item_numbers: Sequence[int]) -> None:
+        """A session's tiles are added to the previous session's, and replace them once it has enough."""
+        bitmap, previous_count = bytearray(self.behaviour.display_bitmap), len(self._displayed)
+        self._displayed.extend(item_numbers)
+        del self._displayed[:-MAX_DISPLAYED_COUNT]
+        if previous_count < UNREPEATED_TILE_COUNT <= len(self._displayed):
+            bitmap, item_numbers = bytearray(DISPLAY_BITMAP_SIZE), self._displayed
+        for number in item_numbers:
+            bitmap[(number >> 3) % DISPLAY_BITMAP_SIZE] |= 1 << (number & 7)
+        self.behaviour = self.behaviour._replace(display_bitmap=bytes(bitmap))
+
+    def _limit_repeats(self, count: int) -> tuple[MaskArray, int]:
+        """Return the rows to choose from, and for how many of `count` tiles."""
+        if (remaining_count := UNREPEATED_TILE_COUNT - len(self._displayed)) > 0:
+            if self._is_unrepeated is None:
+                bits = np.unpackbits(~np.frombuffer(self._previous_bitmap, np.uint8), bitorder="little")
+                self._is_unrepeated = bits.view(np.bool_).take(self._adopted.get_column("item_number") & len(bits) - 1)
+            if (is_available := self._is_available & self._is_unrepeated).any():
+                return is_available, min(count, remaining_count)
+        return self._is_available, count
+
+    def _rank_candidates(self, is_available: MaskArray, count: int) -> Ranking:
+        cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
         is_compatible = (
             cache.model is not None
-            and cache.model.feature_space == cache.feature_space == self._examples.feature_space
+            and cache.model.feature_space == cache.feature_space == behaviour.feature_space
         )
-        weights = cache.weights if is_compatible and cache.is_reranking_enabled else None
-        if weights is None or not is_available.any():
-            indexes = np.flatnonzero(is_available)[:count].tolist()
+        weights = cache.weights if is_compatible and cache.state.is_reranking_enabled else None
+        state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
+        if weights is None:
+            rows = pool.slate_rows[is_available[pool.slate_rows]][:count]
+            if len(rows) < count:
+                library_rows = np.setdiff1d(np.flatnonzero(is_available)[:count], rows)
+                rows = np.concatenate([rows, library_rows])[:count]
+            result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
         else:
-            scores = score_candidates(weights, candidates, self.behaviour.history)
-            indexes = select_tiles(scores, candidates, is_available, categories, count)
-        self._is_available = is_available.copy()
-        self._is_available[indexes] = False
-        self._displayed.extend(candidates.items["item_number"][indexes].tolist())
-        self._displayed_categories.extend(candidates.items["category"][indexes].tolist())
+            result = rank_pool(weights, pool, behaviour.history, is_available, state, count, has_image)
         return Ranking(
             cache=cache,
-            history=self.behaviour.history,
-            history_feature_space=self._examples.feature_space,
+            pool=pool,
+            history=behaviour.history,
+            history_feature_space=behaviour.feature_space,
             is_reranked=weights is not None,
-            candidates=candidates,
             is_available=is_available,
-            displayed_categories=categories,
-            selected_indexes=indexes,
+            has_image=has_image,
+            display_state=state,
+            result=result,
         )
+
+    def _create_tiles(self, ranking: Ranking, first_position: int) -> list[Tile]:
+        indexes, candidates = ranking.result.selected_indexes, ranking.result.candidates
+        items = candidates.items.take(indexes)  # A copy, so that a tile retains no other candidate.
+        tiles, unix_time = [], self._clock.get_unix_time()
+        for position, row in enumerate(ranking.selected_rows):
+            fields = read_catalog_fields(self._adopted, row, unix_time)
+            tiles.append(
+                Tile(
+                    **fields,
+                    can_show_image=self._images.can_show_image(fields["image"]),
+                    is_reranked=ranking.is_reranked,
+                    model_version=ranking.cache.model_version,
+                    position=first_position + position,
+                    item=items[position],
+                    server_score=int(candidates.server_scores[indexes[position]]),
+                    feature_space=ranking.cache.feature_space,
+                    reset_count=self._reset_count,
+                )
+            )
+        return tiles

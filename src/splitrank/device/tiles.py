@@ -1,0 +1,60 @@
+"""What the app displays."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from splitrank.device.candidates import CandidateSet
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Tile:
+    """The text fields are plain text from the shop's catalog; all but `item_id` may be empty."""
+
+    item_id: str
+    title: str
+    category: str
+    brand: str
+    image: str
+    url: str
+    attributes: Mapping[str, str]
+    price: str  # `sale_price` during a sale, and otherwise `regular_price`.
+    regular_price: str
+    sale_price: str  # Empty unless a sale is running.
+    currency: str
+    sale_end_time: float | None  # Unix time on the device's clock, like `price_time`.
+    price_time: float  # When the price and the availability were last known to be current; 0 if unknown.
+    can_show_image: bool  # If False, show a placeholder: a request for `image` would reveal this tile.
+    is_reranked: bool  # False for server order.
+    model_version: int
+    position: int  # Index in the result of `get_next_tiles`.
+    item: np.void = field(repr=False)  # The ITEM_DTYPE record.
+    server_score: int = field(repr=False)
+    feature_space: bytes = field(repr=False)
+    reset_count: int = field(repr=False)  # Of the feed, when it returned this tile.
+
+    @property
+    def item_number(self) -> int:
+        return int(self.item["item_number"])
+
+
+def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) -> dict[str, Any]:
+    """Return the fields of a Tile from `item_id` to `price_time`."""
+    (library, slot), state = candidates.locate_row(row), candidates.cache.state
+    display, regular_price = library.get_display(slot), library.get_text("price", slot).decode()
+    sale_price, sale_end_time = "", None
+    if library.columns["sale_price_bucket"][slot] and library.is_on_sale(slot, unix_time + state.clock_offset_seconds):
+        sale_price = library.get_text("sale_price", slot).decode()
+        if sale_end := int(library.columns["sale_end"][slot]):
+            sale_end_time = sale_end - state.clock_offset_seconds
+    return display._asdict() | {
+        "attributes": dict(display.attributes),
+        "price": sale_price or regular_price,
+        "regular_price": regular_price,
+        "sale_price": sale_price,
+        "currency": library.get_text("currency", slot).decode(),
+        "sale_end_time": sale_end_time,
+        "price_time": state.price_time,
+    }
