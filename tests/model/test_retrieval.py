@@ -67,7 +67,7 @@ def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
     items = np.repeat(create_items(generator, 1), 2000)
     items["item_number"], items["popularity"] = np.arange(2000), 255
     pool = create_pool(generator, items)
-    expected = set(pool.library.find_related_slots(items[1500]))
+    expected = set(pool.library.find_related_slots(1500, items["identifier_code"][1500]))
     assert len(expected) > 2
     rows = select_rows(
         create_initial_weights(), pool, create_event(items[1500], EventKind.TAP), len(expected)

@@ -15,3 +15,11 @@ def count_earlier_occurrences(values: NDArray[np.integer]) -> IndexArray:
     counts = np.empty(len(values), np.intp)
     counts[order] = np.arange(len(values)) - sorted_values.searchsorted(sorted_values)
     return counts
+
+
+def create_triangular_kernel(radius: int) -> FloatArray:
+    """Return the kernel between any two bytes, of which 0 is unknown and matches nothing."""
+    values = np.arange(256)
+    kernel = np.maximum(1 - np.abs(values[:, None] - values) / radius, 0).astype(np.float32)
+    kernel[0, :] = kernel[:, 0] = 0
+    return np.asarray(kernel)

@@ -11,7 +11,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import FloatArray
+from splitrank.model.arrays import FloatArray, create_triangular_kernel
 from splitrank.model.history import MAX_ANCHOR_COUNT, MAX_SKIP_COUNT, EventArray, find_anchors, gather_events
 from splitrank.model.library_index import (
     EMPTY_LIBRARY,
@@ -28,6 +28,7 @@ from splitrank.protocol.items import (
     ItemArray,
     unpack_vectors,
 )
+from splitrank.protocol.tables import MAX_RELATED_COUNT
 
 # The scales give the features similar curvature, so that one step size and one noise level suit them all.
 POPULARITY_UNIT = 48
@@ -35,7 +36,7 @@ SERVER_SCORE_UNIT = 128
 POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
 _REVISIT_SCALE = 2
-_IDENTIFIER_SCALE = 2
+_IDENTIFIER_SCALE = np.float32(2)
 _ANCHOR_SCALES = (2 * 0.6 ** np.arange(MAX_ANCHOR_COUNT)).astype(np.float32)
 _MAX_PRICE_PREMIUM = 2
 _REPEATED_SKIP_COUNT = 3
@@ -57,17 +58,9 @@ _CATEGORY_FEATURES, _DEPARTMENT_FEATURES, *_ = INTEREST_FEATURES
 _DOUBLED_FEATURES = [FEATURE_INDEXES["recent_category"], FEATURE_INDEXES["lasting_category"]]
 
 
-def _create_kernel(radius: int) -> FloatArray:
-    """Return the triangular kernel between two bytes, of which 0 is unknown and matches nothing."""
-    values = np.arange(256)
-    kernel = np.maximum(1 - np.abs(values[:, None] - values) / radius, 0).astype(np.float32)
-    kernel[0, :] = kernel[:, 0] = 0
-    return np.asarray(kernel)
-
-
-PRICE_KERNEL = _create_kernel(8)
-_PRICE_RANGE_KERNEL = _create_kernel(24)
-_POPULARITY_KERNEL = _create_kernel(64)
+PRICE_KERNEL = create_triangular_kernel(8)
+_PRICE_RANGE_KERNEL = create_triangular_kernel(24)
+_POPULARITY_KERNEL = create_triangular_kernel(64)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -176,15 +169,15 @@ def _compute_latest_features(candidates: Candidates, latest: EventArray) -> dict
 def _compute_anchor_features(
     candidates: Candidates, interests: EventArray, library: LibraryIndex
 ) -> dict[str, FloatArray]:
-    batch_shape, candidate_count = interests.shape[:-1], candidates.items.shape[-1]
+    batch_shape, library_numbers = interests.shape[:-1], library.items["item_number"]
     anchor_indexes = np.full((*batch_shape, MAX_ANCHOR_COUNT), -1)
-    is_related = np.zeros((*anchor_indexes.shape, candidate_count), np.bool_)
+    related_numbers = np.full((*batch_shape, MAX_RELATED_COUNT, MAX_ANCHOR_COUNT), NO_ITEM_NUMBER, np.uint32)
     for list_number, list_index in enumerate(itertools.product(*map(range, batch_shape))):
-        for age, index in enumerate(find_anchors(interests[list_index])):
+        for age, (key, index) in enumerate(find_anchors(interests[list_index]).items()):
             anchor_indexes[list_index][age] = list_number * interests.shape[-1] + index
-            if len(slots := library.find_related_slots(interests[list_index]["item"][index])):
-                matches = library.items["item_number"][slots, None] == candidates.item_numbers[list_index]
-                is_related[list_index][age] = matches.any(axis=0)
+            for position, slot in enumerate(library.find_related_slots(*key)):
+                related_numbers[(*list_index, position, age)] = library_numbers[slot]
+    is_related = (related_numbers[..., None] == candidates.item_numbers[..., None, None, :]).any(axis=-3)
     anchors = gather_events(interests, anchor_indexes)
     offsets = candidates.identifier_codes[..., None, :] - anchors["item"]["identifier_code"][..., :, None]
     identifier = compute_identifier_closeness(offsets).astype(np.float32) / MAX_CLOSENESS

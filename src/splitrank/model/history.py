@@ -65,14 +65,20 @@ def gather_events(events: EventArray, indexes: NDArray[np.integer]) -> EventArra
     return padded_events.take(indexes + 1, mode="clip")
 
 
-def find_anchors(interests: EventArray) -> list[int]:
-    """Return the indexes of the anchors: the latest strong interests in distinct items, newest first."""
-    items = interests["item"]
-    keys = list(zip(items["item_number"].tolist(), items["identifier_code"].tolist(), strict=True))
-    indexes: dict[tuple[int, int], int] = {}
-    for index in reversed((interests["strength"] >= MIN_ANCHOR_STRENGTH).nonzero()[0].tolist()):
-        indexes.setdefault(keys[index], index)
-    return list(indexes.values())[:MAX_ANCHOR_COUNT]
+def find_anchors(interests: EventArray) -> dict[tuple[int, int], int]:
+    """Return the anchors, which are the latest strong interests in distinct items, newest first.
+
+    Each maps its item number and identifier code to its index.
+    """
+    items, strengths = interests["item"], interests["strength"].tolist()
+    item_numbers, codes = items["item_number"].tolist(), items["identifier_code"].tolist()
+    anchors: dict[tuple[int, int], int] = {}
+    for index in reversed(range(len(strengths))):
+        if strengths[index] >= MIN_ANCHOR_STRENGTH:
+            anchors.setdefault((item_numbers[index], codes[index]), index)
+            if len(anchors) == MAX_ANCHOR_COUNT:
+                break
+    return anchors
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -1,9 +1,11 @@
 """Inverted indexes over the library, and the neighbours of an item. docs/model.md is the specification."""
 
+from bisect import bisect_left, bisect_right
+
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray
+from splitrank.model.arrays import IndexArray, create_triangular_kernel
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
@@ -17,7 +19,9 @@ _CATEGORY_AFFINITY = 96
 _BRAND_AFFINITY = 48
 _CLOSENESS_AFFINITY = 8
 _CACHED_ITEM_COUNT = 32
-_CLOSENESS_BY_DISTANCE = np.int8(MAX_CLOSENESS) - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1]
+_SORTED_FIELDS = ("popularity", "category", "brand")
+_CLOSENESS_BY_DISTANCE = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
+_PRICE_CLOSENESS = (MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(np.int32)
 
 SlotArray = NDArray[np.uint16]
 
@@ -32,38 +36,56 @@ class _InvertedIndex:
 
     def __init__(self, keys_by_slot: NDArray[np.unsignedinteger], slots: SlotArray) -> None:
         self.slots: SlotArray = slots.take(keys_by_slot.take(slots).argsort(kind="stable"))
-        self._keys = keys_by_slot.take(self.slots)
+        self._keys = keys_by_slot.take(self.slots).data
 
     def find_start(self, key: int) -> int:
-        return int(self._keys.searchsorted(self._keys.dtype.type(key)))  # Another type would copy the keys.
+        return bisect_left(self._keys, key)
 
     def get_slots(self, key: int) -> SlotArray:
-        return self.slots[self.find_start(key) : self._keys.searchsorted(self._keys.dtype.type(key), "right")]
+        return self.slots[bisect_left(self._keys, key) : bisect_right(self._keys, key)]
 
 
 class LibraryIndex:
-    """Immutable, so devices with the same library can share one. `items` has one record for each slot."""
+    """Immutable, so devices with the same library can share one. `items` has one record for each slot.
 
-    def __init__(self, items: ItemArray, related_slots: SlotArray) -> None:
+    The sort orders of `previous` are reused where their fields have not changed.
+    """
+
+    popular_slots: SlotArray
+    categories: _InvertedIndex
+    brands: _InvertedIndex
+    identifiers: _InvertedIndex
+
+    def __init__(
+        self, items: ItemArray, related_slots: SlotArray, previous: "LibraryIndex | None" = None
+    ) -> None:
         self.items = items
         self._related_slots = related_slots
-        self.popular_slots: SlotArray = (~items["popularity"]).argsort(kind="stable").astype(np.uint16)
-        self.categories = _InvertedIndex(items["category"].copy(), self.popular_slots)
-        self.brands = _InvertedIndex(items["brand"].copy(), self.popular_slots)
-        self.identifiers = _InvertedIndex(
-            items["identifier_code"].copy(), np.arange(len(items), dtype=np.uint16)
-        )
+        if previous and all(np.array_equal(items[name], previous.items[name]) for name in _SORTED_FIELDS):
+            self.popular_slots = previous.popular_slots
+            self.categories, self.brands = previous.categories, previous.brands
+        else:
+            self.popular_slots = (~items["popularity"]).argsort(kind="stable").astype(np.uint16)
+            self.categories = _InvertedIndex(items["category"].copy(), self.popular_slots)
+            self.brands = _InvertedIndex(items["brand"].copy(), self.popular_slots)
+        codes = items["identifier_code"].copy()
+        if previous and np.array_equal(codes, previous.items["identifier_code"]):
+            self.identifiers = previous.identifiers
+        else:
+            self.identifiers = _InvertedIndex(codes, np.arange(len(items), dtype=np.uint16))
         self._neighbours: dict[bytes, IndexArray] = {}
 
-    def find_related_slots(self, item: np.void) -> SlotArray:
-        """Return the slots that the server related to `item`; none unless the library holds it."""
-        slots = self.identifiers.get_slots(item["identifier_code"])
-        slots = slots[self.items["item_number"][slots] == item["item_number"]]
-        related_slots = self._related_slots.take(slots[:1], axis=0)
-        return np.extract(related_slots < len(self.items), related_slots)
+    def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
+        """Return the slots that the server related to an item; none unless the library holds it."""
+        item_numbers = self.items["item_number"]
+        slots = self.identifiers.get_slots(identifier_code)
+        if item_number not in (numbers := item_numbers[slots].tolist()):
+            return []
+        related_slots = self._related_slots[slots[numbers.index(item_number)]].tolist()
+        return [slot for slot in related_slots if slot < len(item_numbers)]
 
     def find_neighbours(self, item: np.void) -> IndexArray:
-        """Return slots by descending affinity to `item`, which the library need not hold.
+        """Return slots by descending affinity to `item`, which the library need not hold. A slot may repeat.
 
         The result is cached, so that an event computes it for at most one item.
         """
@@ -76,7 +98,7 @@ class LibraryIndex:
 
     def _compute_neighbours(self, item: np.void) -> IndexArray:
         category, brand, price = int(item["category"]), int(item["brand"]), int(item["price_bucket"])
-        start = self.identifiers.find_start(item["identifier_code"])
+        start = self.identifiers.find_start(int(item["identifier_code"]))
         scans = [
             self.identifiers.slots[max(start - IDENTIFIER_SCAN_RADIUS, 0) : start + IDENTIFIER_SCAN_RADIUS]
         ]
@@ -89,14 +111,11 @@ class LibraryIndex:
         closeness = compute_identifier_closeness(
             others["identifier_code"] - np.int64(item["identifier_code"])
         )
-        if price:
-            prices = others["price_bucket"].astype(np.int32)
-            closeness += (prices > 0) * np.maximum(MAX_CLOSENESS - np.abs(prices - price), 0)
-        affinities = _CLOSENESS_AFFINITY * closeness + others["popularity"]
-        affinities += (_CATEGORY_AFFINITY if category else 0) * (others["category"] == category)
-        affinities += (_BRAND_AFFINITY if brand else 0) * (others["brand"] == brand)
-        keys = np.sort(slots - (affinities << 16))
-        return np.asarray(np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]]) & 0xFFFF)
+        affinities = _CLOSENESS_AFFINITY * (closeness + _PRICE_CLOSENESS[price].take(others["price_bucket"]))
+        affinities += others["popularity"]
+        affinities[others["category"] == category] += _CATEGORY_AFFINITY if category else 0
+        affinities[others["brand"] == brand] += _BRAND_AFFINITY if brand else 0
+        return np.asarray(np.sort(slots - (affinities << 16)) & 0xFFFF)
 
 
 EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))

@@ -81,10 +81,13 @@ def score_candidates(
     skip_coefficients = weights[SKIP_FEATURES] @ compute_skip_attention(len(skips))
     *attribute_rows, similarity_row = np.concatenate([interest_coefficients[:-1], skip_coefficients], axis=1)
     events = join_events(interests, skips)
+    totals = np.empty(1 << 16, np.float32)  # By bucket. Only the entries that are read get initialized.
     for (name, column), row in zip(candidates.get_attributes().items(), attribute_rows, strict=True):
-        totals = np.bincount(events["item"][name], row, 1 << 8 * column.itemsize)
+        buckets, event_buckets = column.astype(np.intp), events["item"][name].astype(np.intp)
+        totals[buckets] = totals[event_buckets] = 0
+        np.add.at(totals, event_buckets, row)
         totals[0] = 0
-        scores += totals.take(column)
+        scores += totals.take(buckets)
     scores += candidates.vectors @ (similarity_row @ unpack_event_vectors(events))
     price_totals = interest_coefficients[-1] @ PRICE_KERNEL[interests["item"]["price_bucket"]]
     return np.asarray(scores + price_totals.take(candidates.prices))
@@ -111,17 +114,21 @@ def select_tiles(
 
     Each choice is the best score after the diversity penalty; the lowest index wins a tie.
     """
-    remaining_scores = scores.copy()
+    remaining_scores, categories = scores.copy(), candidates.categories
+    penalties = compute_diversity_penalties(candidates, state.categories)
     selected = []
     for _ in range(min(count, len(scores))):
-        values = remaining_scores - compute_diversity_penalties(candidates, state.categories)
+        values = remaining_scores - penalties
         if state.reserved_count and state.reserved_category not in state.categories[-MAX_RESERVED_TILE_GAP:]:
-            reserved_values = np.where(candidates.categories == state.reserved_category, values, -np.inf)
+            reserved_values = np.where(categories == state.reserved_category, values, -np.inf)
             values = reserved_values if reserved_values.max() > -np.inf else values
         index = int(values.argmax())
         selected.append(index)
         remaining_scores[index] = -np.inf
-        state = state.add_tile(int(candidates.categories[index]))
+        changed_categories = {int(categories[index]), *state.categories[:1]} - {0}
+        state = state.add_tile(int(categories[index]))
+        for category in changed_categories:
+            penalties[categories == category] = DIVERSITY_PENALTY * state.categories.count(category) ** 2
     return selected, state
 
 

@@ -1,9 +1,12 @@
 """Choosing the few hundred items of the library and the slate that the model scores."""
 
+from collections.abc import Iterable
+from itertools import chain
+
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.features import Candidates, prepare_candidates
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchors
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
@@ -35,7 +38,10 @@ class Pool:
         self.inline_items = inline_items
         self.slate_rows = slate_rows.astype(np.intp)
         self.is_listed = is_listed
-        self.slate_categories = self.get_items(self.slate_rows)["category"].copy()
+        self.categories = np.concatenate([library.items["category"], inline_items["category"]])
+        self.slate_rows_by_category: dict[int, list[int]] = {}
+        for row, category in zip(slate_rows.tolist(), self.categories[self.slate_rows].tolist(), strict=True):
+            self.slate_rows_by_category.setdefault(category, []).append(row)
         self._server_scores = np.concatenate(
             [library.items["popularity"], inline_items["popularity"]], dtype=np.int16
         )
@@ -78,28 +84,41 @@ def retrieve_rows(
     pool: Pool, interests: EventArray, is_available: MaskArray, count: int = CANDIDATE_COUNT
 ) -> IndexArray:
     """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""
-    library, is_remaining = pool.library, is_available.copy()
-    parts = []
+    # The lists are short, so plain loops over buffers are three times as fast as array operations.
+    library, is_remaining = pool.library, bytearray(is_available.data)
 
-    def take_rows(rows: NDArray[np.integer], max_count: int) -> None:
-        parts.append(find_available_rows(rows, is_remaining, max_count))
-        is_remaining[parts[-1]] = False
+    def take_rows(rows: Iterable[int], max_count: int) -> list[int]:
+        taken_rows = []
+        for row in rows:
+            if is_remaining[row]:
+                is_remaining[row] = False
+                taken_rows.append(row)
+                if len(taken_rows) == max_count:
+                    break
+        return taken_rows
 
-    for index, neighbour_count in zip(find_anchors(interests), NEIGHBOUR_COUNTS, strict=False):
-        item = interests["item"][index]
-        if len(related_slots := library.find_related_slots(item)):
-            take_rows(related_slots, len(related_slots))
-        take_rows(library.find_neighbours(item), neighbour_count)
+    rows = []
+    for (key, index), neighbour_count in zip(find_anchors(interests).items(), NEIGHBOUR_COUNTS, strict=False):
+        rows += take_rows(library.find_related_slots(*key), count)
+        rows += take_rows(library.find_neighbours(interests["item"][index]).data, neighbour_count)
 
     categories = interests["item"]["category"][interests["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
     for category in list(dict.fromkeys(filter(None, reversed(categories))))[:INTEREST_CATEGORY_COUNT]:
-        take_rows(pool.slate_rows.compress(pool.slate_categories == category), ROWS_PER_CATEGORY)
-        take_rows(library.categories.get_slots(category), ROWS_PER_CATEGORY)
+        rows += take_rows(pool.slate_rows_by_category.get(category, ()), ROWS_PER_CATEGORY)
+        rows += take_rows(library.categories.get_slots(category).data, ROWS_PER_CATEGORY)
 
     # Items of a skipped category are never displayed, so without a limit they would fill the result.
-    rows = find_available_rows(pool.slate_rows, is_remaining, max(count, DISCOVERY_SCAN_COUNT))
-    is_remaining[rows] = False
-    popular_count = max(count, DISCOVERY_SCAN_COUNT) - len(rows)
-    rows = np.concatenate([rows, find_available_rows(library.popular_slots, is_remaining, popular_count)])
-    is_within_limit = count_earlier_occurrences(pool.get_items(rows)["category"]) < ROWS_PER_CATEGORY
-    return np.concatenate([*parts, rows[is_within_limit], rows[~is_within_limit]], dtype=np.intp)[:count]
+    surplus_rows, row_categories = [], pool.categories.data
+    row_counts: dict[int, int] = {}
+    for row in take_rows(
+        chain(pool.slate_rows.data, library.popular_slots.data), max(count, DISCOVERY_SCAN_COUNT)
+    ):
+        category = row_categories[row]
+        row_count = row_counts[category] = row_counts.get(category, 0) + 1
+        if row_count > ROWS_PER_CATEGORY:
+            surplus_rows.append(row)
+        else:
+            rows.append(row)
+            if len(rows) == count:
+                break
+    return np.array((rows + surplus_rows)[:count], np.intp)

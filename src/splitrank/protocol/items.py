@@ -37,6 +37,7 @@ ItemArray = NDArray[np.void]
 _LEVEL_OFFSET = 7.5
 _LEVELS_BY_BYTE = np.array([(byte & 15, byte >> 4) for byte in range(256)], np.float32) - _LEVEL_OFFSET
 _LEVELS_PER_STANDARD_DEVIATION = 3.0  # Near the minimum-error uniform 4-bit quantizer of a Gaussian.
+_ONES = np.ones(VECTOR_DIMENSION, np.float32)
 _PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
 _DIGITS_PATTERN = re.compile(r"([0-9]+)")
 
@@ -91,6 +92,6 @@ def pack_vectors(unit_vectors: NDArray[np.floating]) -> NDArray[np.uint8]:
 def unpack_vectors(packed_vectors: NDArray[np.uint8]) -> NDArray[np.float32]:
     """Return the unit vectors of the `vector` field, with zeros for an item that has none."""
     levels = _LEVELS_BY_BYTE.take(packed_vectors, axis=0).reshape(-1, VECTOR_DIMENSION)
-    has_vector = packed_vectors.reshape(-1, VECTOR_DIMENSION // 2).any(axis=1)
+    has_vector = levels @ _ONES > -_LEVEL_OFFSET * VECTOR_DIMENSION
     levels *= (has_vector / np.sqrt(np.einsum("ij,ij->i", levels, levels)))[:, None]
     return levels
