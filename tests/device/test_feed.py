@@ -1,10 +1,10 @@
 import msgspec
 import numpy as np
 import pytest
+from splitrank.device.pool import MAX_SLATE_COUNT, decode_sync_response
 
 from fixtures import scripted_gateway
 from fixtures.scripted_gateway import VirtualPhone
-from splitrank.device.pool import MAX_SLATE_COUNT, decode_sync_response
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.groups import compute_server_scores
 

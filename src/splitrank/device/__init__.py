@@ -1,11 +1,11 @@
 """The device SDK: on-device re-ranking, private uploads and offline storage. See docs/device-sdk.md."""
 
-from splitrank.device.client import DeviceOptions
 from splitrank.device.device import Device
-from splitrank.device.feed import Tile
 from splitrank.device.observer import Observer
+from splitrank.device.options import DeviceOptions, ImagePolicy
 from splitrank.device.runner import BackgroundRunner
 from splitrank.device.storage import MemoryStorage, SqliteStorage, StorageError
+from splitrank.device.tiles import Tile
 from splitrank.device.transport import create_tls_context
 from splitrank.privacy.budget import PrivacyLimits
 
@@ -13,6 +13,7 @@ __all__ = [
     "BackgroundRunner",
     "Device",
     "DeviceOptions",
+    "ImagePolicy",
     "MemoryStorage",
     "Observer",
     "PrivacyLimits",

@@ -13,13 +13,13 @@ from typing import NamedTuple
 import numpy as np
 
 from splitrank.device.records import RecordStore, read_record
-from splitrank.device.storage import StorageError
 from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
 from splitrank.model.history import History, decode_history, encode_history
-from splitrank.protocol.framing import Message, ProtocolError, decode_frame, encode_frame, split_frame
+from splitrank.protocol.framing import Message, ProtocolError, UInt32, decode_frame, encode_frame, read_frame
 
 BEHAVIOUR_KEY = "history"
-BEHAVIOUR_RECORD_SIZE = 4096
+BEHAVIOUR_RECORD_SIZE = 16384
+DISPLAY_BITMAP_SIZE = 8192
 
 _NONCE_SIZE = 16
 _MAX_TAG_SIZE = 64
@@ -27,15 +27,26 @@ _MAX_TAG_SIZE = 64
 _logger = logging.getLogger(__name__)
 
 
+class ExcludedItem(NamedTuple):
+    key: bytes  # From `compute_item_key`.
+    item_number: UInt32  # NO_ITEM_NUMBER if the device did not hold the item.
+
+
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
+    display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)  # The latest session's item numbers, modulo its bits.
+    hidden_items: tuple[ExcludedItem, ...] = ()  # Oldest first.
+    ordered_items: tuple[ExcludedItem, ...] = ()
 
 
 class _BehaviourRecord(Message, frozen=True):
     feature_space: bytes
     history: bytes
     device_id: bytes | None = None  # Storage format 1 has it in the upload queue only.
+    display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)
+    hidden_items: tuple[ExcludedItem, ...] = ()
+    ordered_items: tuple[ExcludedItem, ...] = ()
 
 
 def _apply_mask(nonce: bytes, content: bytes) -> bytes:
@@ -47,7 +58,8 @@ def _apply_mask(nonce: bytes, content: bytes) -> bytes:
 def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behaviour | None:
     stored = records[BEHAVIOUR_KEY]
     if len(stored) == BEHAVIOUR_RECORD_SIZE:
-        record, _ = split_frame(_apply_mask(stored[:_NONCE_SIZE], stored[_NONCE_SIZE:]), _BehaviourRecord)
+        padded = _apply_mask(stored[:_NONCE_SIZE], stored[_NONCE_SIZE:])
+        record = decode_frame(padded[: read_frame(padded)[1]], _BehaviourRecord)
         stored_device_id = record.device_id
     else:
         record = decode_frame(stored, _BehaviourRecord)
@@ -56,7 +68,11 @@ def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behavio
     history = decode_history(record.history)
     if not (history.interests["strength"] <= 1).all():  # A greater one would make scores infinite.
         raise ProtocolError("an event's strength exceeds 1")
-    return Behaviour(history, record.feature_space) if stored_device_id == device_id else None
+    if stored_device_id != device_id:
+        return None
+    return Behaviour(
+        history, record.feature_space, record.display_bitmap, record.hidden_items, record.ordered_items
+    )
 
 
 def load_behaviour(store: RecordStore, records: Mapping[str, bytes], device_id: bytes) -> Behaviour:
@@ -75,17 +91,10 @@ def load_behaviour(store: RecordStore, records: Mapping[str, bytes], device_id: 
 def save_behaviour(store: RecordStore, behaviour: Behaviour, device_id: bytes, *, must_replace: bool) -> None:
     """Call it at times that do not depend on behaviour. With `must_replace`, a failure deletes the record."""
     feature_space = behaviour.feature_space if len(behaviour.feature_space) <= _MAX_TAG_SIZE else b""
-    frame = encode_frame(_BehaviourRecord(feature_space, encode_history(behaviour.history), device_id))
+    frame = encode_frame(
+        _BehaviourRecord(feature_space, encode_history(behaviour.history), device_id, *behaviour[2:])
+    )
     nonce = os.urandom(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
-    if not _commit_record(store, nonce + _apply_mask(nonce, frame + padding)) and must_replace:
-        _commit_record(store, None)
-
-
-def _commit_record(store: RecordStore, record: bytes | None) -> bool:
-    try:
-        store.commit({BEHAVIOUR_KEY: record})
-    except StorageError as error:
-        _logger.warning("cannot save the history: %s", error)
-        return False
-    return True
+    if not store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding)) and must_replace:
+        store.try_commit(BEHAVIOUR_KEY, None)

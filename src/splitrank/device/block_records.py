@@ -30,7 +30,15 @@ BLOCK_PARTS = (
     BlockPart("vectors", ("vector",), ()),
     BlockPart(
         "offers",
-        ("popularity", "typical_price_bucket", "availability", "price_bucket", "sale_price_bucket", "sale_start", "sale_end"),
+        (
+            "popularity",
+            "typical_price_bucket",
+            "availability",
+            "price_bucket",
+            "sale_price_bucket",
+            "sale_start",
+            "sale_end",
+        ),
         ("price", "sale_price", "currency"),
         is_text_compressed=True,
     ),

@@ -9,7 +9,8 @@ from splitrank.device.library import Library, create_library
 from splitrank.device.slate import Slate, create_slate
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.framing import Message, ProtocolError
+from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
+from splitrank.protocol.messages import BlockCount, LibraryId
 from splitrank.protocol.sync_body import SyncBody
 from splitrank.protocol.versions import Model
 
@@ -22,14 +23,14 @@ _logger = logging.getLogger(__name__)
 class SyncState(Message, frozen=True, kw_only=True):
     """The cursor, and the other small values of the last installed response."""
 
-    model_version: int = 0  # The highest version ever installed, even if the model's record was lost.
+    model_version: UInt32 = 0  # The highest version ever installed, even if the model's record was lost.
     feature_space: bytes = b""  # The tag of every vector in the library and the slate.
-    slate_counter: int = 0
-    library_id: bytes = b""
-    catalog_revision: int = 0
-    block_count: int = 0
-    vector_block_count: int = 0
-    total_block_count: int = 0
+    slate_counter: UInt32 = 0
+    library_id: LibraryId = b""
+    catalog_revision: UInt53 = 0
+    block_count: BlockCount = 0
+    vector_block_count: BlockCount = 0
+    total_block_count: BlockCount = 0
     ordered_item_numbers: bytes = b""
     is_training_enabled: bool = True
     is_reranking_enabled: bool = True
@@ -68,7 +69,9 @@ class Cache:
         vector_block_count = min(self.state.vector_block_count, block_count)
         return replace(
             self,
-            state=msgspec.structs.replace(self.state, block_count=block_count, vector_block_count=vector_block_count),
+            state=msgspec.structs.replace(
+                self.state, block_count=block_count, vector_block_count=vector_block_count
+            ),
             library=self.library.resize_blocks(min(block_count, self.library.block_count)),
         )
 
@@ -77,7 +80,11 @@ def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_sc
     if model is None or not feature_space or model.feature_space != feature_space:
         return None
     try:
-        return decode_model_weights(model) if model.feature_schema <= max_feature_schema else None
+        return (
+            decode_weights(model.weights)
+            if FEATURE_SCHEMA == model.feature_schema <= max_feature_schema
+            else None
+        )
     except ProtocolError as error:
         _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
         return None

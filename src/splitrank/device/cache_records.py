@@ -4,12 +4,15 @@ import logging
 import zlib
 from collections.abc import Mapping
 from itertools import accumulate, takewhile
+from typing import Annotated
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from splitrank.device.block_records import BLOCK_PARTS, decode_library, encode_part, find_changed_blocks
 from splitrank.device.cache import Cache, SyncState, get_usable_weights
 from splitrank.device.migration import FORMAT_1_KEYS, load_format_1_cache
+from splitrank.device.options import DeviceOptions
 from splitrank.device.records import read_record
 from splitrank.device.slate import decode_slate, encode_slate
 from splitrank.protocol.framing import Message, encode_frame
@@ -28,13 +31,18 @@ class RecordSummary(Message, frozen=True):
     size: int = 0
 
 
+_BlockSummary = Annotated[
+    tuple[RecordSummary, ...], Meta(min_length=len(BLOCK_PARTS), max_length=len(BLOCK_PARTS))
+]
+
+
 class StateRecord(Message, frozen=True):
     """Its checksums tie the records of one commit together, so that no others are ever combined."""
 
     state: SyncState = SyncState()
     dictionary: RecordSummary = RecordSummary()
     slate: RecordSummary = RecordSummary()
-    blocks: tuple[tuple[RecordSummary, ...], ...] = ()  # Each in the order of BLOCK_PARTS.
+    blocks: tuple[_BlockSummary, ...] = ()
 
     def get_block_sizes(self) -> list[int]:
         return [sum(summary.size for summary in block) for block in self.blocks]
@@ -45,7 +53,7 @@ class StateRecord(Message, frozen=True):
         free_bytes = max(max_bytes - self.dictionary.size - self.slate.size, 0)
         if sum(sizes) > free_bytes:
             return sum(total <= free_bytes for total in accumulate(sizes))
-        return len(sizes) + (free_bytes - sum(sizes)) // max(sizes, default=1)
+        return len(sizes) + (free_bytes - sum(sizes)) // max([1, *sizes])
 
 
 def encode_cache_changes(
@@ -86,10 +94,10 @@ def load_state_record(records: Mapping[str, bytes]) -> StateRecord:
     if record := read_record(records, _STATE_KEY, StateRecord):
         return record
     orphan_count = sum(key.startswith(f"{BLOCK_PARTS[0].name}/") for key in records)
-    return StateRecord(blocks=((),) * orphan_count)
+    return StateRecord(blocks=((RecordSummary(),) * len(BLOCK_PARTS),) * orphan_count)
 
 
-def load_cache(records: Mapping[str, bytes], stored: StateRecord, max_feature_schema: int) -> Cache:
+def load_cache(records: Mapping[str, bytes], stored: StateRecord, options: DeviceOptions) -> Cache:
     """Verify every record now, so that no request depends on which items are shown later.
 
     Either of two records preserves the highest version.
@@ -112,7 +120,7 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, max_feature_sc
             slate = decode_slate(encoded, dictionary)
         all_blocks = (
             [read_verified(part.get_key(index), each) for part, each in zip(BLOCK_PARTS, block, strict=True)]
-            for index, block in enumerate(stored.blocks)
+            for index, block in enumerate(stored.blocks[: state.block_count])
         )
         blocks = list(takewhile(all, all_blocks))
     if model is not None and model.version < state.model_version:
@@ -120,8 +128,8 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, max_feature_sc
     cache = Cache(
         state=replace(state, model_version=model.version) if model else state,
         model=model,
-        weights=get_usable_weights(model, state.feature_space, max_feature_schema),
+        weights=get_usable_weights(model, state.feature_space, options.max_feature_schema),
         library=decode_library(blocks, dictionary),
         slate=slate,
     )
-    return cache.limit_blocks(len(blocks))
+    return cache.limit_blocks(len(blocks)) if options.keeps_items else cache

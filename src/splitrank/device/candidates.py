@@ -59,7 +59,9 @@ class CandidateSet:
 
 
 def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
-    return np.concatenate([cache.library.columns[name], (cache.slate or EMPTY_SLATE).inline_items.columns[name]])
+    return np.concatenate(
+        [cache.library.columns[name], (cache.slate or EMPTY_SLATE).inline_items.columns[name]]
+    )
 
 
 def _compute_price_buckets(library: Library, server_time: float) -> NDArray[np.uint8]:
@@ -99,15 +101,21 @@ def _order_slate(cache: Cache) -> tuple[IndexArray, NDArray[np.int32]]:
 def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet | None = None) -> CandidateSet:
     server_time, slate = unix_time + cache.state.clock_offset_seconds, cache.slate or EMPTY_SLATE
     index = _index_library(cache.library, server_time, previous.pool.library if previous else None)
-    inline_items = _assemble_items(slate.inline_items, _compute_price_buckets(slate.inline_items, server_time))
+    inline_items = _assemble_items(
+        slate.inline_items, _compute_price_buckets(slate.inline_items, server_time)
+    )
     inline_items = inline_items[: np.count_nonzero(slate.slots == NO_SLOT)]
     row_count = len(index.items) + len(inline_items)
     numbers = _join_column(cache, "item_number")
     is_available = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
-    for ordered_number in np.frombuffer(cache.state.ordered_item_numbers, "<u4", len(cache.state.ordered_item_numbers) // 4):
+    for ordered_number in np.frombuffer(
+        cache.state.ordered_item_numbers, "<u4", len(cache.state.ordered_item_numbers) // 4
+    ):
         is_available &= numbers != ordered_number
     slate_rows, slate_scores = _order_slate(cache)
-    rows = np.concatenate([slate_rows[is_available[slate_rows]], np.flatnonzero(is_available)], dtype=np.int32)
+    rows = np.concatenate(
+        [slate_rows[is_available[slate_rows]], np.flatnonzero(is_available)], dtype=np.int32
+    )
     # An item is listed at its first row in server order. Sorting keys is several times as fast as an argsort.
     keys = np.sort(numbers.take(rows).astype(np.int64) << 20 | np.arange(len(rows)))
     keys = keys[np.diff(keys >> 20, prepend=-1) != 0]

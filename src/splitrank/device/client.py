@@ -4,24 +4,21 @@ import logging
 import math
 import time
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
 from http import HTTPStatus
-from random import Random
 
-from splitrank.device.cache import Cache, apply_sync_response, encode_cache_changes, load_cache
-from splitrank.device.clock import Clock
+from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.exchange import Request, Response
-from splitrank.device.observer import Observer, guard_observer
-from splitrank.device.pool import decode_sync_response
+from splitrank.device.installer import Installer
+from splitrank.device.migration import load_format_1_gateways
+from splitrank.device.observer import guard_observer
+from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
 from splitrank.device.retry import QUIET_PERIOD_SECONDS, RetryPolicy
 from splitrank.device.storage import Changes, Storage, StorageError
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.uploader import Uploader
 from splitrank.device.uploads import PendingReceipt
-from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyLimits
-from splitrank.privacy.sampling import OS_RANDOM
-from splitrank.protocol.framing import Message, ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     MAX_RECEIPTS_PER_SYNC,
     SYNC_PATH,
@@ -32,24 +29,15 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
+from splitrank.protocol.sync_body import decode_sync_body, skim_sync_body
 from splitrank.protocol.token_format import get_device_id, parse_token
+from splitrank.protocol.wire import decode_response, encode_message
 
 _GATEWAYS_KEY = "gateways"
 _MAX_RECEIPT_BYTES = 128
 _TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 
 _logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True, slots=True, kw_only=True)
-class DeviceOptions:
-    privacy_limits: PrivacyLimits = DEFAULT_LIMITS
-    observer: Observer = Observer()  # noqa: RUF009
-    clock: Clock = Clock()  # noqa: RUF009
-    random_source: Random = OS_RANDOM  # For jitter and the kind of upload; never for noise or identifiers.
-
-
-DEFAULT_OPTIONS = DeviceOptions()
 
 
 class _GatewaysRecord(Message, frozen=True):
@@ -88,8 +76,11 @@ class ProtocolClient:
         self.on_install: Callable[[Cache], None] = _ignore
         self.has_fixed_training_time = False  # Set by a runner whose thread also serves connections.
         self._observer = guard_observer(options.observer)
-        self.cache = load_cache(records)
-        if gateways_record := read_record(records, _GATEWAYS_KEY, _GatewaysRecord):
+        self._options = options
+        self._installer = Installer(records, options)
+        if format_1_gateways := load_format_1_gateways(records):
+            self.gateways.set_listed(format_1_gateways)
+        elif gateways_record := read_record(records, _GATEWAYS_KEY, _GatewaysRecord):
             self.gateways.set_listed(gateways_record.gateways)
         self.uploader = Uploader(
             records,
@@ -106,6 +97,10 @@ class ProtocolClient:
         self.set_consent(has_consent)
         if self.cache.model_version:
             self._observer.on_install(self.cache)
+
+    @property
+    def cache(self) -> Cache:
+        return self._installer.cache
 
     def start_session(self) -> None:
         """The feed opened: sync now, unless the timer from the last sync is still running."""
@@ -191,18 +186,23 @@ class ProtocolClient:
                 token=self._token,
                 model_version=cache.model_version,
                 feature_space=cache.reported_feature_space,
-                catalog_revision=cache.catalog_revision,
-                slate_counter=cache.slate_counter,
+                slate_counter=cache.state.slate_counter,
+                library_id=cache.state.library_id,
+                catalog_revision=cache.state.catalog_revision,
+                block_count=cache.state.block_count,
+                vector_block_count=cache.state.vector_block_count if cache.reported_feature_space else 0,
+                max_block_count=self._installer.get_max_block_count(),
+                max_feature_schema=self._options.max_feature_schema,
                 receipts=tuple(each.receipt for each in self._sent_receipts),
             )
-            return self.policy.start_sync(encode_frame(sync), is_first_slate=not sync.feature_space)
+            return self.policy.start_sync(encode_message(sync), is_first_slate=not sync.feature_space)
         if self._get_upload_due_time() <= now:
             queued = queue.queued[0]
             self._sent_upload_id = queued.upload_id
             upload = UploadRequest(
                 self._token, queued.upload_id, queued.base_version, queued.kind, queued.payload
             )
-            return self.policy.start_upload(encode_frame(upload))
+            return self.policy.start_upload(encode_message(upload))
         return None
 
     def handle_response(self, request: Request, response: Response) -> None:
@@ -244,15 +244,24 @@ class ProtocolClient:
 
     def _install(self, response: Response) -> None:
         arrival_time = self.clock.get_monotonic_time()
-        message, groups = decode_sync_response(response.body)
+        options = self._options
+        body = (decode_sync_body if options.keeps_items else skim_sync_body)(response.body)
+        message = body.response
         if len(message.outcomes) != len(self._sent_receipts):
             raise ProtocolError(f"expected {len(self._sent_receipts)} outcomes, got {len(message.outcomes)}")
-        cache = apply_sync_response(self.cache, message, groups, response.body)
-        changes = encode_cache_changes(self.cache, cache)
-        changes[_GATEWAYS_KEY] = encode_frame(_GatewaysRecord(message.gateways))
-        # The commit precedes activation: a version that has ranked once must survive a crash.
-        self.uploader.apply_sync(self._sent_receipts, message.outcomes, message.server_time, changes)
-        self.cache = cache
+        cache = apply_sync_response(
+            self.cache,
+            body,
+            self.clock.get_unix_time(),
+            max_feature_schema=options.max_feature_schema,
+            keeps_items=options.keeps_items,
+        )
+
+        def commit_changes(changes: Changes) -> None:
+            changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(message.gateways))}
+            self.uploader.apply_sync(self._sent_receipts, message.outcomes, message.server_time, changes)
+
+        self._installer.install_cache(cache, commit_changes)
         self.policy.record_sync_success(
             response.gateway,
             listed_gateways=message.gateways,
@@ -260,11 +269,11 @@ class ProtocolClient:
             arrival_time=arrival_time,
             has_upload=bool(self.uploader.queue.queued),
         )
-        self.on_install(cache)
-        self._observer.on_install(cache)
+        self.on_install(self.cache)
+        self._observer.on_install(self.cache)
 
     def _acknowledge(self, response: Response) -> None:
-        upload_id, acknowledgment = self._sent_upload_id, decode_frame(response.body, UploadResponse)
+        upload_id, acknowledgment = self._sent_upload_id, decode_response(response.body, UploadResponse)
         if acknowledgment.upload_id != upload_id or len(acknowledgment.receipt) > _MAX_RECEIPT_BYTES:
             raise ProtocolError("the acknowledgment is for another upload, or its receipt is too long")
         self.uploader.save(

@@ -6,18 +6,31 @@ from collections.abc import Callable, Mapping, Sequence
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
-from splitrank.device.client import DEFAULT_OPTIONS, DeviceOptions, ProtocolClient, validate_consent
-from splitrank.device.feed import Feed, Tile
+from splitrank.device.client import ProtocolClient, validate_consent
+from splitrank.device.feed import Feed
+from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.observer import guard_observer
-from splitrank.device.records import RecordStore
+from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import Storage
+from splitrank.device.tiles import Tile
 from splitrank.model.history import EventKind
+from splitrank.protocol.framing import encode_frame
+from splitrank.protocol.items import create_external_item
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.token_format import get_device_id, parse_token
 
 
 def call_now(function: Callable[[], None]) -> None:
     function()
+
+
+def _normalize_item_id(item_id: object) -> str:
+    if not isinstance(item_id, str):
+        raise TypeError(f"item_id must be a string, got {type(item_id).__name__}")
+    if not item_id.strip():
+        raise ValueError("item_id must not be empty")
+    return " ".join(item_id.split())
 
 
 class Device:
@@ -39,7 +52,10 @@ class Device:
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
             behaviour = load_behaviour(store, records, self._device_id)
-            self._feed = Feed(*behaviour, guard_observer(options.observer))
+            spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
+            self._saved_spending = spending
+            self._images = ImagePlanner(options.image_policy, spending, options.clock)
+            self._feed = Feed(behaviour, self._images, guard_observer(options.observer), options.clock)
 
         self.client = ProtocolClient(
             gateways=gateways,
@@ -59,14 +75,13 @@ class Device:
     @property
     def model_version(self) -> int:
         """The active version; 0 before the first sync."""
-        return self._feed.pool.cache.model_version
+        return self._feed.candidates.cache.model_version
 
     def start_session(self) -> None:
         """Call it when the feed becomes visible. The device syncs on a timer until `end_session`."""
         if not self._is_in_session:
             self._is_in_session = True
-            self._feed.clear_displayed()
-            self._feed.take_examples()
+            self._feed.start_session()
             self.dispatch(self.client.start_session)
 
     def end_session(self) -> None:
@@ -75,14 +90,14 @@ class Device:
             self._is_in_session = False
             examples = self._feed.take_examples()
             self.dispatch(lambda: self.client.end_session(examples))
-            self.dispatch(self._save_behaviour)
+        self.dispatch(self._save_behaviour)
 
     def wait_for_slate(self, timeout_seconds: float) -> bool:
-        """Block until the pool holds a slate, from storage or the network. Return False on timeout."""
+        """Block until the device holds a slate, from storage or the network. Return False on timeout."""
         return self._has_slate.wait(timeout_seconds)
 
     def get_next_tiles(self, count: int) -> list[Tile]:
-        """Return the best `count` tiles not yet returned in this session; fewer if the pool is exhausted.
+        """Return the best `count` tiles not yet returned in this session; fewer if no more are held.
 
         They reflect every event recorded so far, so ask only for the tiles that are about to appear.
         """
@@ -102,9 +117,46 @@ class Device:
             raise ValueError(f"dwell_ms must be finite and not negative, got {dwell_ms!r}")
         self._feed.record_event(tile, EventKind.DWELL, dwell_ms)
 
-    def get_prefetch_urls(self) -> list[str]:
-        """Return the pool's image URLs in server order. Fetching one on display reveals behaviour."""
-        return list(dict.fromkeys(display.image for display in self._feed.pool.displays if display.image))
+    def record_view(self, item_id: str, *, category: str = "", brand: str = "", price: str = "") -> None:
+        """Record a view outside the feed. The other arguments describe an item that the device may not hold."""
+        item_id = _normalize_item_id(item_id)
+        try:
+            external_item = create_external_item(item_id, category.strip(), brand.strip(), price)
+        except ValueError:
+            raise ValueError(f"price must be a decimal number such as '129.99', got {price!r}") from None
+        self._feed.record_view(item_id, external_item)
+
+    # The model gives these the weight of a view.
+    record_search_click = record_view
+    record_cart_addition = record_view
+
+    def record_order(self, item_id: str) -> None:
+        """Leave the item out of the feed, until 16 other items have been ordered."""
+        self._feed.exclude_item(_normalize_item_id(item_id), is_order=True)
+
+    def hide_item(self, item_id: str) -> None:
+        """Leave the item out of the feed, until 256 other items have been hidden."""
+        self._feed.exclude_item(_normalize_item_id(item_id), is_order=False)
+
+    def unhide_item(self, item_id: str) -> None:
+        self._feed.unhide_item(_normalize_item_id(item_id))
+
+    def set_cached_images(self, byte_counts: Mapping[str, int]) -> None:
+        """At each start, pass the size of every prefetched image that the app still has, by URL."""
+        self._images.set_cached_images(byte_counts)
+
+    def get_prefetch_urls(self, *, is_metered: bool = True) -> list[str]:
+        """Return the next images to fetch, in order. Report each, and call again until the list is empty."""
+        urls = self._images.list_urls(is_metered=is_metered)
+        self.dispatch(self._save_image_spending)
+        return urls
+
+    def record_cached_image(self, url: str, byte_count: int) -> list[str]:
+        """Return the URLs whose images the app must now delete."""
+        return self._images.record_image(url, byte_count, is_cached=True)
+
+    def record_failed_image(self, url: str, byte_count: int = 0) -> None:
+        self._images.record_image(url, byte_count, is_cached=False)
 
     def set_consent(self, has_consent: bool) -> None:
         """Withdrawal deletes queued uploads. Events from before a grant are never trained on."""
@@ -130,7 +182,8 @@ class Device:
         self.dispatch(lambda: self._save_behaviour(must_replace=True))
 
     def allow_background_upload(self) -> None:
-        """Send queued uploads without a sync, for example whenever the app enters the background."""
+        """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
+        self.dispatch(self._save_behaviour)
         self.dispatch(self.client.allow_background_upload)
 
     def request_sync(self) -> None:
@@ -143,7 +196,7 @@ class Device:
 
     def _install_cache(self, cache: Cache) -> None:
         self._feed.install_cache(cache)
-        if cache.slates:
+        if cache.slate:
             self._has_slate.set()
 
     def _handle_install(self, cache: Cache) -> None:
@@ -153,3 +206,9 @@ class Device:
     def _save_behaviour(self, *, must_replace: bool = False) -> None:
         device_id = self.client.uploader.queue.device_id
         save_behaviour(self.client.store, self._feed.behaviour, device_id, must_replace=must_replace)
+
+    def _save_image_spending(self) -> None:
+        spending = self._images.spending
+        if spending != self._saved_spending:
+            self._saved_spending = spending
+            self.client.store.try_commit(IMAGE_SPENDING_KEY, encode_frame(spending))

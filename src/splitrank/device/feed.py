@@ -90,7 +90,9 @@ class Feed:
     def exclude_item(self, item_id: str, *, is_order: bool) -> None:
         with self._lock:
             item = self._adopt_candidates().find_item(item_id)
-            added = ExcludedItem(compute_item_key(item_id), NO_ITEM_NUMBER if item is None else int(item["item_number"]))
+            added = ExcludedItem(
+                compute_item_key(item_id), NO_ITEM_NUMBER if item is None else int(item["item_number"])
+            )
             previous = self.behaviour.ordered_items if is_order else self.behaviour.hidden_items
             items = (*(each for each in previous if each.key != added.key), added)
             if is_order:
@@ -157,7 +159,11 @@ class Feed:
         self._excluded_keys = {each.key for each in excluded}
         self._is_unrepeated: MaskArray | None = None
         self._is_available = self._adopted.pool.is_listed
-        self._remove_rows(self._adopted.find_rows(self._displayed + array("I", (each.item_number for each in excluded))).tolist())
+        self._remove_rows(
+            self._adopted.find_rows(
+                self._displayed + array("I", (each.item_number for each in excluded))
+            ).tolist()
+        )
 
     def _remove_rows(self, rows: list[int]) -> None:
         self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
@@ -186,7 +192,9 @@ class Feed:
         if (remaining_count := UNREPEATED_TILE_COUNT - len(self._displayed)) > 0:
             if self._is_unrepeated is None:
                 bits = np.unpackbits(~np.frombuffer(self._previous_bitmap, np.uint8), bitorder="little")
-                self._is_unrepeated = bits.view(np.bool_).take(self._adopted.get_column("item_number") & len(bits) - 1)
+                self._is_unrepeated = bits.view(np.bool_).take(
+                    self._adopted.get_column("item_number") & len(bits) - 1
+                )
             if (is_available := self._is_available & self._is_unrepeated).any():
                 return is_available, min(count, remaining_count)
         return self._is_available, count

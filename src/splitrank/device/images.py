@@ -44,7 +44,9 @@ class ImagePlanner:
         self._sizes: dict[str, int] = {}  # Of the cached images, oldest first.
         self._cached_bytes = 0
         self._reservations: dict[str, _Reservation] = {}
-        self._retry_counters: dict[str, int] = {}  # The slate counter from which a failed URL is listed again.
+        self._retry_counters: dict[
+            str, int
+        ] = {}  # The slate counter from which a failed URL is listed again.
         self._retained_keys: NDArray[np.uint32] = np.zeros(0, np.uint32)
         self._mask: tuple[CandidateSet, MaskArray | None] = NO_CANDIDATES, None
 
@@ -106,7 +108,10 @@ class ImagePlanner:
                 return []
             self._cached_bytes += byte_count - self._sizes.get(url, 0)
             self._sizes[url] = byte_count
-            is_same_image, mask = self._candidates.image_keys == compute_image_key(url), self._mask[1]
+            is_same_image, mask = (
+                self._candidates.get_column("image_key") == compute_image_key(url),
+                self._mask[1],
+            )
             self._mask = self._candidates, is_same_image if mask is None else is_same_image | mask
             return self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
 
@@ -127,18 +132,24 @@ class ImagePlanner:
         return np.fromiter(map(compute_image_key, self._sizes), np.uint32, len(self._sizes))
 
     def _rebuild_mask(self) -> None:
-        mask = np.isin(self._candidates.image_keys, self._get_cached_keys()) if self._sizes else None
+        mask = (
+            np.isin(self._candidates.get_column("image_key"), self._get_cached_keys())
+            if self._sizes
+            else None
+        )
         self._mask = self._candidates, mask
 
     def _find_missing_rows(self) -> IndexArray:
         """Return the rows without a cached image, among as many of the best rows as the cache can hold."""
-        candidates, mask = self._candidates, self._mask[1]
-        rows = np.concatenate(
-            [candidates.server_order[:SLATE_PREFETCH_COUNT], np.flatnonzero(candidates.pool.is_listed)]
+        pool, image_keys, mask = (
+            self._candidates.pool,
+            self._candidates.get_column("image_key"),
+            self._mask[1],
         )
-        keys, first_indexes = np.unique(candidates.image_keys[rows], return_index=True)
+        rows = np.concatenate([pool.slate_rows[:SLATE_PREFETCH_COUNT], np.flatnonzero(pool.is_listed)])
+        keys, first_indexes = np.unique(image_keys[rows], return_index=True)
         rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]
-        self._retained_keys = candidates.image_keys[rows]
+        self._retained_keys = image_keys[rows]
         return rows if mask is None else rows[~mask[rows]]
 
     def _evict_images(self) -> list[str]:

@@ -21,7 +21,7 @@ class Installer:
         self._options = options
         self._stored = load_state_record(records)
         self._remaining_pause_count = 0
-        self.cache = options.initial_cache or load_cache(records, self._stored, options.max_feature_schema)
+        self.cache = options.initial_cache or load_cache(records, self._stored, options)
         is_stored = options.initial_cache is None or self._stored.state == self.cache.state
         self._stored_cache = self.cache if is_stored else Cache()
 
@@ -55,7 +55,9 @@ class Installer:
 
     def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
         changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
-        if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(stored.blocks):
+        if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(
+            stored.blocks
+        ):
             cache = cache.limit_blocks(fitting_count)
             changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
         # The commit precedes activation: a version that has ranked once must survive a crash.

@@ -67,6 +67,11 @@ class Library:
         """`slot` must hold an item. Its display fields were verified when it was installed."""
         return decode_display(self.get_text("display", slot), self.dictionary)
 
+    def is_on_sale(self, slots: int | NDArray[np.intp], server_time: float) -> NDArray[np.bool_]:
+        """`slots` must have a sale price."""
+        start, end = self.columns["sale_start"][slots], self.columns["sale_end"][slots]
+        return np.asarray(((start == 0) | (start <= server_time)) & ((end == 0) | (server_time < end)))
+
     def resize_blocks(self, block_count: int) -> "Library":
         """Return the leading `block_count` blocks, with empty ones added as needed."""
         if block_count == self.block_count:
@@ -78,7 +83,9 @@ class Library:
             )
             for name, column in self.columns.items()
         }
-        texts = {name: each[:block_count] + (_EMPTY_TEXTS,) * added_count for name, each in self.texts.items()}
+        texts = {
+            name: each[:block_count] + (_EMPTY_TEXTS,) * added_count for name, each in self.texts.items()
+        }
         return Library(columns, texts, self.dictionary)
 
     def drop_vectors(self) -> "Library":
@@ -121,9 +128,17 @@ class _Editor:
         for prefix, records in (("", table.attributes), ("", table.priors), ("sale_", table.sale_periods)):
             if records is not None:
                 values.update((prefix + name, records[name][rows]) for name in records.dtype.names or ())
-        arrays = {"vector": table.vectors, "availability": table.availabilities, "related_slots": table.related_slots}
+        arrays = {
+            "vector": table.vectors,
+            "availability": table.availabilities,
+            "related_slots": table.related_slots,
+        }
         values.update((name, array[rows]) for name, array in arrays.items() if array is not None)
-        for name, lines in (("price", table.prices), ("sale_price", table.sale_prices), ("currency", table.currencies)):
+        for name, lines in (
+            ("price", table.prices),
+            ("sale_price", table.sale_prices),
+            ("currency", table.currencies),
+        ):
             if lines is not None:
                 texts[name] = [lines[row].encode() for row in rows.tolist()]
                 if name != "currency":
@@ -149,7 +164,9 @@ class _Editor:
                 if (encoded := _encode_texts(block)) != blocks[block_index]:
                     blocks[block_index] = encoded
             texts[name] = tuple(blocks)
-        if texts == library.texts and all(self._columns[name] is library.columns[name] for name in COLUMN_NAMES):
+        if texts == library.texts and all(
+            self._columns[name] is library.columns[name] for name in COLUMN_NAMES
+        ):
             return library
         return Library(self._columns, texts, library.dictionary)
 

@@ -18,6 +18,7 @@ from splitrank.device.slate import Slate, create_slate
 from splitrank.protocol.compression import deflate, inflate
 from splitrank.protocol.framing import Message, ProtocolError, read_frame
 from splitrank.protocol.items import FORMAT_1_ITEM_DTYPE
+from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.tables import ATTRIBUTE_DTYPE, PRIOR_DTYPE, ItemTable
 
 _CACHE_KEY = "cache"
@@ -47,6 +48,15 @@ class _CacheRecord(Message, frozen=True):
     is_reranking_enabled: bool
 
 
+class _GatewaysRecord(Message, frozen=True):
+    gateways: list[tuple[str, str]]  # The URL, and that for a first slate, which this device does not need.
+
+
+def load_format_1_gateways(records: Mapping[str, bytes]) -> list[GatewayAddress]:
+    record = read_record(records, "gateways", _GatewaysRecord) if _CACHE_KEY in records else None
+    return [GatewayAddress(url) for url, _ in record.gateways] if record else []
+
+
 def _read_groups(
     body: bytes, record: _SlateRecord, feature_space: bytes, seen_numbers: set[int]
 ) -> Iterator[tuple[ItemTable, int]]:
@@ -65,7 +75,9 @@ def _read_groups(
         lines = inflate(body[displays_start:end], _MAX_INFLATED_BYTES, dictionary).split(b"\n")
         rows = [lines[index::count] for index in range(count)]
         numbers = items["item_number"].tolist()
-        prices = [changed_prices.get(number, row.pop(4).decode()) for number, row in zip(numbers, rows, strict=True)]
+        prices = [
+            changed_prices.get(number, row.pop(4).decode()) for number, row in zip(numbers, rows, strict=True)
+        ]
         is_available = ~np.isin(numbers, [*seen_numbers.intersection(numbers), *record.evicted_item_numbers])
         table = ItemTable(
             row_count=count,

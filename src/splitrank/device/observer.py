@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.uploads import QueuedUpload
-from splitrank.model.features import Candidates
+from splitrank.model.arrays import MaskArray
 from splitrank.model.history import History
+from splitrank.model.ranking import DisplayState, RankedPool
+from splitrank.model.retrieval import Pool
 from splitrank.protocol.messages import Outcome
 from splitrank.protocol.refusals import Refusal
 
@@ -26,10 +28,15 @@ class Ranking:
     history: History
     history_feature_space: bytes
     is_reranked: bool  # False for server order.
-    candidates: Candidates  # The pool, in server order.
-    is_available: NDArray[np.bool_]  # Not displayed in this session before the selection.
-    displayed_categories: tuple[int, ...]
-    selected_indexes: list[int]
+    pool: Pool
+    is_available: MaskArray  # The rows of `pool` that could be selected.
+    has_image: MaskArray | None
+    display_state: DisplayState  # Before the selection.
+    result: RankedPool
+
+    @property
+    def selected_rows(self) -> list[int]:
+        return list(self.result.rows.take(self.result.selected_indexes).tolist())
 
 
 class Observer:

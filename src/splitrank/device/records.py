@@ -71,6 +71,14 @@ class RecordStore:
             except OSError as error:
                 raise StorageError(f"cannot write the device storage: {error}") from error
 
+    def try_commit(self, key: str, value: bytes | None) -> bool:
+        try:
+            self.commit({key: value})
+        except StorageError as error:
+            _logger.warning("cannot save the device record %r: %s", key, error)
+            return False
+        return True
+
 
 _writers: WeakValueDictionary[Hashable, RecordStore] = WeakValueDictionary()
 _writers_lock = threading.Lock()

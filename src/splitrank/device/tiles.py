@@ -45,7 +45,9 @@ def read_catalog_fields(candidates: CandidateSet, row: int, unix_time: float) ->
     (library, slot), state = candidates.locate_row(row), candidates.cache.state
     display, regular_price = library.get_display(slot), library.get_text("price", slot).decode()
     sale_price, sale_end_time = "", None
-    if library.columns["sale_price_bucket"][slot] and library.is_on_sale(slot, unix_time + state.clock_offset_seconds):
+    if library.columns["sale_price_bucket"][slot] and library.is_on_sale(
+        slot, unix_time + state.clock_offset_seconds
+    ):
         sale_price = library.get_text("sale_price", slot).decode()
         if sale_end := int(library.columns["sale_end"][slot]):
             sale_end_time = sale_end - state.clock_offset_seconds

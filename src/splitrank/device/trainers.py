@@ -1,13 +1,18 @@
-"""The interface to one session's training, and a wrapper that bounds its duration."""
+"""One session's training, and a wrapper that bounds its duration."""
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.weights import Weights
+from splitrank.model.examples import Session
+from splitrank.model.history import EventArray, History, join_events
+from splitrank.model.retrieval import EMPTY_POOL, Pool
+from splitrank.model.training import compare_models, train_session
+from splitrank.model.weights import WEIGHT_COUNT, Weights
 
 ResultT = TypeVar("ResultT")
 
@@ -20,6 +25,29 @@ class Trainer(Protocol):
     def compare_weights(
         self, weights: Weights, reference_weights: Weights, feature_space: bytes
     ) -> float: ...
+
+
+@dataclass(slots=True, eq=False)
+class SessionExamples:
+    """Training examples. They exist only in memory, so no backup can hold them."""
+
+    feature_space: bytes
+    history: History
+    events: list[EventArray] = field(default_factory=list)
+    pool: Pool = EMPTY_POOL  # As at the end of the session.
+
+    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
+        if feature_space != self.feature_space:
+            return np.zeros(WEIGHT_COUNT)
+        return train_session(weights, self._create_session())
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float:
+        if feature_space != self.feature_space:
+            return 0.0
+        return compare_models(weights, reference_weights, self._create_session())
+
+    def _create_session(self) -> Session:
+        return Session(history=self.history, events=join_events(*self.events), pool=self.pool)
 
 
 class TimeLimitedTrainer(NamedTuple):

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from splitrank.device.behaviour import BEHAVIOUR_KEY
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
+from splitrank.device.images import IMAGE_SPENDING_KEY
 from splitrank.device.observer import Observer
 from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
 from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
-from splitrank.model.weights import WEIGHT_COUNT, decode_weights
+from splitrank.model.weights import FEATURE_SCHEMA, WEIGHT_COUNT, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
 from splitrank.privacy.randomizer import clip_delta, randomize_comparison, randomize_delta, validate_privacy
 from splitrank.protocol.framing import ProtocolError, encode_frame
@@ -58,7 +59,7 @@ class Uploader:
         stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
         if stored_budget is not None:
             self.budget = stored_budget
-        elif records.keys() - {BEHAVIOUR_KEY}:  # A new installation preallocates that record alone.
+        elif records.keys() - {BEHAVIOUR_KEY, IMAGE_SPENDING_KEY}:  # These two are committed alone.
             self.budget = create_exhausted_budget(limits, clock.get_unix_time())
         else:
             self.budget = PrivacyBudget()
@@ -74,6 +75,8 @@ class Uploader:
     def can_queue_session(self, cache: Cache) -> bool:
         model = cache.model
         if model is None or cache.weights is None or not cache.is_training_enabled or self.queue.is_full:
+            return False
+        if model.feature_schema != FEATURE_SCHEMA:  # Its weights were converted, so a delta would not fit it.
             return False
         if not self._limits.allows_parameters(model.privacy):
             _logger.warning(
@@ -119,9 +122,9 @@ class Uploader:
     ) -> None:
         """Commit `changes` together with a sync response's outcomes and the debits that it expires."""
         final_outcomes = {
-            receipt.upload_id: outcome
+            receipt.upload_id: Outcome(OutcomeStatus(outcome.status), outcome.version)
             for receipt, outcome in zip(receipts, outcomes, strict=True)
-            if outcome.status != OutcomeStatus.PENDING
+            if OutcomeStatus.PENDING < outcome.status <= max(OutcomeStatus)
         }
         budget = self.budget.expire_debits(self._clock.get_unix_time(), server_time)
         self.save(self.queue.remove_receipts(final_outcomes), budget, changes)

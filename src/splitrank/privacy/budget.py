@@ -44,7 +44,7 @@ class PrivacyLimits(msgspec.Struct, frozen=True):
 
     def allows_parameters(self, privacy: PrivacyParameters) -> bool:
         return (
-            privacy.mechanism.name.lower() in self.mechanisms
+            any(privacy.mechanism == Mechanism[name.upper()] for name in self.mechanisms)
             and self.min_upload_epsilon <= privacy.epsilon <= self.upload_epsilon
             and self.min_clip_norm <= privacy.clip_norm <= self.max_clip_norm
         )

@@ -72,13 +72,17 @@ class DisplayEncoder:
         return compressor.compress(format_display(display)) + compressor.flush()
 
 
-def decode_display(encoded: bytes | memoryview, dictionary: bytes) -> DisplayFields:
-    """Missing trailing fields are empty, and additional ones are ignored."""
+def inflate_display(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
+    """Return the fields as they are encoded. Missing ones are empty, and additional ones are ignored."""
     try:
-        fields = inflate(encoded, MAX_DISPLAY_BYTES, dictionary).decode().split(_FIELD_SEPARATOR)
+        fields = inflate(encoded, MAX_DISPLAY_BYTES, dictionary).decode().split(_FIELD_SEPARATOR, 7)
     except UnicodeDecodeError as error:
         raise ProtocolError(f"invalid display fields: {error}") from error
-    item_id, title, category, brand, image, url, attribute_text = (fields + [""] * 6)[:7]
+    return (fields + [""] * 6)[:7]
+
+
+def decode_display(encoded: bytes | memoryview, dictionary: bytes) -> DisplayFields:
+    item_id, title, category, brand, image, url, attribute_text = inflate_display(encoded, dictionary)
     parts = attribute_text.split(_ATTRIBUTE_SEPARATOR)
     attributes = tuple(zip(parts[::2], parts[1::2], strict=False))
     return DisplayFields(item_id, _transform_title(title), category, brand, image, url, attributes)

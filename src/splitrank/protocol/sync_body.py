@@ -31,6 +31,15 @@ def _read_tables(
     return tables, offset
 
 
+def skim_sync_body(body: bytes) -> SyncBody:
+    """Verify every checksum, but decode no table."""
+    content, offset = read_frame(body)
+    response = decode_content(content, SyncResponse)
+    for _ in range(response.update_count + len(response.group_scores)):
+        _, offset = read_frame(body, offset)
+    return SyncBody(response, (), ())
+
+
 def decode_sync_body(body: bytes) -> SyncBody:
     """Verify every checksum and limit that needs no device state. Frames after the slate are ignored."""
     content, offset = read_frame(body)
