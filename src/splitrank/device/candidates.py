@@ -48,7 +48,9 @@ class CandidateSet:
         if not len(self.sorted_numbers):
             return self.sorted_rows
         indexes = self.sorted_numbers.searchsorted(numbers)
-        return self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
+        return np.asarray(
+            self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
+        )
 
     def find_item(self, item_id: str) -> np.void | None:
         """Return the record of `item_id`, if the device holds it."""

@@ -237,7 +237,7 @@ class ProtocolClient:
         return math.inf if self.store.is_revoked else self.policy.get_sync_due_time()
 
     def _get_upload_due_time(self) -> float:
-        is_allowed = self.has_consent and self.cache.is_training_enabled and not self._is_upload_paused
+        is_allowed = self.has_consent and self.cache.state.is_training_enabled and not self._is_upload_paused
         if self.store.is_revoked or not (is_allowed and self.uploader.queue.queued):
             return math.inf
         return self.policy.get_upload_due_time()

@@ -118,7 +118,7 @@ class Device:
         self._feed.record_event(tile, EventKind.DWELL, dwell_ms)
 
     def record_view(self, item_id: str, *, category: str = "", brand: str = "", price: str = "") -> None:
-        """Record a view outside the feed. The other arguments describe an item that the device may not hold."""
+        """Record a view outside the feed. The keywords describe the item, in case the device lacks it."""
         item_id = _normalize_item_id(item_id)
         try:
             external_item = create_external_item(item_id, category.strip(), brand.strip(), price)

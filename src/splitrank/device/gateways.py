@@ -38,9 +38,7 @@ class GatewayList:
     def __init__(self, configured: Sequence[GatewayAddress | str], random_source: Random) -> None:
         if not configured or isinstance(configured, str):
             raise ValueError(f"gateways must be a non-empty list of URLs, got {configured!r}")
-        self._configured = [
-            GatewayAddress(each, each) if isinstance(each, str) else each for each in configured
-        ]
+        self._configured = [GatewayAddress(each) if isinstance(each, str) else each for each in configured]
         endpoints = [
             parse_endpoint(url) for each in self._configured for url in (each.url, each.first_slate_url)
         ]

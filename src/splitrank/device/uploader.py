@@ -74,7 +74,12 @@ class Uploader:
 
     def can_queue_session(self, cache: Cache) -> bool:
         model = cache.model
-        if model is None or cache.weights is None or not cache.is_training_enabled or self.queue.is_full:
+        if (
+            model is None
+            or cache.weights is None
+            or not cache.state.is_training_enabled
+            or self.queue.is_full
+        ):
             return False
         if model.feature_schema != FEATURE_SCHEMA:  # Its weights were converted, so a delta would not fit it.
             return False
