@@ -5,11 +5,11 @@ import zlib
 import numpy as np
 
 from splitrank.device.cache import Cache, apply_sync_response
-from splitrank.device.candidates import build_candidate_list
-from splitrank.device.pool import decode_sync_response
+from splitrank.device.candidates import build_candidate_set
+from splitrank.device.tiles import read_catalog_fields
 from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
-from splitrank.model.ranking import score_candidates, select_tiles
+from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.training import compare_models, train_session
 from splitrank.model.weights import decode_weights
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyBudget
@@ -17,10 +17,14 @@ from splitrank.privacy.codebook import compute_codeword_count, sum_codewords
 from splitrank.privacy.gaussian import compute_sigma
 from splitrank.privacy.sampling import compute_keep_threshold
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.framing import ProtocolError, encode_frame
-from splitrank.protocol.items import unpack_vectors
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.items import create_external_item, unpack_vectors
 from splitrank.protocol.messages import SyncRequest, UploadRequest
+from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import get_device_id, parse_token
+from splitrank.protocol.wire import encode_message
+
+CURSOR_FIELDS = ("catalog_revision", "slate_counter", "block_count", "vector_block_count")
 
 
 def round_values(values):
@@ -28,7 +32,13 @@ def round_values(values):
 
 
 def install_response(cache, body):
-    return apply_sync_response(cache, *decode_sync_response(bytes.fromhex(body)), bytes.fromhex(body))
+    """The device's clock equals the server's."""
+    decoded = decode_sync_body(bytes.fromhex(body))
+    return apply_sync_response(cache, decoded, decoded.response.unix_time)
+
+
+def list_server_order(pool):
+    return list(dict.fromkeys([*pool.slate_rows.tolist(), *np.flatnonzero(pool.is_listed).tolist()]))
 
 
 def evaluate_digest(content):
@@ -38,32 +48,47 @@ def evaluate_digest(content):
     }
 
 
-def evaluate_sync_request(token, feature_space, receipts, **numbers):
+def evaluate_sync_request(token, feature_space, library_id, receipts, **numbers):
     request = SyncRequest(
-        parse_token(token),
+        token=parse_token(token),
+        library_id=bytes.fromhex(library_id),
         feature_space=bytes.fromhex(feature_space),
         receipts=tuple(map(bytes.fromhex, receipts)),
         **numbers,
     )
-    return {"body": encode_frame(request).hex(), "device_id": get_device_id(request.token).hex()}
+    return {"body": encode_message(request).hex(), "device_id": get_device_id(request.token).hex()}
 
 
 def evaluate_upload_request(token, upload_id, base_version, kind, payload):
     request = UploadRequest(
         parse_token(token), bytes.fromhex(upload_id), base_version, kind, bytes.fromhex(payload)
     )
-    return {"body": encode_frame(request).hex()}
+    return {"body": encode_message(request).hex()}
 
 
-def evaluate_slate(body):
-    pool = build_candidate_list(install_response(Cache(), body))
-    items = pool.candidates.items
+def evaluate_tiles(body, unix_time):
+    candidates = build_candidate_set(install_response(Cache(), body), unix_time)
+    rows = list_server_order(candidates.pool)
+    listed = candidates.pool.get_candidates(np.array(rows))
+    names = [name for name in listed.items.dtype.names if name != "vector"]
     return {
-        "attributes": [list(item.item()[:-1]) for item in items],
-        "vectors": round_values(unpack_vectors(items["vector"])),
-        "server_scores": pool.candidates.server_scores.tolist(),
-        "displays": [list(display) for display in pool.displays],
+        "records": [{name: int(item[name]) for name in names} for item in listed.items],
+        "vectors": round_values(unpack_vectors(listed.items["vector"])),
+        "server_scores": listed.server_scores.tolist(),
+        "tiles": [read_catalog_fields(candidates, row, unix_time) for row in rows],
     }
+
+
+def describe_items(cache):
+    """Return `item_id|regular price|popularity|first byte of the vector` for each item in server order."""
+    candidates = build_candidate_set(cache, 0)
+    rows = list_server_order(candidates.pool)
+    items = candidates.pool.get_items(np.array(rows, np.intp))
+    tiles = [read_catalog_fields(candidates, row, 0) for row in rows]
+    return [
+        f"{tile['item_id']}|{tile['regular_price']}|{item['popularity']}|{item['vector'][0]}"
+        for tile, item in zip(tiles, items, strict=True)
+    ]
 
 
 def evaluate_sync_sequence(responses):
@@ -78,44 +103,55 @@ def evaluate_sync_sequence(responses):
                 "is_accepted": is_accepted,
                 "model_version": cache.model_version,
                 "feature_space": cache.reported_feature_space.hex(),
-                "catalog_revision": cache.catalog_revision,
-                "slate_counter": cache.slate_counter,
-                "is_reranked": cache.weights is not None and cache.is_reranking_enabled,
-                "pool": [f"{each.item_id} {each.price}" for each in build_candidate_list(cache).displays],
+                **{name: getattr(cache.state, name) for name in CURSOR_FIELDS},
+                "is_reranked": cache.weights is not None and cache.state.is_reranking_enabled,
+                "items": describe_items(cache),
             }
         )
     return {"states": states}
 
 
-def evaluate_model(
-    slate, weights, reference_weights, events, vectorless_count, history_count, displayed_count
+def create_case_event(pool, row, kind, dwell_ms, position, external=None):
+    if external:
+        item = create_external_item(**external)
+        return create_event(item, EventKind.VIEW, server_score=item["popularity"])
+    candidates = pool.get_candidates(np.array([row]))
+    return create_event(
+        candidates.items[0],
+        EventKind[kind.upper()],
+        dwell_ms=dwell_ms,
+        server_score=candidates.server_scores[0],
+        position=position,
+    )
+
+
+def evaluate_session(
+    pool, weights, reference_weights, events, vectorless_count, history_count, displayed_rows, image_rows
 ):
-    candidates = build_candidate_list(install_response(Cache(), slate)).candidates
     weights, reference_weights = (
         decode_weights(bytes.fromhex(each)) for each in (weights, reference_weights)
     )
-    records = [
-        create_event(
-            candidates.items[event["index"]],
-            EventKind[event["kind"].upper()],
-            dwell_ms=event["dwell_ms"],
-            server_score=candidates.server_scores[event["index"]],
-            position=event["position"],
-        )
-        for event in events
-    ]
+    records = [create_case_event(pool, **event) for event in events]
     history = History().add_events(join_events(*records[:vectorless_count])).drop_vectors()
     history = history.add_events(join_events(*records[vectorless_count:history_count]))
-    session = Session(history=history, events=join_events(*records[history_count:]), slate=candidates)
-    scores = score_candidates(weights, candidates, history.add_events(session.events))
-    is_available = np.arange(len(scores)) >= displayed_count
-    displayed_categories = candidates.items["category"][:displayed_count].tolist()
+    session = Session(history=history, events=join_events(*records[history_count:]), pool=pool)
+    history, rows = history.add_events(session.events), np.arange(len(pool.is_listed))
+    categories = pool.get_items(np.array(displayed_rows, np.intp))["category"].tolist()
+    state = DisplayState(tuple(categories)).add_events(session.events)
+    is_available = pool.is_listed & ~np.isin(rows, displayed_rows)
+    ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows))
     return {
-        "scores": round_values(scores),
-        "order": select_tiles(scores, candidates, is_available, displayed_categories, 12),
+        "retrieved_rows": ranked.rows.tolist(),
+        "scores": round_values(score_candidates(weights, ranked.candidates, history, pool.library)),
+        "selected_rows": ranked.rows[ranked.selected_indexes].tolist(),
         "delta": round_values(train_session(weights, session)),
         "comparison": round_values(compare_models(weights, reference_weights, session)),
     }
+
+
+def evaluate_model(body, sessions):
+    pool = build_candidate_set(install_response(Cache(), body), 0).pool
+    return {"sessions": [evaluate_session(pool, **session) for session in sessions]}
 
 
 def evaluate_codeword(device_id, base_version, row, dimension):
@@ -146,7 +182,7 @@ EVALUATORS = {
     "digests": evaluate_digest,
     "sync_requests": evaluate_sync_request,
     "upload_requests": evaluate_upload_request,
-    "slates": evaluate_slate,
+    "tiles": evaluate_tiles,
     "sync_sequences": evaluate_sync_sequence,
     "models": evaluate_model,
     "codewords": evaluate_codeword,

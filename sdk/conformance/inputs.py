@@ -1,82 +1,160 @@
 """The inputs of the conformance cases."""
 
+from dataclasses import replace
 from random import Random
 
 import numpy as np
 
 from fixtures.scripted_gateway import (
     DICTIONARY,
+    START_TIME,
     ScriptedGateway,
     VirtualClock,
-    create_group,
+    create_items,
+    create_overlay,
     create_token,
+    create_vectors,
 )
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
-from splitrank.protocol.framing import encode_frame, split_frame
-from splitrank.protocol.groups import DisplayFields, decode_groups, encode_group
-from splitrank.protocol.messages import CatalogChanges, SyncRequest, SyncResponse
+from splitrank.protocol.compression import deflate
+from splitrank.protocol.displays import DisplayEncoder, DisplayFields
+from splitrank.protocol.framing import create_frame, read_frame
+from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.tables import PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
+from splitrank.protocol.wire import encode_message
 
 SPACE_A, SPACE_B = b"A" * 16, b"B" * 16
 TITLES = ["Rain Jacket", "t-shirt XL  2-pack", "Ölzeug «Nord» 🧥", "", "<b>Bold</b> & -x", "a", "\ufeffZ z"]
 
 
-def create_response(gateway, slate_counter=0, **overrides):
-    gateway.response_overrides = overrides
-    return gateway.build_sync_response(SyncRequest(b"", 0, b"", 0, slate_counter, ()))
+def create_response(model, updates=(), groups=(), /, **overrides):
+    fields = {
+        "model_version": model.version,
+        "model": model,
+        "update_count": len(updates),
+        "group_scores": bytes([255, 3, 3][: len(groups)]),
+        "display_dictionary": DICTIONARY,
+        "is_reranking_enabled": True,
+        "unix_time": START_TIME,
+    }
+    tables = map(encode_table, (*updates, *groups))
+    return encode_message(SyncResponse(**fields | overrides)) + b"".join(tables)
+
+
+def add_unknown_content(body):
+    """Return `body` with field 100 in every frame, and with one more frame."""
+    frames, offset = [], 0
+    while offset < len(body):
+        content, offset = read_frame(body, offset)
+        frames.append(create_frame(content + b"\xa2\x06\x03new"))
+    return b"".join(frames) + create_frame(b"new")
 
 
 def create_unusual_slate():
-    """Return a slate with non-ASCII titles, unknown attributes and item scores of their own."""
-    items = decode_groups(SPACE_A, create_group(SPACE_A, 400_000_000), 1).items[: len(TITLES)].copy()
-    for index, name in enumerate(["category", "department", "brand", "price_bucket"]):
-        items[name][index] = 0
+    """Return inline items with non-ASCII titles, unknown attributes, sales and tied scores."""
+    items = create_items(SPACE_A, 4_000_000_000, len(TITLES))
+    attributes, encoder = items.attributes.copy(), DisplayEncoder(DICTIONARY)
+    for index, name in enumerate(["category", "department", "brand"]):
+        attributes[name][index] = 0
+    item_ids = ["rain-jacket", "7", "a1-b20-red", "12345678901234", "ü5", "a1-b21", "0"]
     displays = [
-        DisplayFields(f"rain-jacket-{i}", title, "A > B", "", "", "") for i, title in enumerate(TITLES)
+        DisplayFields(
+            item_id, title, "A > B", url="u" * index, attributes=(("badge", ""), ("é", "1"))[: index % 3]
+        )
+        for index, (item_id, title) in enumerate(zip(item_ids, TITLES, strict=True))
     ]
-    group = encode_group(SPACE_A, items, displays, DICTIONARY, np.array([9, 200, 9, 0, 255, 9, 7], np.uint8))
-    return create_response(ScriptedGateway(VirtualClock(), 0), group_scores=b"\xff") + group
+    periods = [(0, 0), (0, START_TIME + 10), (START_TIME + 10, START_TIME + 20), (START_TIME + 20, 0)]
+    group = replace(
+        items,
+        attributes=attributes,
+        displays=list(map(encoder.encode_display, displays)),
+        prices=["10", "20.50", "30", "40", "", "0", "9" * 20],
+        sale_prices=["1", "2.05", "3", "4", "", "", ""],
+        sale_periods=np.array(periods + periods[:3], SALE_PERIOD_DTYPE),
+        scores=np.array([9, 200, 9, 0, 255, 9, 7]),
+    )
+    return create_response(ScriptedGateway(VirtualClock()).model, (), [group])
+
+
+def place_items(first_number, slots, feature_space=SPACE_A, **columns):
+    return replace(create_items(feature_space, first_number, len(slots)), slots=np.array(slots), **columns)
 
 
 def create_sync_sequence():
     """Return named responses that one device receives in order."""
-    gateway = ScriptedGateway(VirtualClock(), group_count=1)
-    steps = {"first slate": create_response(gateway)}
-    steps["second slate, without a model"] = create_response(gateway, 1, model=None)
-    steps["truncated"] = steps["first slate"][:-1]
-    steps["trailing byte"] = steps["first slate"] + b"\0"
-    steps["altered message"] = steps["first slate"].replace(b"a.test", b"x.test")
-    gateway.removed_item_numbers += [3, 301]
-    gateway.change_price(4, "7.50")
-    steps["removals and a price change"] = create_response(gateway, 2, model=None)
-    steps["older catalog revision"] = steps["first slate"]
-    steps["fourth slate repeats the second"] = create_response(gateway, 1, model=None)
-    gateway.publish()
-    steps["newer version without its model"] = create_response(gateway, 4, model=None)
-    steps["newer version"] = create_response(gateway, 4)
-    steps["older version"] = create_response(gateway, 5, model=gateway.models[1], model_version=1)
-    steps["re-ranking switched off"] = create_response(gateway, 5, is_reranking_enabled=False)
-    steps["pool replaced"] = create_response(gateway, 6, changes=CatalogChanges(True, b"", ()))
-    gateway.publish(weights_digest=bytes(16))
-    steps["wrong weights digest"] = create_response(gateway, 7)
-    gateway.publish(feature_space=SPACE_B)
-    message, _ = split_frame(create_response(gateway, 7), SyncResponse)
-    steps["group of another feature space"] = encode_frame(message) + create_group(SPACE_A, 1)
-    steps["model of another feature space"] = create_response(
-        gateway, 7, model=gateway.models[2], model_version=2
+    gateway, steps = ScriptedGateway(VirtualClock()), {}
+
+    def add_step(name, updates=(), groups=(), **overrides):
+        cursor = {"kept_block_count": 2, "block_count": 2, "vector_block_count": 1, "catalog_revision": 2**40}
+        steps[name] = create_response(gateway.model, updates, groups, **cursor | overrides)
+
+    references = create_overlay([1, 3, 9, 256], scores=np.array([5, 9, 9, 9]))
+    inline = replace(create_items(SPACE_A, 3, 3), scores=np.array([1, 2, 255]), prices=["1", "2", "3"])
+    add_step(
+        "first block",
+        [place_items(0, [0, 1, 2, 3, 4, 256])],
+        [references],
+        kept_block_count=0,
+        block_count=1,
+        catalog_revision=1,
     )
-    gateway.group_count = 0
-    steps["new feature space without groups"] = create_response(gateway)
-    gateway.group_count = 1
-    steps["new feature space"] = create_response(gateway, 7, catalog_revision=2**40)
-    gateway.group_count = 0
-    gateway.publish(feature_schema=999)
-    steps["unknown feature schema, without groups"] = create_response(gateway, catalog_revision=2**40)
-    gateway.publish(weights=np.full(WEIGHT_COUNT, np.inf, "<f4").tobytes())
-    steps["weights that are not finite"] = create_response(gateway, catalog_revision=2**40)
+    add_step("keeps more blocks than are held")
+    add_step(
+        "second block, without a model",
+        [place_items(10, [256, 511])],
+        [references],
+        kept_block_count=1,
+        model=None,
+        display_dictionary=b"",
+    )
+    steps["older catalog revision"] = steps["first block"]
+    add_step("inline items repeat library items", (), [references, inline])
+    steps["truncated"] = steps["inline items repeat library items"][:-1]
+    steps["altered message"] = steps["inline items repeat library items"].replace(b"images", b"imagez")
+    steps["unknown fields and a further frame"] = add_unknown_content(
+        steps["inline items repeat library items"]
+    )
+    overlay = create_overlay(
+        [0, 1, 2, 9],
+        availabilities=np.array([0, 1, 2, 1]),
+        prices=["1", "7.50", "", "1"],
+        priors=np.array([(9, 9)] * 4, PRIOR_DTYPE),
+    )
+    add_step("overlay, also of an empty slot", [overlay])
+    add_step(
+        "whole item restores the defaults", [place_items(20, [0], prices=None, priors=None, vectors=None)]
+    )
+    add_step(
+        "invalid display fields",
+        [place_items(30, [3, 5, 6], displays=[b"\xff", deflate([b"\xff"]), deflate([b"\ttitle"])])],
+    )
+    add_step("ordered item", ordered_item_numbers=(10).to_bytes(4, "little"))
+    add_step("update without slots", [create_items(SPACE_A, 0, 1)])
+    add_step("group without scores", (), [create_overlay([1])])
+    add_step("second block discarded", kept_block_count=1)
+    gateway.publish()
+    add_step("newer version without its model", model=None)
+    add_step("newer version")
+    add_step("older version", model=gateway.models[1], model_version=1)
+    add_step("re-ranking switched off", is_reranking_enabled=False)
+    gateway.publish(feature_space=SPACE_B)
+    add_step("update of another feature space", [place_items(0, [0])])
+    add_step("group of another feature space", (), [inline])
+    vectors = create_overlay([1], feature_space=SPACE_B, vectors=create_vectors(SPACE_B, np.array([1])))
+    add_step("new feature space", [vectors], vector_block_count=0)
+    for name, model_fields in {
+        "wrong weights digest": {"weights_digest": bytes(16)},
+        "unknown feature schema": {"feature_schema": 999},
+        "unknown dimensions": {"dimensions": (7,)},
+        "weights that are not finite": {"weights": np.full(WEIGHT_COUNT, np.inf, "<f4").tobytes()},
+        "empty tag": {"feature_space": b""},
+    }.items():
+        gateway.publish(**model_fields)
+        add_step(name)
     return [{"name": name, "body": body.hex()} for name, body in steps.items()]
 
 
-def create_model_case(seed, slate, item_count, event_count, kinds):
+def create_session(seed, row_count, event_count, kinds):
     random = Random(seed)
     weights, reference_weights = (
         encode_weights(
@@ -86,28 +164,36 @@ def create_model_case(seed, slate, item_count, event_count, kinds):
     )
     events = [
         {
-            "index": random.randrange(item_count),
+            "row": random.randrange(row_count),
             "kind": random.choice(kinds),
             "dwell_ms": random.choice([100, 499, 500, 2500, 12_000]),
             "position": random.randrange(4),
         }
         for _ in range(event_count)
     ]
+    for event in events:
+        if event["kind"] == "view" and random.random() < 0.5:
+            event["external"] = {
+                "item_id": f"item-{event['row']}",
+                "category": "A > B",
+                "brand": "Ö",
+                "price": "9.5",
+            }
     return {
-        "slate": slate.hex(),
         "weights": weights.hex(),
         "reference_weights": reference_weights.hex(),
         "events": events,
         "vectorless_count": event_count // 8,
         "history_count": event_count // 3,
-        "displayed_count": 3,
+        "displayed_rows": random.sample(range(row_count), 3),
+        "image_rows": random.sample(range(row_count), seed % 2 * row_count // 4),
     }
 
 
 def create_inputs():
-    slate = create_response(ScriptedGateway(VirtualClock(), group_count=4))
+    library = ScriptedGateway(VirtualClock()).build_sync_response(SyncRequest(token=b""))
     unusual_slate = create_unusual_slate()
-    all_kinds = ["skip", "dwell", "dwell", "tap"]
+    all_kinds = ["skip", "dwell", "dwell", "tap", "view"]
     day = 86400
     return {
         "digests": [{"content": content.hex()} for content in (b"", b"splitrank", bytes(range(200)))],
@@ -119,6 +205,11 @@ def create_inputs():
                 "catalog_revision": 0,
                 "slate_counter": 0,
                 "receipts": [],
+                "library_id": "",
+                "block_count": 0,
+                "vector_block_count": 0,
+                "max_block_count": 255,
+                "max_feature_schema": 2,
             },
             {
                 "token": create_token(0xFB, 0xFF),
@@ -127,6 +218,11 @@ def create_inputs():
                 "catalog_revision": 2**45 + 1,
                 "slate_counter": 300,
                 "receipts": [bytes(range(34)).hex()] * 2,
+                "library_id": "00ff",
+                "block_count": 200,
+                "vector_block_count": 3,
+                "max_block_count": 4,
+                "max_feature_schema": 2,
             },
         ],
         "upload_requests": [
@@ -138,17 +234,26 @@ def create_inputs():
                 "payload": "01",
             },
         ],
-        "slates": [
-            {"body": create_response(ScriptedGateway(VirtualClock(), 2)).hex()},
-            {"body": unusual_slate.hex()},
-        ],
+        "tiles": [{"body": unusual_slate.hex(), "unix_time": START_TIME + each} for each in (0, 10, 20)],
         "sync_sequences": [{"responses": create_sync_sequence()}],
         "models": [
-            create_model_case(0, slate, 40, 0, all_kinds),
-            create_model_case(1, slate, 40, 130, all_kinds),
-            create_model_case(2, slate, 40, 12, ["tap"]),
-            create_model_case(4, slate, 40, 2, ["tap"]),
-            create_model_case(3, unusual_slate, len(TITLES), 12, all_kinds),
+            {
+                "body": library.hex(),
+                "sessions": [
+                    create_session(seed, 522, event_count, kinds)
+                    for seed, (event_count, kinds) in enumerate(
+                        [
+                            (0, all_kinds),
+                            (130, all_kinds),
+                            (12, ["tap"]),
+                            (2, ["tap"]),
+                            (9, ["view"]),
+                            (20, ["skip", "dwell"]),
+                        ]
+                    )
+                ],
+            },
+            {"body": unusual_slate.hex(), "sessions": [create_session(3, len(TITLES), 12, all_kinds)]},
         ],
         "codewords": [
             {

@@ -150,7 +150,7 @@ class ImagePlanner:
         keys, first_indexes = np.unique(image_keys[rows], return_index=True)
         rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]
         self._retained_keys = image_keys[rows]
-        return rows if mask is None else rows.compress(~mask[rows])
+        return np.asarray(rows if mask is None else rows[~mask[rows]])
 
     def _evict_images(self) -> list[str]:
         urls, is_retained = list(self._sizes), np.isin(self._get_cached_keys(), self._retained_keys)
