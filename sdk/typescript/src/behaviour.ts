@@ -1,4 +1,4 @@
-/** The stored behaviour history. Its size, compressed or not, is the same for any behaviour. */
+/** The one stored record that depends on behaviour. Its size, compressed or not, never does. */
 
 import {
   type BehaviourEvent,
@@ -7,59 +7,55 @@ import {
   MAX_INTEREST_COUNT,
   MAX_SKIP_COUNT,
   addEvents,
-} from "./model.js";
+  createEvent,
+  listEvents,
+} from "./history.js";
+import { Item, SCALAR_NAMES, VECTOR_SIZE } from "./items.js";
+import { decodeFormat1History } from "./migration.js";
 import {
-  boolean,
   bytes,
   computeDigest,
   decodeFrame,
-  defineInteger,
-  defineList,
-  defineOptional,
   defineRecord,
   encodeFrame,
-  float,
   formatHex,
   readOrSkip,
   text,
-  uint32,
-  uint8,
 } from "./schema.js";
-import { type Item, VECTOR_DIMENSION } from "./slate.js";
 
-const ITEM_FIELDS = {
-  itemNumber: uint32,
-  category: defineInteger(65535),
-  department: uint8,
-  brand: defineInteger(65535),
-  priceBucket: uint8,
-  popularity: uint8,
-  typicalPriceBucket: uint8,
-  vector: defineOptional(defineList(float)),
-  serverScore: uint32,
-};
-export const ItemRecord = defineRecord<Item>(ITEM_FIELDS);
+export const MAX_HIDDEN_COUNT = 256;
+export const MAX_ORDERED_COUNT = 16;
+export const TILE_BITMAP_LENGTH = 65536 / 32;
 
-const SCALARS = Object.keys(ITEM_FIELDS).filter((name) => name !== "vector") as Exclude<
-  keyof Item,
-  "vector"
->[];
-const ROW_LENGTH = 2 + SCALARS.length + VECTOR_DIMENSION;
-const VALUE_COUNT = 2 + (MAX_INTEREST_COUNT + MAX_SKIP_COUNT) * ROW_LENGTH;
+// Offsets in the record's 32-bit words, which start with the history identifier and the number of events.
+const HIDDEN_OFFSET = 2;
+const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
+const TILES_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
+const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
+const EVENT_LENGTH = 1 + SCALAR_NAMES.length + VECTOR_SIZE;
+const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
+const WORD_COUNT = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
+const STRENGTH_SCALE = 2 ** 31;
 
-const HistoryRecord = defineRecord({ featureSpace: text, seed: bytes, values: bytes });
-const Format1Record = defineRecord({
-  featureSpace: bytes,
-  events: defineList(
-    defineRecord<BehaviourEvent>({ item: ItemRecord, isTap: boolean, position: uint32, strength: float }),
-  ),
-});
+const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
-export interface StoredHistory {
+export interface Behaviour {
   historyId: number;
-  featureSpace: string;
+  featureSpace: string; // Of the history's vectors.
   history: History;
+  hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
+  orderedItems: ReadonlySet<number>;
+  previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
 }
+
+export const NO_BEHAVIOUR: Behaviour = {
+  historyId: 0,
+  featureSpace: "",
+  history: EMPTY_HISTORY,
+  hiddenItems: new Set(),
+  orderedItems: new Set(),
+  previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
+};
 
 /** Return a name of fixed length for `tag`, whose own length the server chooses. */
 export const hashFeatureSpace = (tag: Uint8Array) => formatHex(computeDigest(tag));
@@ -76,19 +72,22 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
   return buffer;
 }
 
-export function encodeHistory({ historyId, featureSpace, history }: StoredHistory): Uint8Array {
-  const events = [...history.interests, ...history.skips];
-  const values = new Float64Array(VALUE_COUNT);
-  values.set([historyId, events.length]);
+export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
+  const events = listEvents(behaviour.history);
+  const words = new Uint32Array(WORD_COUNT);
+  words.set([behaviour.historyId, events.length]);
+  words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
+  words.set([...behaviour.orderedItems], ORDERED_OFFSET);
+  words.set(behaviour.previousTiles, TILES_OFFSET);
   events.forEach(({ item, strength }, index) => {
-    const row = [strength, Number(item.vector !== null), ...SCALARS.map((name) => item[name])];
-    values.set(row.concat(item.vector ?? []), 2 + index * ROW_LENGTH);
+    const scalars = SCALAR_NAMES.map((name) => item[name]);
+    words.set([strength * STRENGTH_SCALE].concat(scalars, item.vector), EVENTS_OFFSET + index * EVENT_LENGTH);
   });
   const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
-  return encodeFrame(HistoryRecord, {
-    featureSpace,
+  return encodeFrame(BehaviourRecord, {
+    ...behaviour,
     seed,
-    values: new Uint8Array(applyMask(values.buffer, seed)),
+    words: new Uint8Array(applyMask(words.buffer, seed)),
   });
 }
 
@@ -97,35 +96,38 @@ const createHistory = (events: BehaviourEvent[]) =>
     EMPTY_HISTORY,
     events.filter(
       ({ item, strength }) =>
-        strength >= 0 && strength <= 1 && readOrSkip(() => ItemRecord.parse(ItemRecord.format(item))),
+        strength >= 0 && strength <= 1 && readOrSkip(() => Item.parse(Item.format(item))),
     ),
   );
 
 /** Return undefined if `encoded` is corrupt. */
-export function decodeHistory(encoded: Uint8Array): StoredHistory | undefined {
-  const record = readOrSkip(() => decodeFrame(HistoryRecord, encoded));
-  if (record?.values.length !== 8 * VALUE_COUNT) {
-    const old = readOrSkip(() => decodeFrame(Format1Record, encoded));
+export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
+  const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
+  if (record?.words.length !== 4 * WORD_COUNT) {
+    const old = readOrSkip(() => decodeFormat1History(encoded));
     return (
       old && {
-        historyId: 0,
+        ...NO_BEHAVIOUR,
         featureSpace: hashFeatureSpace(old.featureSpace),
         history: createHistory(old.events),
       }
     );
   }
-  const values = new Float64Array(applyMask(new Uint8Array(record.values).buffer, record.seed));
-  const events = Array.from(
-    { length: Math.min(values[1], MAX_INTEREST_COUNT + MAX_SKIP_COUNT) },
-    (_, index) => {
-      const [strength, hasVector, ...row] = values.subarray(
-        2 + index * ROW_LENGTH,
-        2 + (index + 1) * ROW_LENGTH,
-      );
-      const item = { vector: hasVector ? row.slice(SCALARS.length) : null } as Item;
-      SCALARS.forEach((name, column) => (item[name] = row[column]));
-      return { item, strength, isTap: false, position: 0 };
-    },
-  );
-  return { historyId: values[0], featureSpace: record.featureSpace, history: createHistory(events) };
+  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  const events = Array.from({ length: Math.min(words[1], MAX_EVENT_COUNT) }, (_, index) => {
+    const [strength, ...values] = words
+      .subarray(EVENTS_OFFSET + index * EVENT_LENGTH)
+      .subarray(0, EVENT_LENGTH);
+    const item = { vector: values.slice(SCALAR_NAMES.length) } as Item;
+    SCALAR_NAMES.forEach((name, column) => (item[name] = values[column]));
+    return createEvent(item, "dwell", strength / STRENGTH_SCALE);
+  });
+  return {
+    historyId: words[0],
+    featureSpace: record.featureSpace,
+    history: createHistory(events),
+    hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
+    orderedItems: new Set(words.subarray(ORDERED_OFFSET, TILES_OFFSET).filter(Boolean)),
+    previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
+  };
 }

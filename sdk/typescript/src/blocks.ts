@@ -26,7 +26,11 @@ export interface Column {
   part: number;
   offset: number;
   width: number; // Values in a row.
-  Type: { new (length: number): IntegerArray; new (buffer: ArrayBufferLike, offset: number, length: number): IntegerArray; BYTES_PER_ELEMENT: number };
+  Type: {
+    new (length: number): IntegerArray;
+    new (buffer: ArrayBufferLike, offset: number, length: number): IntegerArray;
+    BYTES_PER_ELEMENT: number;
+  };
 }
 
 const textOffsets = PART_NAMES.map(() => 0);
@@ -76,7 +80,9 @@ export function viewColumn(block: Block, { part, offset, width, Type }: Column):
 export function joinColumn(blocks: Block[], column: Column): IntegerArray {
   const length = BLOCK_SIZE * column.width;
   const values = new column.Type(blocks.length * length);
-  blocks.forEach((block, index) => block[column.part].length && values.set(viewColumn(block, column), index * length));
+  blocks.forEach(
+    (block, index) => block[column.part].length && values.set(viewColumn(block, column), index * length),
+  );
   return values;
 }
 
@@ -110,7 +116,13 @@ export function computeChecksum(record: Uint8Array): number {
   const words = new Int32Array(record.buffer, record.byteOffset, record.length / 4);
   let sum = words.length;
   for (let index = sum - 4; index >= 0; index -= 4)
-    sum = (sum * 40503 + words[index] * 9973 + words[index + 1] * 499 + words[index + 2] * 23 + words[index + 3]) | 0;
+    sum =
+      (sum * 40503 +
+        words[index] * 9973 +
+        words[index + 1] * 499 +
+        words[index + 2] * 23 +
+        words[index + 3]) |
+      0;
   return sum >>> 0;
 }
 
@@ -200,7 +212,14 @@ function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array) {
 
 type ColumnValues = Partial<Record<ColumnName, ArrayLike<number>>>;
 
-function applyRow(editor: BlockEditor, row: number, table: Table, index: number, names: ColumnName[], dictionary: Uint8Array) {
+function applyRow(
+  editor: BlockEditor,
+  row: number,
+  table: Table,
+  index: number,
+  names: ColumnName[],
+  dictionary: Uint8Array,
+) {
   const display = table.displays?.[index];
   if (!display && !editor.hasItem(row)) return;
   const derived: ColumnValues | undefined = display ? deriveFromDisplay(display, dictionary) : {};
@@ -210,9 +229,13 @@ function applyRow(editor: BlockEditor, row: number, table: Table, index: number,
     return;
   }
   if (display) editor.setText(TEXT_COLUMNS.display, row, display);
-  const setPrice = (column: Column, price = "") => (editor.setText(column, row, encodeText(price)), [computePriceBucket(price)]);
+  const setPrice = (column: Column, price = "") => (
+    editor.setText(column, row, encodeText(price)),
+    [computePriceBucket(price)]
+  );
   if (display || table.prices) derived.priceBucket = setPrice(TEXT_COLUMNS.price, table.prices?.[index]);
-  if (display || table.salePrices) derived.salePriceBucket = setPrice(TEXT_COLUMNS.salePrice, table.salePrices?.[index]);
+  if (display || table.salePrices)
+    derived.salePriceBucket = setPrice(TEXT_COLUMNS.salePrice, table.salePrices?.[index]);
   if (table.currencies?.[index]) derived.currency = encodeText(table.currencies[index]);
   for (const name of names) {
     const values = (table as ColumnValues)[name];
@@ -224,7 +247,12 @@ function applyRow(editor: BlockEditor, row: number, table: Table, index: number,
 export function* applyUpdates(blocks: Block[], updates: Table[], dictionary: Uint8Array): Steps<Block[]> {
   const editors: BlockEditor[] = [];
   for (const table of updates) {
-    const sources: Partial<Record<ColumnName, unknown>> = { ...table, priceBucket: table.prices, salePriceBucket: table.salePrices, currency: table.currencies };
+    const sources: Partial<Record<ColumnName, unknown>> = {
+      ...table,
+      priceBucket: table.prices,
+      salePriceBucket: table.salePrices,
+      currency: table.currencies,
+    };
     const names = (Object.keys(COLUMNS) as ColumnName[]).filter((name) => table.displays || sources[name]);
     const slots = table.slots!;
     for (let index = 0; index < table.rowCount && slots[index] < blocks.length * BLOCK_SIZE; index++) {

@@ -1,168 +1,131 @@
-/** The installed model and pool, and the rules by which a sync response replaces them. */
+/** The installed model, library and slate, and the rules by which a sync response replaces them. */
 
-import { Model, PriceChange, type SyncResponse } from "./messages.js";
-import { FEATURE_SCHEMA, decodeWeights } from "./model.js";
-import {
-  FRAME_HEADER_SIZE,
-  type Parsed,
-  areBytesEqual,
-  boolean,
-  bytes,
-  check,
-  computeDigest,
-  createView,
-  defineList,
-  defineRecord,
-  encodeFrame,
-  readOrSkip,
-  uint32,
-  uint53,
-} from "./schema.js";
-import { type Candidate, decodeSyncResponse } from "./slate.js";
-import { type Records, readRecord } from "./storage.js";
+import { type Block, EMPTY_BLOCK, VECTORS, applyUpdates } from "./blocks.js";
+import { BLOCK_SIZE, MAX_BLOCK_COUNT, type Model, SyncResponse } from "./messages.js";
+import { NO_BYTES, areBytesEqual, check, computeDigest } from "./schema.js";
+import type { SyncBody, Table } from "./tables.js";
+import type { Steps } from "./timing.js";
+import { getUsableWeights } from "./weights.js";
 
-const MAX_SLATE_COUNT = 3;
-const NO_TAG = new Uint8Array();
+/** In server order. */
+export interface Slate {
+  references: number[]; // A library slot, or the bitwise complement of a slot of `blocks`.
+  scores: number[];
+  blocks: Block[]; // The inline items.
+}
 
-const SlateRecord = defineRecord({
-  sequence: uint32,
-  frameHeader: bytes, // Ties these later catalog changes to one stored response.
-  evictedItemNumbers: defineList(uint32),
-  priceChanges: defineList(PriceChange),
-});
-const CacheRecord = defineRecord({
-  modelVersion: uint32, // The highest version ever installed, even if its record was lost.
-  featureSpace: bytes, // The tag of every slate in the pool.
-  slates: defineList(SlateRecord), // Newest first.
-  catalogRevision: uint53,
-  slateCounter: uint32,
-  isTrainingEnabled: boolean,
-  isRerankingEnabled: boolean,
-});
+/** Immutable, so that one assignment switches the feed from one complete state to the next. */
+export interface Cache {
+  /** The last response, without its model, dictionary and outcomes. Its version is the highest ever installed. */
+  cursor: SyncResponse;
+  featureSpace: Uint8Array; // The tag of `model`, and of every vector.
+  slateCounter: number;
+  clockOffset: number; // The server's Unix time minus the device's.
+  priceTime: number; // Unix time on the device's clock at which the catalog revision was current.
+  model?: Model;
+  weights?: number[]; // Present if this SDK can apply the model to the items.
+  dictionary: Uint8Array;
+  blocks: Block[];
+  slate?: Slate;
+}
 
-type Slate = Parsed<typeof SlateRecord> & { candidates: Candidate[] };
-export type Cache = Omit<Parsed<typeof CacheRecord>, "slates"> & { slates: Slate[]; model?: Model };
-
-const getSlateKey = (sequence: number) => `slate/${sequence % MAX_SLATE_COUNT}`;
-
-const hasMatchingModel = (cache: Cache): cache is Cache & { model: Model } =>
-  cache.model !== undefined &&
-  cache.featureSpace.length > 0 &&
-  areBytesEqual(cache.model.featureSpace, cache.featureSpace);
+export const EMPTY_CACHE: Cache = {
+  cursor: { ...SyncResponse.defaultValue, isTrainingEnabled: true, isRerankingEnabled: true },
+  featureSpace: NO_BYTES,
+  slateCounter: 0,
+  clockOffset: 0,
+  priceTime: 0,
+  dictionary: NO_BYTES,
+  blocks: [],
+};
 
 /** Return the tag for a sync request. An empty one asks for both a model and a slate. */
 export const getReportedFeatureSpace = (cache: Cache) =>
-  cache.slates.length > 0 && hasMatchingModel(cache) ? cache.featureSpace : NO_TAG;
+  cache.slate && cache.model ? cache.featureSpace : NO_BYTES;
 
-/** Return the weights, if this SDK can apply the model to the pool. */
-export const getUsableWeights = (cache: Cache) =>
-  hasMatchingModel(cache) && cache.model.featureSchema === FEATURE_SCHEMA
-    ? readOrSkip(() => decodeWeights(cache.model.weights))
-    : undefined;
-
-function applyCatalogChanges(slates: Slate[], changes: SyncResponse["changes"]): Slate[] {
-  const view = createView(changes.evictedItemNumbers);
-  const evicted = Array.from({ length: view.byteLength / 4 }, (_, index) => view.getUint32(4 * index, true));
-  return slates.map((slate) => {
-    const itemNumbers = new Set(slate.candidates.map(({ item }) => item.itemNumber));
-    const prices = new Map(
-      [...slate.priceChanges, ...changes.priceChanges].map((each) => [each.itemNumber, each]),
-    );
-    return {
-      ...slate,
-      evictedItemNumbers: [...new Set([...slate.evictedItemNumbers, ...evicted])].filter((each) =>
-        itemNumbers.has(each),
-      ),
-      priceChanges: [...prices.values()].filter((each) => itemNumbers.has(each.itemNumber)),
-    };
-  });
+/** Return `cache` with at most `maxCount` blocks, and a cursor that says so. */
+export function limitBlocks(cache: Cache, maxCount: number): Cache {
+  const blocks = cache.blocks.slice(0, maxCount);
+  const vectorBlockCount = Math.min(cache.cursor.vectorBlockCount, blocks.length);
+  return { ...cache, blocks, cursor: { ...cache.cursor, blockCount: blocks.length, vectorBlockCount } };
 }
 
-/** Return the cache after the response `body` and the records to commit first, or throw ProtocolError. */
-export function applySyncResponse(previous: Cache, body: Uint8Array) {
-  const [response, candidates] = decodeSyncResponse(body);
-  const model = response.model ?? previous.model;
-  const isSameSpace = areBytesEqual(response.featureSpace, getReportedFeatureSpace(previous));
-  const hasGroups = response.groupScores.length > 0;
-  check(response.modelVersion >= previous.modelVersion, `modelVersion ${response.modelVersion} is outdated`);
-  check(
-    !isSameSpace || response.catalogRevision >= previous.catalogRevision,
-    `catalogRevision ${response.catalogRevision} is outdated`,
-  );
-  check(
-    model?.version === response.modelVersion && areBytesEqual(model.featureSpace, response.featureSpace),
-    `no model of version ${response.modelVersion} matches the slate's feature space`,
-  );
-  check(
-    areBytesEqual(computeDigest(model.weights), model.weightsDigest),
-    "the weights do not match their digest",
-  );
-  check(hasGroups || isSameSpace || previous.slates.length === 0, "a new feature space needs groups");
-  const keepsPool = isSameSpace && !response.changes.replacePool;
-  const slates = keepsPool ? applyCatalogChanges(previous.slates, response.changes) : [];
-  const slateCounter = previous.slateCounter + Number(hasGroups);
-  const changes: Records = { model: encodeFrame(Model, model) };
-  if (hasGroups) {
-    const frameHeader = body.subarray(0, FRAME_HEADER_SIZE);
-    slates.unshift({
-      sequence: slateCounter,
-      frameHeader,
-      evictedItemNumbers: [],
-      priceChanges: [],
-      candidates,
-    });
-    changes[getSlateKey(slateCounter)] = body;
-  }
-  const cache: Cache = { ...response, model, slateCounter, slates: slates.slice(0, MAX_SLATE_COUNT) };
-  changes.cache = encodeFrame(CacheRecord, cache);
-  return { response, cache, changes };
-}
-
-/** Return what is intact in `records`. Either of two records preserves the highest version. */
-export function loadCache(records: Records): Cache {
-  const model = readRecord(records, "model", Model);
-  const record = readRecord(records, "cache", CacheRecord) ?? {
-    modelVersion: 0,
-    featureSpace: NO_TAG,
-    slates: [],
-    catalogRevision: 0,
-    slateCounter: 0,
-    isTrainingEnabled: true,
-    isRerankingEnabled: true,
-  };
-  const slates = record.slates.flatMap((slate) => {
-    const body = records[getSlateKey(slate.sequence)] ?? NO_TAG;
-    const [response, candidates] = readOrSkip(() => decodeSyncResponse(body)) ?? [];
-    const isIntact =
-      response &&
-      areBytesEqual(response.featureSpace, record.featureSpace) &&
-      areBytesEqual(body.subarray(0, FRAME_HEADER_SIZE), slate.frameHeader);
-    return isIntact && candidates ? [{ ...slate, candidates }] : [];
-  });
-  const isModelCurrent = model !== undefined && model.version >= record.modelVersion;
-  return isModelCurrent ? { ...record, slates, model, modelVersion: model.version } : { ...record, slates };
-}
-
-/** Return the pool's distinct, listed items in server order, with their current prices. */
-export function listCandidates(cache: Cache): Candidate[] {
-  const distinct = new Map<number, Candidate>();
-  for (const slate of cache.slates) {
-    const evicted = new Set(slate.evictedItemNumbers);
-    const prices = new Map(slate.priceChanges.map((change) => [change.itemNumber, change]));
-    for (const candidate of slate.candidates) {
-      const { item, display } = candidate;
-      if (evicted.has(item.itemNumber) || distinct.has(item.itemNumber)) continue;
-      const change = prices.get(item.itemNumber);
-      distinct.set(
-        item.itemNumber,
-        change
-          ? {
-              item: { ...item, priceBucket: change.priceBucket },
-              display: { ...display, price: change.price },
-            }
-          : candidate,
+export function* createSlate(
+  groups: Table[],
+  groupScores: ArrayLike<number>,
+  dictionary: Uint8Array,
+): Steps<Slate> {
+  const inlineTables: Table[] = [];
+  const referencesByScore: number[][] = [];
+  let inlineCount = 0;
+  groups.forEach((group, groupIndex) => {
+    const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
+    if (!group.slots) inlineTables.push({ ...group, slots });
+    for (let row = 0; row < group.rowCount; row++)
+      (referencesByScore[groupScores[groupIndex] + group.score![row]] ??= []).push(
+        group.slots ? slots[row] : ~slots[row],
       );
-    }
-  }
-  return [...distinct.values()];
+  });
+  return {
+    scores: referencesByScore.flatMap((references, score) => references.map(() => score)).reverse(),
+    references: referencesByScore.reverse().flat(),
+    blocks: yield* applyUpdates(
+      Array(Math.ceil(inlineCount / BLOCK_SIZE)).fill(EMPTY_BLOCK),
+      inlineTables,
+      dictionary,
+    ),
+  };
+}
+
+/** Return the cache after a response, or throw ProtocolError if that would be older or inconsistent. */
+export function* applySyncResponse(
+  previous: Cache,
+  { response, updates, groups }: SyncBody,
+  unixTime: number,
+  maxBlockCount = MAX_BLOCK_COUNT,
+): Steps<Cache> {
+  const { modelVersion, catalogRevision, keptBlockCount, model = previous.model } = response;
+  check(modelVersion >= previous.cursor.modelVersion, `model_version ${modelVersion} is outdated`);
+  check(
+    catalogRevision >= previous.cursor.catalogRevision,
+    `catalog_revision ${catalogRevision} is outdated`,
+  );
+  check(
+    model?.version === modelVersion && model.featureSpace.length > 0,
+    `version ${modelVersion} has no model, or an empty feature_space`,
+  );
+  check(
+    !response.model || areBytesEqual(computeDigest(model.weights), model.weightsDigest),
+    `the weights of version ${modelVersion} do not match their digest`,
+  );
+  const { featureSpace } = model;
+  check(
+    [...updates, ...groups].every(
+      (table) => !table.vector || areBytesEqual(table.featureSpace!, featureSpace),
+    ),
+    `a table's vectors lack the feature_space of version ${modelVersion}`,
+  );
+  check(
+    keptBlockCount <= previous.blocks.length,
+    `kept_block_count ${keptBlockCount} exceeds ${previous.blocks.length}`,
+  );
+  const isSameSpace = areBytesEqual(featureSpace, previous.featureSpace);
+  const dictionary = keptBlockCount > 0 ? previous.dictionary : response.displayDictionary;
+  const blocks = Array.from({ length: Math.min(response.blockCount, maxBlockCount) }, (_, index) => {
+    const block = index < keptBlockCount ? previous.blocks[index] : EMPTY_BLOCK;
+    return isSameSpace ? block : block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
+  });
+  const cache = {
+    cursor: { ...response, model: undefined, displayDictionary: NO_BYTES, outcomes: [] },
+    featureSpace,
+    slateCounter: previous.slateCounter + 1,
+    clockOffset: (response.unixTime || unixTime) - unixTime,
+    priceTime: unixTime - response.catalogAgeSeconds,
+    model,
+    weights: getUsableWeights(model),
+    dictionary,
+    blocks: yield* applyUpdates(blocks, updates, dictionary),
+    slate: yield* createSlate(groups, response.groupScores, dictionary),
+  };
+  return limitBlocks(cache, maxBlockCount);
 }

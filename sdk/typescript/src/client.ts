@@ -1,9 +1,10 @@
 /** The protocol state machine: syncs, installs and uploads. Every change is committed before it takes effect. */
 
-import { applySyncResponse, getReportedFeatureSpace } from "./cache.js";
+import { encodeCacheChanges } from "./cache-records.js";
+import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.js";
 import type { Feed } from "./feed.js";
+import { Installer } from "./installer.js";
 import {
-  type GatewayAddress,
   MAX_RECEIPTS_PER_SYNC,
   OUTCOME_STATUSES,
   SYNC_PATH,
@@ -15,51 +16,35 @@ import {
   parseRefusal,
   parseToken,
 } from "./messages.js";
-import { type PrivacyLimits, type RandomSource, canSpend, expireDebits, resolveLimits } from "./privacy.js";
+import {
+  type DeviceEvent,
+  type DeviceOptions,
+  type Settings,
+  checkBoolean,
+  resolveSettings,
+} from "./options.js";
+import { createPool } from "./pool.js";
+import { canSpend, expireDebits } from "./privacy.js";
+import { decodeMessage, encodeMessage } from "./protobuf.js";
 import { Schedule } from "./schedule.js";
-import { ProtocolError, areBytesEqual, check, decodeFrame, encodeFrame } from "./schema.js";
-import { DeviceState, GatewaysRecord, drawIdentifier } from "./state.js";
-import { type DeviceStorage, RecordStore, type Records, readRecord } from "./storage.js";
+import { ProtocolError, areBytesEqual, check } from "./schema.js";
+import { DeviceState, drawIdentifier } from "./state.js";
+import { RecordStore, type Records } from "./storage.js";
+import { decodeSyncBody } from "./tables.js";
+import { type Steps, getUnixTime, runInSlices } from "./timing.js";
 import type { Session } from "./training.js";
-import { type GatewayResponse, Transport } from "./transport.js";
+import { type GatewayResponse, Transport, listAddresses } from "./transport.js";
 import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
+import { FEATURE_SCHEMA } from "./weights.js";
 
 // From the start of training or installing to the next request, so that no send time reveals their duration.
 const QUIET_PERIOD_MS = 1000;
+// The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
+const INSTALL_QUIET_FACTOR = 8;
 const MAX_BACKGROUND_FAILURE_COUNT = 6; // After this many, a request waits for the next sync or opportunity.
-const DEFAULT_SYNC_INTERVAL_MS = 60_000;
 const MAX_BACKOFF_MS = 16_000;
 const MAX_FIRST_SLATE_BACKOFF_MS = 4000;
 const MAX_RECEIPT_BYTES = 128;
-
-export type DeviceEvent =
-  | { type: "install"; modelVersion: number }
-  | { type: "queued" | "acknowledged"; uploadId: Uint8Array }
-  | { type: "refused"; uploadId: Uint8Array; code: string }
-  | { type: "outcome"; uploadId: Uint8Array; status: (typeof OUTCOME_STATUSES)[number]; version: number }
-  | { type: "consent"; hasConsent: boolean }
-  | { type: "tokenRefused" }
-  | { type: "error"; error: unknown };
-
-export interface DeviceOptions {
-  gateways: (GatewayAddress | string)[];
-  token: string;
-  storage: DeviceStorage;
-  /** The app owns this setting and passes it at every start; without it, queued uploads are deleted. */
-  hasConsent?: boolean;
-  privacyLimits?: Partial<PrivacyLimits>;
-  /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */
-  getRandomValues?: RandomSource;
-  fetch?: typeof fetch;
-  onEvent?: (event: DeviceEvent) => void;
-}
-
-const getUnixTime = () => Date.now() / 1000;
-
-function checkConsent(hasConsent: unknown): void {
-  if (typeof hasConsent !== "boolean")
-    throw new TypeError(`hasConsent must be true or false, got ${JSON.stringify(hasConsent)}`);
-}
 
 const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
   entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
@@ -69,11 +54,12 @@ export class ProtocolClient {
   readonly feed: Feed;
   isInSession = false;
   private token: Uint8Array;
-  private readonly limits: PrivacyLimits;
+  private readonly settings: Settings;
+  private readonly installer: Installer;
   private readonly transport: Transport;
   private readonly syncs = new Schedule();
   private readonly uploads = new Schedule();
-  private syncIntervalMs = DEFAULT_SYNC_INTERVAL_MS;
+  private resumeInstall?: () => void;
   private quietUntil = -Infinity;
   private isSyncRequested = false;
   private mayUpload = false;
@@ -86,17 +72,18 @@ export class ProtocolClient {
     private readonly store: RecordStore,
   ) {
     this.token = parseToken(options.token);
-    this.limits = resolveLimits(options.privacyLimits);
+    this.settings = resolveSettings(options);
+    this.installer = new Installer(this.settings);
     this.transport = new Transport(options.gateways, options.fetch ?? fetch);
-    this.transport.setListed(readRecord(store.records, "gateways", GatewaysRecord));
-    this.state = new DeviceState(store, getDeviceId(this.token), this.limits.dailyEpsilon);
+    this.state = new DeviceState(store, getDeviceId(this.token), this.settings);
+    this.transport.setListed(listAddresses(this.state.cache.cursor));
     this.state.onChange = (changes) => this.handleForeignCommit(changes);
     this.feed = this.state.feed;
   }
 
   static async open(options: DeviceOptions): Promise<ProtocolClient> {
     const hasConsent = options.hasConsent ?? false;
-    checkConsent(hasConsent);
+    checkBoolean("hasConsent", hasConsent);
     const store = RecordStore.getInstance(options.storage);
     return store.runExclusive(async () => {
       await store.load();
@@ -110,6 +97,7 @@ export class ProtocolClient {
 
   startSession(): void {
     this.isInSession = true;
+    this.feed.startSession();
     if (this.syncs.dueTime <= performance.now()) {
       this.syncs.failureCount = 0;
       this.transport.setListed();
@@ -118,20 +106,30 @@ export class ProtocolClient {
   }
 
   endSession(): Promise<void> {
-    const [session, sessionSpace] = this.feed.takeSession();
+    const session = this.feed.endSession();
     const { trainingId } = this.state.account;
     this.isInSession = false;
-    this.quietUntil = performance.now() + QUIET_PERIOD_MS;
+    this.quietUntil = Math.max(this.quietUntil, performance.now() + QUIET_PERIOD_MS);
+    this.resumeInstall?.(); // Timers may stop once the app is hidden.
     return this.enqueue(async () => {
       const saving = this.saveHistory();
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
       if (!this.store.shared) await saving;
-      await this.queueUpload(session, sessionSpace, trainingId).finally(() => saving);
+      await this.queueUpload(session, trainingId).finally(() => saving);
     });
   }
 
   allowBackgroundUpload(): void {
-    void this.enqueue(async () => void (this.mayUpload = this.state.queue.queued.length > 0));
+    void this.enqueue(() => {
+      this.mayUpload = this.state.queue.queued.length > 0;
+      return this.saveHistory();
+    });
+  }
+
+  listImageUrls(isMetered: boolean): string[] {
+    const urls = this.state.images.listUrls(this.feed.pool, isMetered ? "metered" : "unmetered");
+    if (!this.isClosed) void this.enqueue(() => this.state.saveImageSpending());
+    return urls;
   }
 
   requestSync(): void {
@@ -147,7 +145,7 @@ export class ProtocolClient {
   }
 
   setConsent(hasConsent: boolean): Promise<void> {
-    checkConsent(hasConsent);
+    checkBoolean("hasConsent", hasConsent);
     // A withdrawal is always committed, because another tab's grant may not have been loaded yet.
     if (!hasConsent || !this.state.account.hasConsent) this.state.changeAccount({ hasConsent });
     return this.saveAccount();
@@ -168,10 +166,14 @@ export class ProtocolClient {
   }
 
   close(): Promise<void> {
+    if (this.isClosed) return this.enqueue(async () => {});
     this.isClosed = true;
     this.syncs.inFlight?.abort();
     this.uploads.inFlight?.abort();
-    return this.enqueue(async () => this.state.close());
+    return this.enqueue(async () => {
+      this.state.close();
+      await this.saveHistory();
+    });
   }
 
   /** False while another tab has switched the storage to another identity. This device then sends nothing. */
@@ -181,7 +183,7 @@ export class ProtocolClient {
 
   private get canUpload(): boolean {
     const { account, cache } = this.state;
-    return this.hasCurrentIdentity && account.hasConsent && cache.isTrainingEnabled;
+    return this.hasCurrentIdentity && account.hasConsent && cache.cursor.isTrainingEnabled;
   }
 
   private adoptIdentity(): void {
@@ -200,14 +202,15 @@ export class ProtocolClient {
 
   /** A failure is only reported: nothing that the server sees may depend on this commit. */
   private saveHistory(): Promise<void> {
-    return this.state.saveHistory().catch((error) => this.emit({ type: "error", error }));
+    return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
   }
 
   private handleForeignCommit(changes: Records): void {
-    if (changes.cache) {
-      this.syncs.recordSuccess(this.syncIntervalMs);
-      this.transport.setListed(readRecord(changes, "gateways", GatewaysRecord));
-      this.emit({ type: "install", modelVersion: this.state.cache.modelVersion });
+    if (changes.cursor) {
+      const { cursor } = this.state.cache;
+      this.syncs.recordSuccess(cursor.nextSyncMs);
+      this.transport.setListed(listAddresses(cursor));
+      this.emit({ type: "install", modelVersion: cursor.modelVersion });
     }
     if (changes.account) {
       this.uploads.inFlight?.abort();
@@ -215,10 +218,10 @@ export class ProtocolClient {
       if (!this.hasCurrentIdentity) this.emit({ type: "tokenRefused" });
     }
     // After a reset, this also erases a history that this device stored at the same moment.
-    if (changes.cache || changes.account) void this.enqueue(() => this.saveHistory());
+    if (changes.cursor || changes.account) void this.enqueue(() => this.saveHistory());
   }
 
-  private async queueUpload(session: Session, sessionSpace: string, trainingId: number): Promise<void> {
+  private async queueUpload(session: Session, trainingId: number): Promise<void> {
     const { state } = this;
     const privacy = state.cache.model?.privacy;
     if (!privacy) return;
@@ -226,11 +229,11 @@ export class ProtocolClient {
       this.canUpload &&
       state.account.trainingId === trainingId &&
       state.queue.queued.length + state.queue.receipts.length < MAX_UNRESOLVED_COUNT &&
-      canSpend(state.budget, privacy, this.limits);
+      canSpend(state.budget, privacy, this.settings.privacyLimits);
     if (!isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
-    const upload = createUpload(state.cache, session, sessionSpace, state.queue.deviceId, random);
+    const upload = createUpload(state.cache, session, state.queue.deviceId, random);
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     const update = await state.update(() =>
@@ -282,43 +285,74 @@ export class ProtocolClient {
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
     const featureSpace = getReportedFeatureSpace(cache);
     const receipts = pending.map(({ receipt }) => receipt);
-    const body = encodeFrame(SyncRequest, { ...cache, token: this.token, featureSpace, receipts });
+    const maxBlockCount = this.installer.getMaxBlockCount(cache);
+    const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
+    const body = encodeMessage(SyncRequest, {
+      ...cache.cursor,
+      ...capabilities,
+      slateCounter: cache.slateCounter,
+      token: this.token,
+      featureSpace,
+      receipts,
+    });
+    // False if another tab has installed a response since this request, or the identity has changed.
+    const isCurrent = () => state.cache === cache && areBytesEqual(state.account.deviceId, account.deviceId);
     return this.send(this.syncs, body, featureSpace.length === 0, async (answer) => {
       // A response that arrives during training is handled after it, so the quiet periods add up.
-      const uploadTime = Math.max(performance.now(), this.quietUntil) + QUIET_PERIOD_MS;
-      const update = await state.update(() => {
-        // Another tab has installed a response since this request, or the identity has changed.
-        if (state.cache !== cache || !areBytesEqual(state.account.deviceId, account.deviceId))
-          return undefined;
-        const { response, ...installed } = applySyncResponse(cache, answer.body);
-        check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
-        const outcomes = response.outcomes
-          .map(({ status, version }, index) => ({
-            uploadId: pending[index].uploadId,
-            status: OUTCOME_STATUSES[status],
-            version,
-          }))
-          .filter(({ status }) => status !== "pending");
-        const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
-        return {
-          response,
-          outcomes,
-          cache: installed.cache,
-          queue: { ...state.queue, receipts },
-          budget: expireDebits(state.budget, getUnixTime(), response.serverTime),
-          changes: { ...installed.changes, gateways: encodeFrame(GatewaysRecord, response.gateways) },
-        };
-      });
+      const startTime = Math.max(performance.now(), this.quietUntil);
+      const update =
+        isCurrent() && (await this.installResponse(answer.body, maxBlockCount, pending, isCurrent));
       this.isSyncRequested = false;
       if (!update) return;
-      this.syncs.recordSuccess((this.syncIntervalMs = update.response.nextSyncMs));
-      this.transport.setListed(update.response.gateways, answer.gateway);
-      if (!this.mayUpload) this.uploads.dueTime = Math.max(this.uploads.dueTime, uploadTime);
+      const { cursor } = state.cache;
+      this.syncs.recordSuccess(cursor.nextSyncMs, startTime);
+      this.transport.setListed(listAddresses(cursor), answer.gateway);
+      if (!this.mayUpload) this.uploads.dueTime = Math.max(this.uploads.dueTime, startTime + QUIET_PERIOD_MS);
       this.mayUpload = state.queue.queued.length > 0;
-      this.emit({ type: "install", modelVersion: update.cache.modelVersion });
+      this.emit({ type: "install", modelVersion: cursor.modelVersion });
       for (const outcome of update.outcomes) this.emit({ type: "outcome", ...outcome });
       await this.saveHistory();
     });
+  }
+
+  /** During a session, the work runs in slices, so that it delays no event. */
+  private async installResponse(
+    body: Uint8Array,
+    maxBlockCount: number,
+    pending: UploadQueue["receipts"],
+    isCurrent: () => boolean,
+  ) {
+    const { state, store } = this;
+    let quietUntil = performance.now();
+    const run = <T>(steps: Steps<T>) =>
+      runInSlices(steps, (sliceMs) => {
+        if (!this.isInSession) return;
+        this.quietUntil = Math.max(this.quietUntil, (quietUntil += INSTALL_QUIET_FACTOR * sliceMs));
+        return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
+      });
+    const decoded = await run(decodeSyncBody(body));
+    const { response } = decoded;
+    check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
+    const outcomes = response.outcomes
+      .map(({ status, version }, index) => ({
+        uploadId: pending[index].uploadId,
+        status: OUTCOME_STATUSES[status] ?? "pending",
+        version,
+      }))
+      .filter(({ status }) => status !== "pending");
+    const commit = async (cache: Cache) => {
+      const pool = await run(createPool(cache, getUnixTime(), this.feed.pool));
+      const changes = await run(encodeCacheChanges(store.records, cache));
+      return state.update(() => {
+        const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
+        const budget = expireDebits(state.budget, getUnixTime(), response.serverTime);
+        return isCurrent()
+          ? { outcomes, pool, changes, budget, queue: { ...state.queue, receipts } }
+          : undefined;
+      });
+    };
+    const cache = await run(applySyncResponse(state.cache, decoded, getUnixTime(), maxBlockCount));
+    return this.installer.installCache(cache, state.cache.blocks.length, commit);
   }
 
   /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */
@@ -348,7 +382,7 @@ export class ProtocolClient {
       this.emit(event);
     };
     const acknowledge = ({ body }: GatewayResponse) => {
-      const acknowledgment = decodeFrame(UploadResponse, body);
+      const acknowledgment = decodeMessage(UploadResponse, body);
       check(
         areBytesEqual(acknowledgment.uploadId, uploadId) &&
           acknowledgment.receipt.length <= MAX_RECEIPT_BYTES,
@@ -356,7 +390,7 @@ export class ProtocolClient {
       );
       return finish([acknowledgment], { type: "acknowledged", uploadId });
     };
-    const body = encodeFrame(UploadRequest, { token: this.token, ...upload });
+    const body = encodeMessage(UploadRequest, { token: this.token, ...upload });
     return this.send(this.uploads, body, false, acknowledge, (code) =>
       finish([], { type: "refused", uploadId, code }),
     );
@@ -375,7 +409,7 @@ export class ProtocolClient {
     const response = await this.transport.send(
       isSync ? SYNC_PATH : UPLOADS_PATH,
       body,
-      isFirstSlate,
+      isFirstSlate ? "firstSlateUrl" : this.isInSession ? "url" : "backgroundUrl",
       schedule,
     );
     const scheduleRetry = (shouldDemote: boolean, retryAfterMs?: number) => {

@@ -1,8 +1,23 @@
 /** The app's interface. docs/typescript-sdk.md is the guide. */
 
-import { type DeviceOptions, ProtocolClient } from "./client.js";
+import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
+import { ProtocolClient } from "./client.js";
 import type { Tile } from "./feed.js";
-import { computeDwellStrength } from "./model.js";
+import { computeDwellStrength } from "./history.js";
+import { createExternalItem } from "./items.js";
+import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
+
+/** What the app knows of an item, for the case that the device does not hold it. */
+export interface ItemDescription {
+  category?: string;
+  brand?: string;
+  price?: string | number;
+}
+
+function normalizeItemId(itemId: string): string {
+  if (typeof itemId === "string" && itemId.trim()) return itemId.trim().replace(/\s+/g, " ");
+  throw new TypeError(`itemId must be a non-empty string, got ${JSON.stringify(itemId)}`);
+}
 
 /** One app installation. Recording an event and getting tiles are synchronous and never wait for I/O. */
 export class Device {
@@ -15,15 +30,18 @@ export class Device {
 
   /** The active version; 0 before the first sync. */
   get modelVersion(): number {
-    return this.client.state.cache.modelVersion;
+    return this.client.state.cache.cursor.modelVersion;
+  }
+
+  /** The share of its region's library that the device holds, from 0 to 1. */
+  get libraryFraction(): number {
+    const { blockCount, totalBlockCount } = this.client.state.cache.cursor;
+    return blockCount / Math.max(totalBlockCount, blockCount, 1);
   }
 
   /** Call it when the feed becomes visible. The device syncs on a timer until `endSession`. */
   startSession(): void {
-    if (this.client.isInSession) return;
-    this.client.feed.clearDisplayed();
-    this.client.feed.takeSession();
-    this.client.startSession();
+    if (!this.client.isInSession) this.client.startSession();
   }
 
   /** Call it when the feed is hidden. With consent, the device trains and queues one upload. */
@@ -33,29 +51,83 @@ export class Device {
 
   /** Return the best `count` tiles not yet returned in this session; fewer if the pool is exhausted. */
   getNextTiles(count: number): Tile[] {
-    if (!Number.isInteger(count) || count < 0)
-      throw new RangeError(`count must be a non-negative integer, got ${count}`);
+    checkCount("count", count);
     return this.client.feed.getNextTiles(count);
   }
 
   recordTap(tile: Tile): void {
-    this.client.feed.recordEvent(tile, true, 1);
+    this.client.feed.recordEvent(tile, "tap", 1);
   }
 
   recordSkip(tile: Tile): void {
-    this.client.feed.recordEvent(tile, false, 0);
+    this.client.feed.recordEvent(tile, "skip", 0);
   }
 
   /** Record how long `tile` held the shopper's attention. A short dwell counts as a skip. */
   recordDwell(tile: Tile, dwellMs: number): void {
     if (!(dwellMs >= 0 && dwellMs < Infinity))
       throw new RangeError(`dwellMs must be finite and not negative, got ${dwellMs}`);
-    this.client.feed.recordEvent(tile, false, computeDwellStrength(dwellMs));
+    this.client.feed.recordEvent(tile, "dwell", computeDwellStrength(dwellMs));
   }
 
-  /** Return the pool's image URLs in server order. Fetching one on display reveals behaviour. */
-  getPrefetchUrls(): string[] {
-    return [...new Set(this.client.feed.pool.map(({ display }) => display.image))].filter(Boolean);
+  /** Record a view outside the feed, such as on a product page. */
+  recordView(itemId: string, { category, brand, price }: ItemDescription = {}): void {
+    const normalizedId = normalizeItemId(itemId);
+    if (!(Number(price ?? 0) >= 0))
+      throw new RangeError(`price must be a decimal number such as "129.99", got ${JSON.stringify(price)}`);
+    const item = createExternalItem(
+      normalizedId,
+      category?.trim() ?? "",
+      brand?.trim() ?? "",
+      `${price ?? ""}`,
+    );
+    this.client.feed.recordView(normalizedId, item);
+  }
+
+  /** The model gives it the weight of a view. */
+  recordSearchClick(itemId: string, description?: ItemDescription): void {
+    this.recordView(itemId, description);
+  }
+
+  /** The model gives it the weight of a view. */
+  recordCartAddition(itemId: string, description?: ItemDescription): void {
+    this.recordView(itemId, description);
+  }
+
+  /** Leave the item out of the feed, until 16 other items have been ordered. */
+  recordOrder(itemId: string): void {
+    this.client.feed.changeExclusion("orderedItems", normalizeItemId(itemId), MAX_ORDERED_COUNT);
+  }
+
+  /** Leave the item out of the feed, until 256 other items have been hidden. */
+  hideItem(itemId: string): void {
+    this.client.feed.changeExclusion("hiddenItems", normalizeItemId(itemId), MAX_HIDDEN_COUNT);
+  }
+
+  unhideItem(itemId: string): void {
+    this.client.feed.changeExclusion("hiddenItems", normalizeItemId(itemId));
+  }
+
+  /** At each start, pass the size of every prefetched image that the app still has, by URL. */
+  setCachedImages(byteCounts: Record<string, number> | Map<string, number>): void {
+    this.client.state.images.setCachedImages(
+      byteCounts instanceof Map ? [...byteCounts] : Object.entries(byteCounts),
+    );
+  }
+
+  /** Return the next images to fetch, in order. Report each, and call again until the list is empty. */
+  getPrefetchUrls({ isMetered = true } = {}): string[] {
+    checkBoolean("isMetered", isMetered);
+    return this.client.listImageUrls(isMetered);
+  }
+
+  /** Return the URLs whose images the app must now delete. */
+  recordCachedImage(url: string, byteCount: number): string[] {
+    return this.client.state.images.recordImage(url, byteCount, true);
+  }
+
+  recordFailedImage(url: string, byteCount = 0): void {
+    this.client.state.images.recordImage(url, byteCount, false);
   }
 
   /** Withdrawal deletes queued uploads. Events from before a grant are never trained on. */

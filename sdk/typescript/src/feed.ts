@@ -1,26 +1,33 @@
 /** The event path: behaviour in, tiles out. It touches neither storage nor the network. */
 
-import { type Cache, getUsableWeights, listCandidates } from "./cache.js";
-import { ItemRecord, type StoredHistory, hashFeatureSpace } from "./history.js";
+import { type Behaviour, NO_BEHAVIOUR, TILE_BITMAP_LENGTH, hashFeatureSpace } from "./behaviour.js";
+import { EMPTY_CACHE } from "./cache.js";
 import {
   type BehaviourEvent,
-  Candidates,
-  DIVERSITY_WINDOW,
   EMPTY_HISTORY,
-  type History,
   addEvents,
+  createEvent,
   dropVector,
-  selectTiles,
-} from "./model.js";
+  listEvents,
+} from "./history.js";
+import type { ImagePlanner } from "./images.js";
+import { Item, VECTOR_SIZE, getItem, hashText } from "./items.js";
+import { computeScores } from "./model.js";
+import { type Offer, type Pool, createPool, findRow, getDisplay, getOffer } from "./pool.js";
+import { CANDIDATE_COUNT, type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
 import { readOrSkip, text, uint32 } from "./schema.js";
-import { type Candidate, type DisplayFields, type Item, VECTOR_DIMENSION } from "./slate.js";
+import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
+import type { DisplayFields } from "./tables.js";
+import { getUnixTime, runSteps } from "./timing.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
-const MAX_POSITION = 255;
+const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
+const MAX_UNSAVED_COUNT = 1024;
 
 /** Plain data: a JSON copy of a tile is as good as the tile. */
-export interface Tile extends DisplayFields {
+export interface Tile extends DisplayFields, Offer {
+  canShowImage: boolean; // False if loading `image` would reveal that this tile appeared.
   isReranked: boolean; // False for server order.
   modelVersion: number;
   position: number; // Index in the result of `getNextTiles`.
@@ -29,136 +36,201 @@ export interface Tile extends DisplayFields {
   historyId: number;
 }
 
-const listEvents = ({ interests, skips }: History) => [...interests, ...skips];
-
-const dropVectors = (history: History) => addEvents(EMPTY_HISTORY, listEvents(history).map(dropVector));
+export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
 
 /** Return a private copy of the item of `tile`, or throw TypeError. */
 function parseTile(tile: Tile): Item {
   const item = readOrSkip(() => {
     [tile?.position, tile?.historyId].forEach(uint32.parse);
     text.parse(tile.featureSpace);
-    return ItemRecord.parse(ItemRecord.format({ ...tile.item, vector: tile.item?.vector ?? null }));
+    return Item.parse(Item.format(tile.item ?? {}));
   });
-  if (item?.vector?.length === VECTOR_DIMENSION) return item;
+  if (item?.vector.length === VECTOR_SIZE) return item;
   throw new TypeError("tile must be a result of getNextTiles, or a copy with all of its fields");
 }
 
 export class Feed {
-  pool: Candidate[] = [];
-  historyId = 0;
-  private candidates = new Candidates([]);
-  private weights?: number[];
-  private modelVersion = 0;
-  private featureSpace = ""; // Of the pool, the history's vectors and the session's events.
-  private history = EMPTY_HISTORY;
-  private unsavedHistory = EMPTY_HISTORY; // The events that follow the stored history.
+  pool = runSteps(createPool(EMPTY_CACHE, 0));
+  behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
+  private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
+  private selector = new TileSelector();
   private readonly displayed = new Set<number>();
-  private displayedCategories: number[] = [];
+  private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
 
-  exportHistory(): StoredHistory {
-    return { historyId: this.historyId, featureSpace: this.featureSpace, history: this.history };
+  constructor(private readonly images: ImagePlanner) {}
+
+  /** Return what to store, and a function to call once it is stored. */
+  exportBehaviour(isInSession: boolean): [Behaviour, () => void] {
+    const saved = new Set(this.unsavedChanges);
+    const markSaved = () =>
+      void (this.unsavedChanges = this.unsavedChanges.filter((each) => !saved.has(each)));
+    return [
+      isInSession ? { ...this.behaviour, previousTiles: this.mergeTiles() } : this.behaviour,
+      markSaved,
+    ];
   }
 
-  markSaved(history: History): void {
-    const saved = new Set(listEvents(history));
-    this.unsavedHistory = addEvents(
-      EMPTY_HISTORY,
-      listEvents(this.unsavedHistory).filter((event) => !saved.has(event)),
-    );
+  /** Continue from what an earlier run or another tab stored. */
+  importBehaviour(stored: Behaviour): void {
+    const { historyId, featureSpace } = this.behaviour;
+    if (stored.historyId !== historyId) return;
+    this.behaviour = stored;
+    this.setFeatureSpace(featureSpace);
+    for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
   }
 
-  /** Continue from the history that an earlier run or another tab stored. */
-  importHistory({ historyId, featureSpace, history }: StoredHistory): void {
-    if (historyId !== this.historyId) return;
-    const stored = featureSpace === this.featureSpace ? history : dropVectors(history);
-    this.history = addEvents(stored, listEvents(this.unsavedHistory));
+  changeBehaviour(change: BehaviourChange): void {
+    this.behaviour = { ...this.behaviour, ...change(this.behaviour) };
+    if (this.unsavedChanges.push(change) > MAX_UNSAVED_COUNT) this.unsavedChanges.shift();
   }
 
   reset(historyId: number): void {
-    this.historyId = historyId;
-    this.history = this.unsavedHistory = EMPTY_HISTORY;
-    this.takeSession();
-    this.clearDisplayed();
+    this.behaviour = { ...NO_BEHAVIOUR, historyId, featureSpace: this.behaviour.featureSpace };
+    this.unsavedChanges = [];
+    this.selector = new TileSelector();
+    this.pool.neighbours.clear();
+    this.startSession();
   }
 
-  installCache(cache: Cache): void {
-    const featureSpace = hashFeatureSpace(cache.featureSpace);
-    if (featureSpace !== this.featureSpace) {
-      this.featureSpace = featureSpace;
-      this.history = dropVectors(this.history);
-      this.unsavedHistory = dropVectors(this.unsavedHistory);
-      this.session = { history: this.history, events: [] };
-    }
-    this.pool = listCandidates(cache);
-    this.candidates = new Candidates(this.pool.map(({ item }) => item));
-    this.weights = cache.isRerankingEnabled ? getUsableWeights(cache) : undefined;
-    this.modelVersion = cache.modelVersion;
-    // The first call makes the engine compile the scorer, which the first event then does not wait for.
-    if (this.weights) this.candidates.computeScores(this.weights, this.createSampleHistory());
+  installPool(pool: Pool): void {
+    this.pool = pool;
+    if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
   }
 
-  private createSampleHistory(): History {
-    const createEvent = (item: Item, index: number): BehaviourEvent => ({
-      item,
-      isTap: false,
-      position: 0,
-      strength: index % 2,
-    });
-    return addEvents(EMPTY_HISTORY, this.candidates.items.slice(0, 8).map(createEvent));
-  }
-
-  /** Return the examples since the last call, and their feature space. */
-  takeSession(): [Session, string] {
-    const session = { ...this.session, pool: this.candidates.items };
-    this.session = { history: this.history, events: [] };
-    return [session, this.featureSpace];
-  }
-
-  clearDisplayed(): void {
+  startSession(): void {
     this.displayed.clear();
-    this.displayedCategories = [];
+    this.displayedBitmap.fill(0);
+    this.takeSession();
   }
 
-  recordEvent(tile: Tile, isTap: boolean, strength: number): void {
-    const event = { item: parseTile(tile), isTap, position: Math.min(tile.position, MAX_POSITION), strength };
-    if (tile.historyId !== this.historyId) return;
-    const isCurrent = tile.featureSpace === this.featureSpace;
-    if (isCurrent && this.session.events.length < MAX_SESSION_EVENT_COUNT) this.session.events.push(event);
-    const events = [isCurrent ? event : dropVector(event)];
-    this.history = addEvents(this.history, events);
-    this.unsavedHistory = addEvents(this.unsavedHistory, events);
+  endSession(): Session {
+    const previousTiles = this.mergeTiles();
+    this.changeBehaviour(() => ({ previousTiles }));
+    this.selector.clearTiles();
+    return this.takeSession();
+  }
+
+  /** Return the examples since the last call. */
+  takeSession(): Session {
+    const session = { ...this.session, pool: this.pool };
+    this.session = { history: this.behaviour.history, events: [] };
+    return session;
+  }
+
+  recordEvent(tile: Tile, kind: BehaviourEvent["kind"], strength: number): void {
+    const event = createEvent(parseTile(tile), kind, strength, tile.position);
+    if (tile.historyId === this.behaviour.historyId) this.addEvent(event, tile.featureSpace);
+  }
+
+  /** `externalItem` stands for `itemId` if the device does not hold it. */
+  recordView(itemId: string, externalItem: Item): void {
+    const row = findRow(this.pool, itemId);
+    const item = row === undefined ? externalItem : getItem(this.pool.columns, row);
+    this.addEvent(createEvent(item, "view", 1), this.behaviour.featureSpace);
+  }
+
+  /** Add `itemId` to the list `name`, which keeps its latest `maxCount` items, or remove it without `maxCount`. */
+  changeExclusion(name: "hiddenItems" | "orderedItems", itemId: string, maxCount?: number): void {
+    const hash = hashText(itemId);
+    this.changeBehaviour((behaviour) => {
+      const others = [...behaviour[name]].filter((each) => each !== hash);
+      return { [name]: new Set(maxCount ? [...others, hash].slice(-maxCount) : others) };
+    });
   }
 
   getNextTiles(count: number): Tile[] {
-    const { candidates, weights, modelVersion, featureSpace, historyId } = this;
-    const available: number[] = [];
-    candidates.items.forEach((item, index) => this.displayed.has(item.itemNumber) || available.push(index));
-    const indexes = weights
-      ? selectTiles(
-          candidates.computeScores(weights, this.history),
-          candidates.items,
-          available,
-          this.displayedCategories,
-          count,
-        )
-      : available.slice(0, count);
-    return indexes.map((index, position) => {
-      const { item, display } = this.pool[index];
-      this.displayed.add(item.itemNumber);
-      if (this.displayed.size > MAX_DISPLAYED_COUNT)
-        this.displayed.delete(this.displayed.keys().next().value!);
-      this.displayedCategories = [...this.displayedCategories, item.category].slice(-DIVERSITY_WINDOW);
-      return {
-        ...display,
-        isReranked: weights !== undefined,
-        modelVersion,
+    const rows = this.selectRows(
+      Math.min(count, UNREPEATED_TILE_COUNT - this.displayed.size),
+      this.behaviour.previousTiles,
+    );
+    const { pool } = this;
+    const { featureSpace, historyId } = this.behaviour;
+    const shared = {
+      isReranked: this.weights !== undefined,
+      modelVersion: pool.cache.cursor.modelVersion,
+      featureSpace,
+      historyId,
+    };
+    return rows.concat(this.selectRows(count - rows.length)).map((row, position) => {
+      const display = getDisplay(pool, row);
+      const own = {
+        canShowImage: this.images.canShowImage(display.image),
         position,
-        item,
-        featureSpace,
-        historyId,
+        item: getItem(pool.columns, row),
       };
+      return Object.assign(display, getOffer(pool, row, getUnixTime()), own, shared);
     });
+  }
+
+  private get weights(): number[] | undefined {
+    const { cursor, weights } = this.pool.cache;
+    return cursor.isRerankingEnabled ? weights : undefined;
+  }
+
+  private setFeatureSpace(featureSpace: string): boolean {
+    if (featureSpace === this.behaviour.featureSpace) return false;
+    const history = addEvents(EMPTY_HISTORY, listEvents(this.behaviour.history).map(dropVector));
+    this.behaviour = { ...this.behaviour, featureSpace, history };
+    return true;
+  }
+
+  private addEvent(event: BehaviourEvent, eventSpace: string): void {
+    if (eventSpace === this.behaviour.featureSpace && this.session.events.length < MAX_SESSION_EVENT_COUNT)
+      this.session.events.push(event);
+    this.selector.addEvent(event);
+    this.changeBehaviour(({ history, featureSpace }) => ({
+      history: addEvents(history, [eventSpace === featureSpace ? event : dropVector(event)]),
+    }));
+  }
+
+  /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
+  private createFilter(avoidedBitmap?: Int32Array): RowFilter {
+    const { displayed, displayedBitmap } = this;
+    const {
+      isListed,
+      columns: { itemNumber, itemIdHash },
+    } = this.pool;
+    const { hiddenItems, orderedItems } = this.behaviour;
+    const hasExclusions = hiddenItems.size + orderedItems.size > 0;
+    return (row) => {
+      if (!isListed[row]) return false;
+      const number = itemNumber[row];
+      const word = (number & 65535) >> 5;
+      if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
+      if (avoidedBitmap && avoidedBitmap[word] & (1 << number)) return false;
+      return !(hasExclusions && (hiddenItems.has(itemIdHash[row]) || orderedItems.has(itemIdHash[row])));
+    };
+  }
+
+  private selectRows(count: number, avoidedBitmap?: Int32Array): number[] {
+    if (count <= 0) return [];
+    const { pool, weights, displayed } = this;
+    const isAvailable = this.createFilter(avoidedBitmap);
+    const rows = weights
+      ? this.rankRows(weights, isAvailable, count)
+      : listServerOrder(pool, isAvailable, count);
+    for (const row of rows) {
+      const number = pool.columns.itemNumber[row];
+      if (!weights) this.selector.addTile(pool.columns.category[row]);
+      this.displayedBitmap[(number & 65535) >> 5] |= 1 << number;
+      if (displayed.add(number).size > MAX_DISPLAYED_COUNT) displayed.delete(displayed.keys().next().value!);
+    }
+    return rows;
+  }
+
+  private rankRows(weights: number[], isAvailable: RowFilter, count: number): number[] {
+    const {
+      pool,
+      behaviour: { history },
+    } = this;
+    const { columns } = pool;
+    const rows = retrieveRows(pool, history.interests, isAvailable, Math.max(count, CANDIDATE_COUNT));
+    const scores = computeScores(weights, { columns, rows }, history, pool);
+    const { preferredHashes } = this.images;
+    for (let index = preferredHashes.size > 0 ? rows.length - 1 : -1; index >= 0; index--)
+      if (preferredHashes.has(columns.imageHash[rows[index]])) scores[index] += CACHED_IMAGE_BONUS;
+    const categories = rows.map((row) => columns.category[row]);
+    return this.selector.selectTiles(scores, categories, count).map((index) => rows[index]);
   }
 }

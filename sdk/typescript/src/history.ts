@@ -30,8 +30,18 @@ export const EMPTY_HISTORY: History = { interests: [], skips: [] };
 export const computeDwellStrength = (dwellMs: number) =>
   dwellMs >= MIN_DWELL_MS ? 1 / (1 + (HALF_STRENGTH_DWELL_MS / dwellMs) ** 2) : 0;
 
-export const createEvent = (item: Item, kind: BehaviourEvent["kind"], strength: number, position = 0): BehaviourEvent =>
-  ({ item, unitVector: unpackVector(item), kind, position: Math.min(position, MAX_POSITION), strength });
+export const createEvent = (
+  item: Item,
+  kind: BehaviourEvent["kind"],
+  strength: number,
+  position = 0,
+): BehaviourEvent => ({
+  item,
+  unitVector: unpackVector(item),
+  kind,
+  position: Math.min(position, MAX_POSITION),
+  strength,
+});
 
 export const addEvents = ({ interests, skips }: History, events: BehaviourEvent[]): History => ({
   interests: interests.concat(events.filter((event) => event.strength > 0)).slice(-MAX_INTEREST_COUNT),

@@ -1,8 +1,8 @@
-export type { DeviceEvent, DeviceOptions } from "./client.js";
-export { Device } from "./device.js";
+export { Device, type ItemDescription } from "./device.js";
 export type { Tile } from "./feed.js";
 export { IndexedDbStorage } from "./indexed-db.js";
-export { type GatewayAddress, decodeRequest } from "./messages.js";
+export { decodeRequest } from "./messages.js";
+export type { DeviceEvent, DeviceOptions, ImagePolicy } from "./options.js";
 export type { PrivacyLimits } from "./privacy.js";
 export { ProtocolError } from "./schema.js";
 export {
@@ -12,3 +12,4 @@ export {
   type Records,
   type SharedStorage,
 } from "./storage.js";
+export type { GatewayAddress } from "./transport.js";

@@ -1,6 +1,15 @@
 /** The features of an item, and how they follow from its catalog fields. */
 
-import { type Parsed, computeCrc32, defineInteger, defineList, defineRecord, encodeText, uint32, uint8 } from "./schema.js";
+import {
+  type Parsed,
+  computeCrc32,
+  defineInteger,
+  defineList,
+  defineRecord,
+  encodeText,
+  uint32,
+  uint8,
+} from "./schema.js";
 
 export const VECTOR_DIMENSION = 24;
 export const VECTOR_SIZE = VECTOR_DIMENSION / 2;
@@ -47,7 +56,8 @@ export function createColumns(items: Item[]): ItemColumns {
 /** Return the unit vector of `item`, or an empty array if it has none. */
 export function unpackVector({ vector }: Item): number[] {
   const levels: number[] = [];
-  if (vector.some(Boolean)) for (const byte of vector) levels.push((byte & 15) - LEVEL_OFFSET, (byte >> 4) - LEVEL_OFFSET);
+  if (vector.some(Boolean))
+    for (const byte of vector) levels.push((byte & 15) - LEVEL_OFFSET, (byte >> 4) - LEVEL_OFFSET);
   const norm = Math.hypot(...levels);
   return levels.map((level) => level / norm);
 }

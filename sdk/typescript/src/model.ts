@@ -1,7 +1,14 @@
 /** Features and scores. docs/model.md is the specification. The loops are written for Hermes, which has no JIT. */
 
 import { type BehaviourEvent, type History, findAnchors, listEvents } from "./history.js";
-import { type Item, type ItemColumns, LEVEL_OFFSET, UNRANKED_POPULARITY, VECTOR_DIMENSION, VECTOR_SIZE } from "./items.js";
+import {
+  type Item,
+  type ItemColumns,
+  LEVEL_OFFSET,
+  UNRANKED_POPULARITY,
+  VECTOR_DIMENSION,
+  VECTOR_SIZE,
+} from "./items.js";
 import type { Pool } from "./pool.js";
 import { MAX_CLOSENESS, computeCloseness, findRelatedSlots } from "./retrieval.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
@@ -43,7 +50,10 @@ interface Target {
 
 // A sum for each attribute value, and all zero between calls. Index 0 means unknown and is never written.
 const attributeSums = new Float64Array(1 << 16);
-const SQUARED_NORMS = Array.from({ length: 256 }, (_, byte) => ((byte & 15) - LEVEL_OFFSET) ** 2 + ((byte >> 4) - LEVEL_OFFSET) ** 2);
+const SQUARED_NORMS = Array.from(
+  { length: 256 },
+  (_, byte) => ((byte & 15) - LEVEL_OFFSET) ** 2 + ((byte >> 4) - LEVEL_OFFSET) ** 2,
+);
 
 export const createZeros = (length: number): number[] => Array(length).fill(0);
 
@@ -57,7 +67,10 @@ export function computeDotProduct(first: ArrayLike<number>, second: ArrayLike<nu
 
 /** Return the dot product of `query` with each candidate's unit vector. */
 function computeSimilarities({ columns: { vector }, rows }: Candidates, query: number[]): number[] {
-  const [squaredNorms, offsetProduct] = [SQUARED_NORMS, LEVEL_OFFSET * query.reduce((sum, value) => sum + value)];
+  const [squaredNorms, offsetProduct] = [
+    SQUARED_NORMS,
+    LEVEL_OFFSET * query.reduce((sum, value) => sum + value),
+  ];
   return rows.map((row) => {
     const bytes = vector;
     const values = query;
@@ -78,7 +91,14 @@ function computeSimilarities({ columns: { vector }, rows }: Candidates, query: n
  * Add the sum of `factors[i]` times the kernel between each candidate and `events[i]`. The events are summed into
  * one table or vector first, so the cost is that of the events plus the candidates, not of their product.
  */
-function addKernel(values: number[], candidates: Candidates, events: BehaviourEvent[], factors: number[], name: keyof Item, radius = name === "priceBucket" ? PRICE_RADIUS : 1): void {
+function addKernel(
+  values: number[],
+  candidates: Candidates,
+  events: BehaviourEvent[],
+  factors: number[],
+  name: keyof Item,
+  radius = name === "priceBucket" ? PRICE_RADIUS : 1,
+): void {
   const { rows } = candidates;
   if (name === "vector") {
     const query = createZeros(VECTOR_DIMENSION);
@@ -109,7 +129,11 @@ function addKernel(values: number[], candidates: Candidates, events: BehaviourEv
 }
 
 /** Add the features that depend on the candidate alone, and on whether events had its item or category. */
-function addItemFeatures(targets: Target[], { columns, rows }: Candidates, { interests, skips }: History): void {
+function addItemFeatures(
+  targets: Target[],
+  { columns, rows }: Candidates,
+  { interests, skips }: History,
+): void {
   const { 0: popularity, 1: groupScore, 3: revisit, 9: premium, 10: deviation, 34: repeatedSkips } = targets;
   const interestNumbers = new Set(interests.map(({ item }) => item.itemNumber));
   const recentSkips = skips.slice(-REPEATED_SKIP_WINDOW);
@@ -122,25 +146,33 @@ function addItemFeatures(targets: Target[], { columns, rows }: Candidates, { int
     popularity.values[index] += (popularity.factor * prior) / POPULARITY_UNIT;
     groupScore.values[index] += (groupScore.factor * (columns.serverScore[row] - prior)) / SERVER_SCORE_UNIT;
     if (price && typicalPrice) {
-      const doublings = price > typicalPrice + 16 ? 2 : price < typicalPrice - 16 ? -2 : (price - typicalPrice) / 8;
+      const doublings =
+        price > typicalPrice + 16 ? 2 : price < typicalPrice - 16 ? -2 : (price - typicalPrice) / 8;
       premium.values[index] += premium.factor * doublings;
       deviation.values[index] += deviation.factor * (doublings < 0 ? -doublings : doublings);
     }
     if (interestNumbers.has(columns.itemNumber[row])) revisit.values[index] += 2 * revisit.factor;
-    if (attributeSums[columns.category[row]] >= REPEATED_SKIP_COUNT) repeatedSkips.values[index] += repeatedSkips.factor;
+    if (attributeSums[columns.category[row]] >= REPEATED_SKIP_COUNT)
+      repeatedSkips.values[index] += repeatedSkips.factor;
   }
   for (const { item } of recentSkips) attributeSums[item.category] = 0;
 }
 
-const addValue = ({ values, factor }: Target, index: number, value: number) => void (values[index] += factor * value);
+const addValue = ({ values, factor }: Target, index: number, value: number) =>
+  void (values[index] += factor * value);
 
-function addLatestFeatures(targets: Target[], candidates: Candidates, { item, strength, unitVector }: BehaviourEvent): void {
+function addLatestFeatures(
+  targets: Target[],
+  candidates: Candidates,
+  { item, strength, unitVector }: BehaviourEvent,
+): void {
   const { columns, rows } = candidates;
   const { values, factor } = targets[8];
   const similarities = factor && unitVector.length ? computeSimilarities(candidates, unitVector) : [];
   for (let index = similarities.length - 1; index >= 0; index--) {
     const similarity = similarities[index];
-    if (similarity > 0) values[index] += factor * strength * similarity * similarity * similarity * similarity;
+    if (similarity > 0)
+      values[index] += factor * strength * similarity * similarity * similarity * similarity;
   }
   for (let index = rows.length - 1; index >= 0; index--) {
     const offset = columns.identifierCode[rows[index]] - item.identifierCode;
@@ -153,7 +185,13 @@ function addLatestFeatures(targets: Target[], candidates: Candidates, { item, st
   }
 }
 
-function addAnchorFeatures(targets: Target[], { columns, rows }: Candidates, item: Item, share: number, pool: Pool): void {
+function addAnchorFeatures(
+  targets: Target[],
+  { columns, rows }: Candidates,
+  item: Item,
+  share: number,
+  pool: Pool,
+): void {
   const { identifierCode: codes, priceBucket: prices, category: categories } = columns;
   const { identifierCode, priceBucket, category, brand } = item;
   for (let index = rows.length - 1; index >= 0; index--) {
@@ -165,7 +203,8 @@ function addAnchorFeatures(targets: Target[], { columns, rows }: Candidates, ite
     const distance = price > priceBucket ? price - priceBucket : priceBucket - price;
     const priceKernel = price && priceBucket && distance < PRICE_RADIUS ? 1 - distance / PRICE_RADIUS : 0;
     if (closeness) addValue(targets[35], index, (share * closeness) / MAX_CLOSENESS);
-    if (closeness && priceKernel) addValue(targets[36], index, (share * closeness * priceKernel) / MAX_CLOSENESS);
+    if (closeness && priceKernel)
+      addValue(targets[36], index, (share * closeness * priceKernel) / MAX_CLOSENESS);
     if (!hasCategory) continue;
     const excessPopularity = columns.popularity[row] - UNRANKED_POPULARITY;
     if (brand && columns.brand[row] === brand) addValue(targets[37], index, share);
@@ -187,7 +226,14 @@ function addDirectFeatures(targets: Target[], candidates: Candidates, history: H
   const shares = anchors.map(({ strength }, age) => ANCHOR_SCALE * ANCHOR_DECAY ** age * strength);
   anchors.forEach(({ item }, age) => addAnchorFeatures(targets, candidates, item, shares[age], pool));
   const addAnchorKernel = ({ values, factor }: Target, name: keyof Item, radius: number) =>
-    addKernel(values, candidates, anchors, shares.map((share) => factor * share), name, radius);
+    addKernel(
+      values,
+      candidates,
+      anchors,
+      shares.map((share) => factor * share),
+      name,
+      radius,
+    );
   addAnchorKernel(targets[40], "popularity", POPULARITY_RADIUS);
   addAnchorKernel(targets[41], "priceBucket", PRICE_RANGE_RADIUS);
 }
@@ -204,12 +250,28 @@ function computeAttention(events: BehaviourEvent[], rate: number): number[] {
 /** Return one array for each feature, indexed by candidate. */
 export function computeFeatures(candidates: Candidates, history: History, pool: Pool): number[][] {
   const features = Array.from({ length: FEATURE_COUNT }, () => createZeros(candidates.rows.length));
-  addDirectFeatures(features.map((values) => ({ values, factor: 1 })), candidates, history, pool);
-  const addAttention = (events: BehaviourEvent[], rates: number[], kernelCount: number, firstFeature: number) =>
+  addDirectFeatures(
+    features.map((values) => ({ values, factor: 1 })),
+    candidates,
+    history,
+    pool,
+  );
+  const addAttention = (
+    events: BehaviourEvent[],
+    rates: number[],
+    kernelCount: number,
+    firstFeature: number,
+  ) =>
     rates.forEach((rate, rateIndex) => {
       const attention = computeAttention(events, rate);
       for (let kernel = 0; kernel < kernelCount; kernel++)
-        addKernel(features[firstFeature + kernel * rates.length + rateIndex], candidates, events, attention, KERNELS[kernel]);
+        addKernel(
+          features[firstFeature + kernel * rates.length + rateIndex],
+          candidates,
+          events,
+          attention,
+          KERNELS[kernel],
+        );
     });
   addAttention(history.interests, INTEREST_RATES, KERNELS.length, FIRST_INTEREST_FEATURE);
   addAttention(history.skips, SKIP_RATES, KERNELS.length - 1, FIRST_SKIP_FEATURE);
@@ -222,7 +284,12 @@ export function computeFeatures(candidates: Candidates, history: History, pool: 
 }
 
 /** Return the weighted sum of `computeFeatures`. The weights of attention are applied to the events first. */
-export function computeScores(modelWeights: number[], candidates: Candidates, history: History, pool: Pool): number[] {
+export function computeScores(
+  modelWeights: number[],
+  candidates: Candidates,
+  history: History,
+  pool: Pool,
+): number[] {
   const { columns, rows } = candidates;
   const weights = modelWeights.slice(0, FEATURE_COUNT);
   CATEGORY_SCALES.forEach((scale, rateIndex) => {
@@ -230,15 +297,29 @@ export function computeScores(modelWeights: number[], candidates: Candidates, hi
     weights[index] = scale * weights[index] - weights[index + INTEREST_RATES.length];
   });
   const values = rows.map((row) => CATEGORY_BIAS_SCALE * modelWeights[getBiasIndex(columns.category[row])]);
-  addDirectFeatures(weights.map((factor) => ({ values, factor })), candidates, history, pool);
+  addDirectFeatures(
+    weights.map((factor) => ({ values, factor })),
+    candidates,
+    history,
+    pool,
+  );
   const events = listEvents(history);
   const [latest, recent, lasting] = INTEREST_RATES.map((rate) => computeAttention(history.interests, rate));
   const [recentSkip, lastingSkip] = SKIP_RATES.map((rate) => computeAttention(history.skips, rate));
   KERNELS.forEach((name, kernel) => {
-    const [latestWeight, recentWeight, lastingWeight] = weights.slice(FIRST_INTEREST_FEATURE + kernel * INTEREST_RATES.length);
-    const [recentSkipWeight, lastingSkipWeight] = weights.slice(FIRST_SKIP_FEATURE + kernel * SKIP_RATES.length);
-    const factors = latest.map((share, index) => latestWeight * share + recentWeight * recent[index] + lastingWeight * lasting[index]);
-    const skipFactors = name === "priceBucket" ? [] : recentSkip.map((share, index) => recentSkipWeight * share + lastingSkipWeight * lastingSkip[index]);
+    const [latestWeight, recentWeight, lastingWeight] = weights.slice(
+      FIRST_INTEREST_FEATURE + kernel * INTEREST_RATES.length,
+    );
+    const [recentSkipWeight, lastingSkipWeight] = weights.slice(
+      FIRST_SKIP_FEATURE + kernel * SKIP_RATES.length,
+    );
+    const factors = latest.map(
+      (share, index) => latestWeight * share + recentWeight * recent[index] + lastingWeight * lasting[index],
+    );
+    const skipFactors =
+      name === "priceBucket"
+        ? []
+        : recentSkip.map((share, index) => recentSkipWeight * share + lastingSkipWeight * lastingSkip[index]);
     addKernel(values, candidates, events, factors.concat(skipFactors), name);
   });
   return values;

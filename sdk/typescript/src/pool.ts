@@ -1,6 +1,18 @@
 /** All that a device can show, by column and with indexes. Nothing here depends on behaviour. */
 
-import { type Block, COLUMNS, ITEMS, type IntegerArray, PRIORS, SALES, TEXT_COLUMNS, joinColumn, readText, readValues, viewColumn } from "./blocks.js";
+import {
+  type Block,
+  COLUMNS,
+  ITEMS,
+  type IntegerArray,
+  PRIORS,
+  SALES,
+  TEXT_COLUMNS,
+  joinColumn,
+  readText,
+  readValues,
+  viewColumn,
+} from "./blocks.js";
 import type { Cache } from "./cache.js";
 import { type Item, computeIdentifierCode, hashText } from "./items.js";
 import { BLOCK_SIZE } from "./messages.js";
@@ -8,7 +20,20 @@ import { createView, decodeText } from "./schema.js";
 import { decodeDisplay } from "./tables.js";
 import type { Steps } from "./timing.js";
 
-const JOINED_NAMES = ["itemNumber", "identifierCode", "itemIdHash", "imageHash", "category", "department", "brand", "popularity", "typicalPriceBucket", "vector", "priceBucket", "availability"] as const;
+const JOINED_NAMES = [
+  "itemNumber",
+  "identifierCode",
+  "itemIdHash",
+  "imageHash",
+  "category",
+  "department",
+  "brand",
+  "popularity",
+  "typicalPriceBucket",
+  "vector",
+  "priceBucket",
+  "availability",
+] as const;
 const ROWS_PER_STEP = 8192;
 
 /** The library's slots in four orders. Equal categories and brands are in popularity order. */
@@ -28,7 +53,12 @@ export interface Pool {
 }
 
 /** A stable counting sort by `(keys[slot] >>> shift) % keyCount`, where `keyCount` is a power of two. */
-export function sortSlots(slots: ArrayLike<number>, keys: IntegerArray, keyCount: number, shift = 0): Uint16Array {
+export function sortSlots(
+  slots: ArrayLike<number>,
+  keys: IntegerArray,
+  keyCount: number,
+  shift = 0,
+): Uint16Array {
   const { length } = slots;
   const mask = keyCount - 1;
   const ends = new Uint16Array(keyCount);
@@ -44,11 +74,15 @@ export function sortSlots(slots: ArrayLike<number>, keys: IntegerArray, keyCount
 }
 
 /** Return the first index in the order `name` whose slot has a value of at least `key`. */
-export function findStart({ orders, columns }: Pool, name: Exclude<keyof SlotOrders, "popularity">, key: number): number {
+export function findStart(
+  { orders, columns }: Pool,
+  name: Exclude<keyof SlotOrders, "popularity">,
+  key: number,
+): number {
   const slots = orders[name];
   const keys = columns[name];
   let low = 0;
-  for (let high = slots.length; low < high; ) {
+  for (let high = slots.length; low < high;) {
     const middle = (low + high) >> 1;
     if (keys[slots[middle]] < key) low = middle + 1;
     else high = middle;
@@ -70,7 +104,8 @@ export function findRow(pool: Pool, itemId: string): number | undefined {
 export const getDisplay = ({ blocks, cache }: Pool, row: number) =>
   decodeDisplay(readText(blocks, TEXT_COLUMNS.display, row), cache.dictionary);
 
-const isWithinPeriod = (time: number, start: number, end: number) => start <= time && (end === 0 || time < end);
+const isWithinPeriod = (time: number, start: number, end: number) =>
+  start <= time && (end === 0 || time < end);
 
 export interface Offer {
   price: string; // `salePrice` if there is one, and otherwise `regularPrice`.
@@ -100,13 +135,18 @@ export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number)
 }
 
 function applySales(priceBuckets: IntegerArray, block: Block, time: number): void {
-  const [buckets, starts, ends] = [COLUMNS.salePriceBucket, COLUMNS.saleStart, COLUMNS.saleEnd].map((column) => viewColumn(block, column));
+  const [buckets, starts, ends] = [COLUMNS.salePriceBucket, COLUMNS.saleStart, COLUMNS.saleEnd].map(
+    (column) => viewColumn(block, column),
+  );
   for (let row = 0; row < BLOCK_SIZE; row++)
     if (buckets[row] && isWithinPeriod(time, starts[row], ends[row])) priceBuckets[row] = buckets[row];
 }
 
 /** A hash set of rows by item number. A `Set` takes several times as long in Hermes. */
-function createRowLister({ itemNumber, availability, popularity, serverScore }: Pool["columns"], isListed: Uint8Array) {
+function createRowLister(
+  { itemNumber, availability, popularity, serverScore }: Pool["columns"],
+  isListed: Uint8Array,
+) {
   const shift = Math.clz32(2 * itemNumber.length + 1);
   const table = new Int32Array(2 ** (32 - shift)); // Each row plus 1.
   const multiplier = (Math.random() * 2 ** 20) | 0x40001; // Random, so that no server can choose collisions.
@@ -161,7 +201,11 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
   for (const name of JOINED_NAMES) yield void (columns[name] = joinColumn(blocks, COLUMNS[name]));
   for (let index = 0; index < blocks.length; index++) {
     if (blocks[index][SALES].length > 0)
-      yield applySales(columns.priceBucket.subarray(index * BLOCK_SIZE), blocks[index], unixTime + cache.clockOffset);
+      yield applySales(
+        columns.priceBucket.subarray(index * BLOCK_SIZE),
+        blocks[index],
+        unixTime + cache.clockOffset,
+      );
   }
   const isListed = new Uint8Array(rowCount);
   const lister = createRowLister(columns, isListed);
@@ -179,7 +223,18 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     lister.unlistItem(createView(cursor.orderedItemNumbers).getUint32(offset, true));
   const hasSameKeys =
     previous?.slotCount === slotCount &&
-    cache.blocks.every((block, index) => [ITEMS, PRIORS].every((part) => block[part] === previous.blocks[index][part]));
+    cache.blocks.every((block, index) =>
+      [ITEMS, PRIORS].every((part) => block[part] === previous.blocks[index][part]),
+    );
   const orders = hasSameKeys ? previous.orders : yield* createOrders(columns, slotCount);
-  return { cache, blocks, slotCount, columns, isListed, slateRows: slateRows.filter((row) => isListed[row]), orders, neighbours: new Map() };
+  return {
+    cache,
+    blocks,
+    slotCount,
+    columns,
+    isListed,
+    slateRows: slateRows.filter((row) => isListed[row]),
+    orders,
+    neighbours: new Map(),
+  };
 }

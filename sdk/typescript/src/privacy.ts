@@ -13,12 +13,13 @@ import {
   float,
 } from "./schema.js";
 
+export const DAY_SECONDS = 86400;
+
 const MIN_EPSILON = 0.1;
 const MAX_EPSILON = 16;
 const MIN_CLIP_NORM = 1e-6;
 const MAX_CLIP_NORM = 1e6;
 const COMPARISON_MARGIN = 0.25;
-const DAY_SECONDS = 86400;
 const GAUSSIAN_DELTA = 1e-8;
 const SIGMA_RESOLUTION = 1024;
 const MAX_LEVEL = 127;

@@ -1,7 +1,16 @@
 /** Protocol Buffers messages, described by tables. A test compares the tables with splitrank.proto. */
 
 import Pbf from "pbf";
-import { NO_BYTES, ProtocolError, check, createFrame, decodeText, readFrame, uint32, uint53 } from "./schema.js";
+import {
+  NO_BYTES,
+  ProtocolError,
+  check,
+  createFrame,
+  decodeText,
+  readFrame,
+  uint32,
+  uint53,
+} from "./schema.js";
 
 const MAX_LIST_LENGTH = 1024;
 const [VARINT, FIXED_64, LENGTH_DELIMITED] = [0, 1, 2];
@@ -23,7 +32,10 @@ export interface MessageType<T> {
 }
 export type Decoded<M> = M extends MessageType<infer T> ? T : never;
 
-const defineVarint = <T extends number | boolean>(name: string, parse: (value: number) => T): FieldType<T> => ({
+const defineVarint = <T extends number | boolean>(
+  name: string,
+  parse: (value: number) => T,
+): FieldType<T> => ({
   name,
   wireType: VARINT,
   defaultValue: parse(0),
@@ -72,7 +84,8 @@ export const defineRepeated = <T>(element: FieldType<T | undefined>): FieldType<
     const values = [...previous];
     const end = element.wireType === VARINT ? reader.readPackedEnd() : 0;
     if (element.wireType !== VARINT) values.push(element.read(reader, undefined)!);
-    while (reader.pos < end && values.length <= MAX_LIST_LENGTH) values.push(element.read(reader, undefined)!);
+    while (reader.pos < end && values.length <= MAX_LIST_LENGTH)
+      values.push(element.read(reader, undefined)!);
     check(values.length <= MAX_LIST_LENGTH, `a repeated field has over ${MAX_LIST_LENGTH} values`);
     return values;
   },
@@ -83,7 +96,10 @@ export const defineRepeated = <T>(element: FieldType<T | undefined>): FieldType<
 });
 
 /** `fields` maps each name to its number and type. Decoding ignores all other fields. */
-export function defineMessage<T extends object>(name: string, fields: MessageType<T>["fields"]): MessageType<T> {
+export function defineMessage<T extends object>(
+  name: string,
+  fields: MessageType<T>["fields"],
+): MessageType<T> {
   const names = Object.keys(fields) as (keyof T)[];
   const namesByNumber = new Map(names.map((each) => [fields[each][0], each]));
   const defaultValue = Object.fromEntries(names.map((each) => [each, fields[each][1].defaultValue])) as T;
@@ -108,13 +124,16 @@ export function defineMessage<T extends object>(name: string, fields: MessageTyp
     },
     encode(message) {
       const writer = new Pbf();
-      for (const each of names) fields[each][1].write(writer, fields[each][0], message[each] ?? defaultValue[each]);
+      for (const each of names)
+        fields[each][1].write(writer, fields[each][0], message[each] ?? defaultValue[each]);
       return writer.finish();
     },
   };
 }
 
-export const encodeMessage = <T>(type: MessageType<T>, message: Partial<NoInfer<T>>) => createFrame(type.encode(message));
+export const encodeMessage = <T>(type: MessageType<T>, message: Partial<NoInfer<T>>) =>
+  createFrame(type.encode(message));
 
 /** Return the message in the first frame of `frames`. */
-export const decodeMessage = <T>(type: MessageType<T>, frames: Uint8Array) => type.decode(readFrame(frames)[0]);
+export const decodeMessage = <T>(type: MessageType<T>, frames: Uint8Array) =>
+  type.decode(readFrame(frames)[0]);

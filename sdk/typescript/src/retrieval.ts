@@ -33,11 +33,14 @@ export const computeCloseness = (offset: number) =>
 
 /** Return the held slots that the server related to `item`; none unless the library holds it. */
 export function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): number[] {
-  const slot = findSlots(pool, "identifierCode", identifierCode).find((each) => pool.columns.itemNumber[each] === itemNumber);
+  const slot = findSlots(pool, "identifierCode", identifierCode).find(
+    (each) => pool.columns.itemNumber[each] === itemNumber,
+  );
   const slots: number[] = [];
   if (slot === undefined) return slots;
   readValues(pool.blocks, COLUMNS.relatedSlots, slot).forEach((value: number) => {
-    if (value > 0 && value <= pool.slotCount && readValues(pool.blocks, TEXT_COLUMNS.display, value - 1)[0]) slots.push(value - 1);
+    if (value > 0 && value <= pool.slotCount && readValues(pool.blocks, TEXT_COLUMNS.display, value - 1)[0])
+      slots.push(value - 1);
   });
   return slots;
 }
@@ -64,17 +67,29 @@ function mergeScans(scans: Uint16Array[], slotCount: number): number[] {
 
 function computeNeighbours(pool: Pool, { identifierCode, category, brand, priceBucket }: Item): Uint16Array {
   const start = findStart(pool, "identifierCode", identifierCode);
-  const scans = [pool.orders.identifierCode.subarray(Math.max(start - IDENTIFIER_SCAN_RADIUS, 0), start + IDENTIFIER_SCAN_RADIUS)];
+  const scans = [
+    pool.orders.identifierCode.subarray(
+      Math.max(start - IDENTIFIER_SCAN_RADIUS, 0),
+      start + IDENTIFIER_SCAN_RADIUS,
+    ),
+  ];
   if (category) scans.push(findSlots(pool, "category", category).subarray(0, CATEGORY_SCAN_COUNT));
   if (brand) scans.push(findSlots(pool, "brand", brand).subarray(0, BRAND_SCAN_COUNT));
   const slots = mergeScans(scans, pool.slotCount);
-  const { identifierCode: codes, category: categories, brand: brands, priceBucket: prices, popularity } = pool.columns;
+  const {
+    identifierCode: codes,
+    category: categories,
+    brand: brands,
+    priceBucket: prices,
+    popularity,
+  } = pool.columns;
   for (let index = slots.length - 1; index >= 0; index--) {
     const slot = slots[index];
     const price = prices[slot];
     const priceDistance = price > priceBucket ? price - priceBucket : priceBucket - price;
     let affinity = popularity[slot] + CLOSENESS_AFFINITY * computeCloseness(codes[slot] - identifierCode);
-    if (price && priceBucket && priceDistance < MAX_CLOSENESS) affinity += CLOSENESS_AFFINITY * (MAX_CLOSENESS - priceDistance);
+    if (price && priceBucket && priceDistance < MAX_CLOSENESS)
+      affinity += CLOSENESS_AFFINITY * (MAX_CLOSENESS - priceDistance);
     if (category && categories[slot] === category) affinity += CATEGORY_AFFINITY;
     if (brand && brands[slot] === brand) affinity += BRAND_AFFINITY;
     sortKeys[slot] = AFFINITY_LIMIT - 1 - affinity;
@@ -114,7 +129,12 @@ function releaseRows(rows: number[], categories: ArrayLike<number>): void {
 }
 
 /** Return `count` distinct available rows, or all if there are fewer. `count` is at least CANDIDATE_COUNT. */
-export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailable: RowFilter, count = CANDIDATE_COUNT): number[] {
+export function retrieveRows(
+  pool: Pool,
+  interests: BehaviourEvent[],
+  isAvailable: RowFilter,
+  count = CANDIDATE_COUNT,
+): number[] {
   const categories = pool.columns.category;
   const rows: number[] = [];
   findAnchors(interests).forEach(({ item }, index) => {
@@ -122,7 +142,11 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
     takeRows(rows, findNeighbours(pool, item), NEIGHBOUR_COUNTS[index], isAvailable);
   });
   const slateRowsByCategory = new Map<number, number[]>();
-  for (let index = interests.length - 1; index >= 0 && slateRowsByCategory.size < INTEREST_CATEGORY_COUNT; index--) {
+  for (
+    let index = interests.length - 1;
+    index >= 0 && slateRowsByCategory.size < INTEREST_CATEGORY_COUNT;
+    index--
+  ) {
     const { item, strength } = interests[index];
     if (item.category && strength >= MIN_ANCHOR_STRENGTH) slateRowsByCategory.set(item.category, []);
   }

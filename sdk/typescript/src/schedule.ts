@@ -12,13 +12,12 @@ export class Schedule {
   failureCount = 0;
   inFlight?: AbortController;
 
-  /** Schedule the next request a jittered `intervalMs` from now, or at once. */
-  recordSuccess(intervalMs?: number): void {
+  /** Schedule the next request a jittered `intervalMs` after `startTime`, or at once. */
+  recordSuccess(intervalMs?: number, startTime = performance.now()): void {
     const meanMs =
       intervalMs === undefined ? 0 : Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_DELAY_MS);
     this.failureCount = 0;
-    this.dueTime =
-      performance.now() + meanMs * drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
+    this.dueTime = startTime + meanMs * drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
   }
 
   /** Without `retryAfterMs`, another gateway may succeed, so the first retry is immediate. */

@@ -1,9 +1,11 @@
-/** Checksummed MessagePack frames, and the schemas that validate their content. */
+/** Checksummed frames, and the schemas of stored MessagePack records. */
 
 import { decode, encode } from "@msgpack/msgpack";
 import { shake128 } from "@noble/hashes/sha3.js";
 
-export const FRAME_HEADER_SIZE = 8;
+export const NO_BYTES = new Uint8Array(0);
+
+const FRAME_HEADER_SIZE = 8;
 
 /** Bytes that are truncated, corrupt or outside the schema. */
 export class ProtocolError extends Error {
@@ -33,7 +35,7 @@ export function readOrSkip<T>(read: () => T): T | undefined {
 function defineScalar<T>(description: string, isValid: (value: unknown) => boolean): Schema<T> {
   return {
     parse(value) {
-      check(isValid(value), `expected ${description}, got ${typeof value}`);
+      if (!isValid(value)) throw new ProtocolError(`expected ${description}, got ${typeof value}`);
       return value as T;
     },
     format: (value) => value,
@@ -89,7 +91,7 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, value) => {
 
 export function computeCrc32(content: Uint8Array, previous = 0): number {
   let crc = ~previous;
-  for (let index = 0; index < content.length; index++)
+  for (let index = 0, end = content.length; index < end; index++)
     crc = CRC_TABLE[(crc ^ content[index]) & 255] ^ (crc >>> 8);
   return ~crc >>> 0;
 }
@@ -121,11 +123,17 @@ export function decodeText(encoded: Uint8Array): string {
   }
 }
 
-export const encodeText = (value: string) =>
-  Uint8Array.from(unescape(encodeURIComponent(value)), (byte) => byte.charCodeAt(0));
+export function encodeText(value: string): Uint8Array {
+  const latin1 = /^[ -~]*$/.test(value) ? value : unescape(encodeURIComponent(value));
+  const encoded = new Uint8Array(latin1.length);
+  for (let index = latin1.length - 1; index >= 0; index--) encoded[index] = latin1.charCodeAt(index);
+  return encoded;
+}
 
-export function encodeFrame<T>(schema: Schema<T>, message: NoInfer<T>): Uint8Array<ArrayBuffer> {
-  const encoded = encode(schema.format(message));
+export const encodeFrame = <T>(schema: Schema<T>, message: NoInfer<T>) =>
+  createFrame(encode(schema.format(message)));
+
+export function createFrame(encoded: Uint8Array): Uint8Array<ArrayBuffer> {
   const frame = new Uint8Array(FRAME_HEADER_SIZE + encoded.length);
   createView(frame).setUint32(0, encoded.length, true);
   createView(frame).setUint32(4, computeCrc32(encoded), true);
@@ -133,8 +141,8 @@ export function encodeFrame<T>(schema: Schema<T>, message: NoInfer<T>): Uint8Arr
   return frame;
 }
 
-/** Return the verified message and the trailer of `frame`. */
-export function splitFrame<T>(schema: Schema<T>, frame: Uint8Array): [T, Uint8Array] {
+/** Return the verified content of the first frame, and the bytes after it. */
+export function readFrame(frame: Uint8Array): [Uint8Array, Uint8Array] {
   check(frame.length >= FRAME_HEADER_SIZE, `truncated frame of ${frame.length} bytes`);
   const end = FRAME_HEADER_SIZE + createView(frame).getUint32(0, true);
   const encoded = frame.subarray(FRAME_HEADER_SIZE, end);
@@ -142,13 +150,18 @@ export function splitFrame<T>(schema: Schema<T>, frame: Uint8Array): [T, Uint8Ar
     end <= frame.length && computeCrc32(encoded) === createView(frame).getUint32(4, true),
     "truncated frame, or CRC-32 mismatch",
   );
+  return [encoded, frame.subarray(end)];
+}
+
+export function splitFrame<T>(schema: Schema<T>, frame: Uint8Array): [T, Uint8Array] {
+  const [encoded, trailer] = readFrame(frame);
   let value: unknown;
   try {
     value = decode(encoded, { maxArrayLength: encoded.length, maxMapLength: 0 });
   } catch (error) {
     throw new ProtocolError(`invalid MessagePack: ${error}`);
   }
-  return [schema.parse(value), frame.subarray(end)];
+  return [schema.parse(value), trailer];
 }
 
 export function decodeFrame<T>(schema: Schema<T>, frame: Uint8Array): T {

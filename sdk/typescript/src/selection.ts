@@ -23,6 +23,11 @@ export class TileSelector {
     this.reservedCount = RESERVED_TILE_COUNT;
   }
 
+  /** A reservation outlasts the session, because a tap that opens a product page ends it. */
+  clearTiles(): void {
+    this.categories = [];
+  }
+
   addTile(category: number): void {
     if (category === this.reservedCategory && this.reservedCount > 0) this.reservedCount--;
     this.categories = [...this.categories, category].slice(-DIVERSITY_WINDOW);
@@ -31,7 +36,9 @@ export class TileSelector {
   /** Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. */
   selectTiles(scores: number[], categories: number[], count: number): number[] {
     return Array.from({ length: Math.min(count, scores.length) }, () => {
-      const isReserved = this.reservedCount > 0 && !this.categories.slice(-MAX_RESERVED_TILE_GAP).includes(this.reservedCategory);
+      const isReserved =
+        this.reservedCount > 0 &&
+        !this.categories.slice(-MAX_RESERVED_TILE_GAP).includes(this.reservedCategory);
       const reservedIndex = isReserved ? this.findBest(scores, categories, this.reservedCategory) : -1;
       const index = reservedIndex >= 0 ? reservedIndex : this.findBest(scores, categories, 0);
       scores[index] = -Infinity;
@@ -46,7 +53,8 @@ export class TileSelector {
     let bestIndex = -1;
     let bestScore = -Infinity;
     for (let index = 0, end = scores.length; index < end; index++) {
-      if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory)) continue;
+      if (scores[index] <= bestScore || (requiredCategory && categories[index] !== requiredCategory))
+        continue;
       const repeatCount = repeatCounts[categories[index]];
       const score = scores[index] - DIVERSITY_PENALTY * repeatCount * repeatCount;
       if (score <= bestScore) continue;

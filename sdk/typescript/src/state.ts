@@ -1,9 +1,12 @@
 /** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
 
-import { type Cache, loadCache } from "./cache.js";
+import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
+import { loadCache } from "./cache-records.js";
+import { type Cache, EMPTY_CACHE } from "./cache.js";
 import { Feed } from "./feed.js";
-import { decodeHistory, encodeHistory } from "./history.js";
-import { GatewayAddress } from "./messages.js";
+import { ImagePlanner, ImageSpending } from "./images.js";
+import type { Settings } from "./options.js";
+import { type Pool, createPool } from "./pool.js";
 import { Budget } from "./privacy.js";
 import {
   type Parsed,
@@ -11,17 +14,15 @@ import {
   boolean,
   bytes,
   check,
-  defineList,
   defineRecord,
   encodeFrame,
   uint32,
 } from "./schema.js";
 import { BUDGET_KEY, HISTORY_KEY, type RecordStore, type Records, readRecord } from "./storage.js";
+import { getUnixTime, runSteps } from "./timing.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;
-
-export const GatewaysRecord = defineList(GatewayAddress);
 
 const Account = defineRecord({
   deviceId: bytes,
@@ -32,17 +33,17 @@ const Account = defineRecord({
 export type Account = Parsed<typeof Account>;
 
 export interface StateUpdate {
-  cache?: Cache;
+  pool?: Pool;
   queue?: UploadQueue;
   budget?: Budget;
-  changes?: Records; // The records of `cache`.
+  changes?: Records; // Further records, such as those of the pool's cache.
 }
 
 export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
 export class DeviceState {
-  readonly feed = new Feed();
-  cache!: Cache;
+  readonly images: ImagePlanner;
+  readonly feed: Feed;
   queue: UploadQueue;
   budget: Budget;
   /** Called after another device's commit to the same storage has been adopted. */
@@ -53,7 +54,7 @@ export class DeviceState {
   constructor(
     readonly store: RecordStore,
     deviceId: Uint8Array,
-    dailyEpsilon: number,
+    { privacyLimits, imagePolicy }: Settings,
   ) {
     const { records } = store;
     const format = readRecord(records, "format", uint32) ?? 1;
@@ -61,13 +62,21 @@ export class DeviceState {
       format <= STORAGE_FORMAT,
       `device storage has format ${format}, not ${STORAGE_FORMAT}; upgrade the app`,
     );
+    this.images = new ImagePlanner(imagePolicy);
+    this.feed = new Feed(this.images);
     const isNew = Object.keys(records).length === 0;
-    this.budget = isNew ? [] : [{ epsilon: dailyEpsilon, deviceTime: Date.now() / 1000, serverTime: null }];
+    this.budget = isNew
+      ? []
+      : [{ epsilon: privacyLimits.dailyEpsilon, deviceTime: getUnixTime(), serverTime: null }];
     this.queue = readRecord(records, "uploads", UploadQueue) ?? { deviceId, queued: [], receipts: [] };
     this.storedAccount = { deviceId: this.queue.deviceId, hasConsent: true, historyId: 0, trainingId: 0 };
     if (format < STORAGE_FORMAT) this.unsavedAccount = {};
     this.adoptChanges(records);
     store.subscribers.add(this.adoptChanges);
+  }
+
+  get cache(): Cache {
+    return this.feed.pool.cache;
   }
 
   get account(): Account {
@@ -101,18 +110,26 @@ export class DeviceState {
       return { update, changes, account, unsavedAccount };
     });
     if (!result) return undefined;
-    const { cache, queue = this.queue, budget = this.budget } = result.update;
+    const { pool, queue = this.queue, budget = this.budget } = result.update;
     [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
     if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
     this.applyAccount();
-    if (cache) this.feed.installCache((this.cache = cache));
+    if (pool) this.feed.installPool(pool);
     return result.update;
   }
 
-  async saveHistory(): Promise<void> {
-    const snapshot = this.feed.exportHistory();
-    await this.store.overwrite(this.adoptChanges, { [HISTORY_KEY]: encodeHistory(snapshot) });
-    this.feed.markSaved(snapshot.history);
+  async saveHistory(isInSession: boolean): Promise<void> {
+    const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
+    await this.store.overwrite(this.adoptChanges, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
+    markSaved();
+  }
+
+  async saveImageSpending(): Promise<void> {
+    const update = await this.update(() => {
+      const [spending, markSaved] = this.images.exportSpending() ?? [];
+      return spending && { markSaved, changes: { images: encodeFrame(ImageSpending, spending) } };
+    });
+    update?.markSaved!();
   }
 
   close(): void {
@@ -123,7 +140,7 @@ export class DeviceState {
     const { deviceId, historyId, trainingId } = this.account;
     if (!areBytesEqual(deviceId, this.queue.deviceId)) this.queue = { deviceId, queued: [], receipts: [] };
     if (trainingId !== this.storedAccount.trainingId) this.queue = { ...this.queue, queued: [] };
-    if (historyId !== this.feed.historyId) this.feed.reset(historyId);
+    if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
   }
 
   private readonly adoptChanges = (changes: Records): void => {
@@ -132,9 +149,13 @@ export class DeviceState {
     this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
-    if (!this.cache || changes.cache) this.feed.installCache((this.cache = loadCache(this.store.records)));
-    const stored = changes[HISTORY_KEY] && decodeHistory(changes[HISTORY_KEY]);
-    if (stored) this.feed.importHistory(stored);
+    this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
+    if (this.cache === EMPTY_CACHE || changes.cursor)
+      this.feed.installPool(
+        runSteps(createPool(loadCache(this.store.records), getUnixTime(), this.feed.pool)),
+      );
+    const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
+    if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
     this.onChange?.(changes);
   };

@@ -104,8 +104,13 @@ export class RecordStore {
   private publishChanges(records: Records, author?: Subscriber): void {
     const changes: Records = {};
     for (const [key, value] of Object.entries(records)) {
-      if (!this.records[key] || !areBytesEqual(this.records[key], value))
-        this.records[key] = changes[key] = value;
+      const isCompared = this.subscribers.size > (author ? 1 : 0) && key in this.records;
+      const isChanged = !(
+        isCompared &&
+        (this.records[key] === value || areBytesEqual(this.records[key], value))
+      );
+      if (isChanged) changes[key] = value;
+      if (isChanged || author) this.records[key] = value; // The cache finds its changes by identity.
     }
     this.subscribers.forEach((subscriber) => subscriber === author || subscriber(changes));
   }

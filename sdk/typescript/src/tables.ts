@@ -1,6 +1,14 @@
 /** Item tables and display fields as they travel. docs/protocol.md is the specification. */
 
-import { ZStream, Z_FINISH, Z_STREAM_END, zlibInflate, zlibInflateInit2, zlibInflateReset, zlibInflateSetDictionary } from "pako";
+import {
+  ZStream,
+  Z_FINISH,
+  Z_STREAM_END,
+  zlibInflate,
+  zlibInflateInit2,
+  zlibInflateReset,
+  zlibInflateSetDictionary,
+} from "pako";
 import { VECTOR_SIZE } from "./items.js";
 import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT, SyncResponse } from "./messages.js";
 import { check, decodeText, readFrame } from "./schema.js";
@@ -60,7 +68,14 @@ const displayBuffer = new Uint8Array(MAX_DISPLAY_BYTES);
 export function inflateInto(input: Uint8Array, output: Uint8Array, dictionary?: Uint8Array): Uint8Array {
   if (stream.state) zlibInflateReset(stream);
   else zlibInflateInit2(stream, -15);
-  Object.assign(stream, { input, next_in: 0, avail_in: input.length, output, next_out: 0, avail_out: output.length });
+  Object.assign(stream, {
+    input,
+    next_in: 0,
+    avail_in: input.length,
+    output,
+    next_out: 0,
+    avail_out: output.length,
+  });
   if (dictionary?.length) zlibInflateSetDictionary(stream, dictionary);
   const isComplete = zlibInflate(stream, Z_FINISH) === Z_STREAM_END;
   check(isComplete, `a DEFLATE stream is invalid, or inflates to more than ${output.length} bytes`);
@@ -75,15 +90,29 @@ const restoreTitle = (title: string) =>
   ` ${title}`
     .replace(
       /[ -][a-z]?/gi,
-      (match) => (match[0] === " " ? "-" : " ") + (match[1] ? String.fromCharCode(match.charCodeAt(1) ^ 32) : ""),
+      (match) =>
+        (match[0] === " " ? "-" : " ") + (match[1] ? String.fromCharCode(match.charCodeAt(1) ^ 32) : ""),
     )
     .slice(1);
 
 export function decodeDisplay(encoded: Uint8Array, dictionary: Uint8Array): DisplayFields {
-  const [itemId, title = "", category = "", brand = "", image = "", url = "", text = ""] = inflateDisplay(encoded, dictionary);
+  const [itemId, title = "", category = "", brand = "", image = "", url = "", text = ""] = inflateDisplay(
+    encoded,
+    dictionary,
+  );
   const parts = text.split("\x1f");
-  const pairs = Array.from({ length: parts.length >> 1 }, (_, index) => parts.slice(2 * index, 2 * index + 2));
-  return { itemId, title: restoreTitle(title), category, brand, image, url, attributes: Object.fromEntries(pairs) };
+  const pairs = Array.from({ length: parts.length >> 1 }, (_, index) =>
+    parts.slice(2 * index, 2 * index + 2),
+  );
+  return {
+    itemId,
+    title: restoreTitle(title),
+    category,
+    brand,
+    image,
+    url,
+    attributes: Object.fromEntries(pairs),
+  };
 }
 
 function decodePlanes<K extends string>(column: Uint8Array, rowCount: number, sizes: Record<K, number>) {
@@ -102,8 +131,12 @@ function decodePlanes<K extends string>(column: Uint8Array, rowCount: number, si
 
 function decodeLines(column: Uint8Array, rowCount: number, pattern: RegExp): string[] | undefined {
   if (column.length === 0) return undefined;
-  const lines = decodeText(inflateInto(column, new Uint8Array(rowCount * MAX_LINE_BYTES))).split("\n", rowCount + 2);
-  const isValid = lines.pop() === "" && lines.length === rowCount && lines.every((line) => !line || pattern.test(line));
+  const lines = decodeText(inflateInto(column, new Uint8Array(rowCount * MAX_LINE_BYTES))).split(
+    "\n",
+    rowCount + 2,
+  );
+  const isValid =
+    lines.pop() === "" && lines.length === rowCount && lines.every((line) => !line || pattern.test(line));
   check(isValid, `a column must have ${rowCount} lines that match ${pattern}`);
   return lines;
 }
@@ -135,7 +168,8 @@ function decodeTable(content: Uint8Array, maxRowCount: number): Table {
     currencies: decodeLines(message.currencies, rowCount, CURRENCY_PATTERN),
   };
   for (const name of Object.keys(PLANE_COLUMNS) as PlaneColumn[])
-    if (message[name].length > 0) Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));
+    if (message[name].length > 0)
+      Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));
   if (message.slots.length > 0) {
     let slot = -1;
     table.slots = decodePlanes(message.slots, rowCount, { gap: 2 }).gap.map((gap) => (slot += gap + 1));
@@ -143,7 +177,10 @@ function decodeTable(content: Uint8Array, maxRowCount: number): Table {
   }
   if (message.vectors.length > 0) {
     table.vector = message.vectors;
-    check(table.vector.length === rowCount * VECTOR_SIZE, `vectors must have ${rowCount * VECTOR_SIZE} bytes`);
+    check(
+      table.vector.length === rowCount * VECTOR_SIZE,
+      `vectors must have ${rowCount * VECTOR_SIZE} bytes`,
+    );
   }
   if (message.attributes.length > 0) {
     let end = 0;
@@ -151,7 +188,8 @@ function decodeTable(content: Uint8Array, maxRowCount: number): Table {
     table.displays = Array.from(size, (each) => message.displays.subarray(end, (end += each)));
     check(end === message.displays.length, `display_lengths sum to ${end}, not ${message.displays.length}`);
   }
-  if (message.relatedSlots.length > 0) table.relatedSlots = decodeRelatedSlots(message.relatedSlots, rowCount);
+  if (message.relatedSlots.length > 0)
+    table.relatedSlots = decodeRelatedSlots(message.relatedSlots, rowCount);
   return table;
 }
 
@@ -190,7 +228,13 @@ export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
   }
   const updates = yield* readTables(response.updateCount, MAX_UPDATE_ROW_COUNT);
   const groups = yield* readTables(response.groupScores.length, MAX_SLATE_ROW_COUNT);
-  check(updates.every(({ slots }) => slots), "a library update must have slots");
-  check(groups.every(({ score, slots, displays }) => score && !slots !== !displays), "a slate group must have scores, and either slots or attributes");
+  check(
+    updates.every(({ slots }) => slots),
+    "a library update must have slots",
+  );
+  check(
+    groups.every(({ score, slots, displays }) => score && !slots !== !displays),
+    "a slate group must have scores, and either slots or attributes",
+  );
   return { response, updates, groups };
 }

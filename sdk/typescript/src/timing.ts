@@ -1,8 +1,31 @@
-/** A fixed duration for work on behaviour. journal/typescript-side-channels.md has the alternatives. */
+/** Long work on the thread that draws the feed. journal/typescript-side-channels.md has the alternatives. */
 
-export const TRAINING_DURATION_MS = 200;
-
+const TRAINING_DURATION_MS = 200;
+const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
+
+/** A computation that yields wherever it may be interrupted. */
+export type Steps<T> = Generator<void, T, void>;
+
+export const getUnixTime = () => Date.now() / 1000;
+
+export function runSteps<T>(steps: Steps<T>): T {
+  for (;;) {
+    const step = steps.next();
+    if (step.done) return step.value;
+  }
+}
+
+/** Run `steps`, and wait for `pause` after each slice of a few milliseconds. It receives the slice's duration. */
+export async function runInSlices<T>(steps: Steps<T>, pause: (sliceMs: number) => unknown): Promise<T> {
+  for (let startTime = performance.now(); ;) {
+    const step = steps.next();
+    if (step.done) return step.value;
+    if (performance.now() - startTime < SLICE_MS) continue;
+    await pause(performance.now() - startTime);
+    startTime = performance.now();
+  }
+}
 
 /**
  * Return the result of `work`, after blocking the thread for a multiple of `TRAINING_DURATION_MS`. A server can

@@ -1,24 +1,24 @@
 /** Local training on one session, and the comparison of two versions. docs/model.md is the specification. */
 
+import { type BehaviourEvent, type History, addEvents } from "./history.js";
+import { NO_ITEM_NUMBER, createColumns } from "./items.js";
 import {
-  type BehaviourEvent,
   CATEGORY_BIAS_SCALE,
-  Candidates,
-  FEATURE_COUNT,
-  type History,
+  type Candidates,
   POSITION_FEATURE_INDEX,
-  WEIGHT_COUNT,
-  addEvents,
   computeDotProduct,
+  computeFeatures,
+  createZeros,
   getBiasIndex,
 } from "./model.js";
-import type { Item } from "./slate.js";
+import type { Pool } from "./pool.js";
+import { retrieveRows } from "./retrieval.js";
+import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
 
 export const MAX_SESSION_EVENT_COUNT = 512;
 
 const TILES_PER_LIST = 8;
-const MAX_TAP_LIST_COUNT = 32;
-const MAX_NEGATIVE_COUNT = 300;
+const MAX_RETRIEVAL_LIST_COUNT = 8;
 const DAMPING = 4;
 const POSITION_SCALE = 0.25;
 
@@ -26,59 +26,75 @@ const POSITION_SCALE = 0.25;
 export interface Session {
   history: History; // Before the first event.
   events: BehaviourEvent[];
-  pool: Item[]; // The negatives if `events` holds only taps.
+  pool: Pool; // As at the end of the session.
 }
 
-interface Example {
-  features: number[];
-  biasIndex: number;
-  label: number;
+/** Every innermost array is indexed by candidate. */
+interface List {
+  features: number[][];
+  biasIndexes: number[];
+  labels: number[];
 }
 
-function createList(items: Item[], history: History, getLabel: (item: Item) => number): Example[] {
-  const columns = new Candidates(items).computeFeatures(history);
-  return items.map((item, index) => ({
-    features: columns.map((column) => column[index]),
-    biasIndex: getBiasIndex(item),
-    label: getLabel(item),
-  }));
+const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
+  features: computeFeatures(candidates, history, pool),
+  biasIndexes: candidates.rows.map((row) => getBiasIndex(candidates.columns.category[row])),
+  labels,
+});
+
+function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
+  const seen = new Set([NO_ITEM_NUMBER]);
+  return events.filter(({ item }) => !seen.has(item.itemNumber) && seen.add(item.itemNumber));
 }
 
-/** Yield the session's lists, oldest first, until `isExpired` returns true. */
-function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<Example[]> {
-  const labels = new Map<number, number>();
-  const firstEvents = events.filter(({ item, strength }) => {
-    const label = labels.get(item.itemNumber);
-    labels.set(item.itemNumber, Math.max(label ?? 0, strength));
-    return label === undefined;
-  });
-  const getHistoryBefore = (event: BehaviourEvent) =>
-    addEvents(history, events.slice(0, events.indexOf(event)));
-  if (events.every((event) => event.isTap)) {
-    const stride = Math.ceil(pool.length / MAX_NEGATIVE_COUNT);
-    const negatives = pool.filter((_, index) => index % stride === 0);
-    const taps = history.interests.length > 0 ? firstEvents : firstEvents.slice(1);
-    for (const tap of taps.slice(0, MAX_TAP_LIST_COUNT)) {
-      if (isExpired()) return;
-      const items = [tap.item, ...negatives.filter((item) => item.itemNumber !== tap.item.itemNumber)];
-      yield createList(items, getHistoryBefore(tap), (item) => Number(item === tap.item));
-    }
-    return;
-  }
-  for (let start = 0; start < firstEvents.length && !isExpired(); start += TILES_PER_LIST) {
-    const tiles = firstEvents.slice(start, start + TILES_PER_LIST);
-    const items = tiles.map((tile) => tile.item);
-    const list = createList(items, getHistoryBefore(tiles[0]), (item) => labels.get(item.itemNumber)!);
-    for (const [index, { features }] of list.entries())
-      features[POSITION_FEATURE_INDEX] = -POSITION_SCALE * Math.log1p(tiles[index].position);
+/** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
+function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<List> {
+  const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
+  const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
+  const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
+  const strengths = new Map<number, number>();
+  for (const { item, strength } of events)
+    strengths.set(item.itemNumber, Math.max(strengths.get(item.itemNumber) ?? 0, strength));
+  for (let start = 0; start < impressions.length && !isExpired(); start += TILES_PER_LIST) {
+    const tiles = impressions.slice(start, start + TILES_PER_LIST);
+    const candidates = { columns: createColumns(tiles.map(({ item }) => item)), rows: [...tiles.keys()] };
+    const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)!);
+    if (!labels.some(Boolean)) continue;
+    const list = createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
+    list.features[POSITION_FEATURE_INDEX] = tiles.map(
+      ({ position }) => -POSITION_SCALE * Math.log1p(position),
+    );
     yield list;
   }
+  const firstInterest = history.interests[0] ?? events.find(({ strength }) => strength > 0);
+  const targets = findFirstEvents(events).filter(
+    (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
+  );
+  for (const target of targets.slice(0, MAX_RETRIEVAL_LIST_COUNT)) {
+    if (isExpired()) return;
+    const { columns, isListed } = pool;
+    const earlierHistory = addEvents(history, listEarlier(target));
+    const earlierNumbers = new Set(listEarlier(target).map(({ item }) => item.itemNumber));
+    const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
+    const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
+    const labels = rows.map((row) => Number(columns.itemNumber[row] === target.item.itemNumber));
+    if (labels.includes(1)) yield createList({ columns, rows }, earlierHistory, pool, labels);
+  }
 }
 
-const scoreExample = (weights: number[], { features, biasIndex }: Example) =>
-  computeDotProduct(features, weights) + CATEGORY_BIAS_SCALE * weights[biasIndex];
-
 const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
+
+function computeLogProbabilities(weights: number[], { features, biasIndexes }: List): number[] {
+  const scores = biasIndexes.map((biasIndex, index) =>
+    features.reduce(
+      (sum, values, feature) => sum + weights[feature] * values[index],
+      CATEGORY_BIAS_SCALE * weights[biasIndex],
+    ),
+  );
+  const maxScore = Math.max(...scores);
+  const logOddsSum = maxScore + Math.log(computeSum(scores.map((score) => Math.exp(score - maxScore))));
+  return scores.map((score) => score - logOddsSum);
+}
 
 /** Gauss-Jordan elimination, in place. A positive definite `matrix` needs no pivoting. */
 function solveLinearSystem(matrix: number[][], values: number[]): number[] {
@@ -86,7 +102,7 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
     matrix.forEach((row, index) => {
       if (index === pivot) return;
       const factor = row[pivot] / pivotRow[pivot];
-      pivotRow.forEach((value, column) => (row[column] -= factor * value));
+      for (let column = pivot; column < row.length; column++) row[column] -= factor * pivotRow[column];
       values[index] -= factor * values[pivot];
     });
   });
@@ -95,46 +111,36 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
 
 /** Return the unclipped weight delta: one damped Newton step. Zero without an example. */
 export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
-  const gradient: number[] = Array(WEIGHT_COUNT).fill(0);
+  const gradient = createZeros(WEIGHT_COUNT);
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
   for (const list of generateLists(session, isExpired)) {
-    const scores = list.map((example) => scoreExample(weights, example));
-    const maxScore = Math.max(...scores);
-    const odds = scores.map((score) => Math.exp(score - maxScore));
-    const [oddsSum, labelSum] = [computeSum(odds), computeSum(list.map(({ label }) => label))];
-    const means = curvature.map(
-      (_, row) =>
-        computeDotProduct(
-          odds,
-          list.map(({ features }) => features[row]),
-        ) / oddsSum,
-    );
-    list.forEach(({ features, biasIndex, label }, index) => {
-      const expectedLabel = (labelSum * odds[index]) / oddsSum;
-      const centred = features.map((value, row) => value - means[row]);
-      gradient[biasIndex] += CATEGORY_BIAS_SCALE * (label - expectedLabel);
-      biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabel;
-      for (let row = 0; row < FEATURE_COUNT; row++) {
-        gradient[row] += (label - expectedLabel) * centred[row];
-        for (let column = 0; column < FEATURE_COUNT; column++) {
-          curvature[row][column] += expectedLabel * centred[row] * centred[column];
-        }
-      }
+    const { features, biasIndexes, labels } = list;
+    const probabilities = computeLogProbabilities(weights, list).map(Math.exp);
+    const labelSum = computeSum(labels);
+    const expectedLabels = probabilities.map((probability) => labelSum * probability);
+    const residuals = labels.map((label, index) => label - expectedLabels[index]);
+    biasIndexes.forEach((biasIndex, index) => {
+      gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
+      biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
+    });
+    // The residuals sum to zero, and so does each `weighted`, so the other factor needs no centring.
+    features.forEach((values, row) => {
+      const mean = computeDotProduct(probabilities, values);
+      const weighted = values.map((value, index) => expectedLabels[index] * (value - mean));
+      gradient[row] += computeDotProduct(residuals, values);
+      for (let column = 0; column <= row; column++)
+        curvature[column][row] = curvature[row][column] += computeDotProduct(weighted, features[column]);
     });
   }
   const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
   return gradient.map((value, index) => featureDelta[index] ?? value / biasCurvature[index]);
 }
 
-function computeLogLikelihood(weights: number[], list: Example[]): number {
-  const scores = list.map((example) => scoreExample(weights, example));
-  const maxScore = Math.max(...scores);
-  const logOddsSum = maxScore + Math.log(computeSum(scores.map((score) => Math.exp(score - maxScore))));
-  return computeSum(list.map(({ label }, index) => label * (scores[index] - logOddsSum)));
-}
+const computeLogLikelihood = (weights: number[], list: List) =>
+  computeDotProduct(list.labels, computeLogProbabilities(weights, list));
 
 /** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
 export const compareModels = (

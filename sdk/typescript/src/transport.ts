@@ -1,7 +1,7 @@
 /** Where to send: the ordered list of gateways, and a hedged POST over `fetch`. */
 
 import { type HttpResponse, sendPost } from "./http.js";
-import { type GatewayAddress, SYNC_PATH } from "./messages.js";
+import { SYNC_PATH, type SyncResponse } from "./messages.js";
 import type { Schedule } from "./schedule.js";
 
 const MAX_GATEWAY_COUNT = 16;
@@ -11,12 +11,28 @@ const ACKNOWLEDGMENT_MS = 900; // How much longer an upload may take, for batchi
 const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
 
+export interface GatewayAddress {
+  url: string;
+  firstSlateUrl?: string; // For a device without a slate.
+  backgroundUrl?: string; // For requests outside a session.
+}
+
 export interface GatewayResponse extends HttpResponse {
   gateway: GatewayAddress;
 }
 
 const hasScheme = (gateway: GatewayAddress, scheme: RegExp) =>
-  scheme.test(gateway.url) && scheme.test(gateway.firstSlateUrl);
+  [gateway.url, gateway.firstSlateUrl, gateway.backgroundUrl].every((url) => scheme.test(url ?? gateway.url));
+
+const replacePort = (url: string, port: number) =>
+  port ? url.replace(/^(\w+:\/\/(?:\[[^\]]*\]|[^:/]*))(:\d*)?/, `$1:${port}`) : url;
+
+export const listAddresses = ({ gateways }: SyncResponse): GatewayAddress[] =>
+  gateways.map(({ url, firstSlatePort, backgroundPort }) => ({
+    url,
+    firstSlateUrl: replacePort(url, firstSlatePort),
+    backgroundUrl: replacePort(url, backgroundPort),
+  }));
 
 export class Transport {
   /** In order of preference: the gateways that the last response listed, then the app's own. */
@@ -30,9 +46,7 @@ export class Transport {
     gateways: (GatewayAddress | string)[],
     private readonly fetchResponse: typeof fetch,
   ) {
-    const addresses = Array.from(gateways, (each) =>
-      typeof each === "string" ? { url: each, firstSlateUrl: each } : each,
-    );
+    const addresses = Array.from(gateways, (each) => (typeof each === "string" ? { url: each } : each));
     if (addresses.length === 0 || !addresses.every((each) => hasScheme(each, /^https?:\/\/./))) {
       throw new TypeError(
         `gateways must be a non-empty list of https:// URLs, got ${JSON.stringify(gateways)}`,
@@ -67,7 +81,7 @@ export class Transport {
   async send(
     path: string,
     body: Uint8Array<ArrayBuffer>,
-    isFirstSlate: boolean,
+    endpoint: keyof GatewayAddress,
     schedule: Schedule,
   ): Promise<GatewayResponse | Error> {
     const [primary, secondary] = this.ordered;
@@ -81,7 +95,7 @@ export class Transport {
     if (isSync) this.wasSyncOnTime = false;
     const post = async (gateway: GatewayAddress): Promise<GatewayResponse> => {
       const startTime = performance.now();
-      const url = (isFirstSlate ? gateway.firstSlateUrl : gateway.url).replace(/\/$/, "") + path;
+      const url = (gateway[endpoint] ?? gateway.url).replace(/\/$/, "") + path;
       const onHeaders = (status: number) => {
         hasResponseStarted = true;
         if (!isSync || status !== 200) return;

@@ -1,13 +1,12 @@
 /** The persistent upload queue, and turning a session into an upload. */
 
-import { type Cache, getUsableWeights } from "./cache.js";
-import { hashFeatureSpace } from "./history.js";
-import { COMPARISON_UPLOAD, DELTA_UPLOAD, UPLOAD_FIELDS, UploadResponse } from "./messages.js";
-import { decodeWeights } from "./model.js";
+import type { Cache } from "./cache.js";
+import { COMPARISON_UPLOAD, DELTA_UPLOAD } from "./messages.js";
 import { type RandomSource, randomizeComparison, randomizeDelta } from "./privacy.js";
-import { type Parsed, bytes, defineList, defineRecord, readOrSkip } from "./schema.js";
+import { type Parsed, areBytesEqual, bytes, defineList, defineRecord, readOrSkip, uint32 } from "./schema.js";
 import { runInFixedTime } from "./timing.js";
 import { type Session, compareModels, trainSession } from "./training.js";
+import { decodeWeights } from "./weights.js";
 
 /** At this many a session creates no upload; none is ever dropped to make room. */
 export const MAX_UNRESOLVED_COUNT = 64;
@@ -17,25 +16,24 @@ const UPLOAD_ID_SIZE = 16;
 /** Oldest entries first. Payloads and receipts have a meaning only under `deviceId`. */
 export const UploadQueue = defineRecord({
   deviceId: bytes,
-  queued: defineList(defineRecord(UPLOAD_FIELDS)),
-  receipts: defineList(UploadResponse),
+  queued: defineList(defineRecord({ uploadId: bytes, baseVersion: uint32, kind: uint32, payload: bytes })),
+  receipts: defineList(defineRecord({ uploadId: bytes, receipt: bytes })),
 });
 export type UploadQueue = Parsed<typeof UploadQueue>;
 export type QueuedUpload = UploadQueue["queued"][number];
 
 /** Return the session's upload, if the model is usable. Only its payload depends on `session`. */
 export function createUpload(
-  cache: Cache,
+  { model, weights }: Cache,
   session: Session,
-  sessionSpace: string,
   deviceId: Uint8Array,
   random: RandomSource,
 ): QueuedUpload | undefined {
-  const [model, weights] = [cache.model, getUsableWeights(cache)];
-  if (!model || !weights) return undefined;
+  if (!model?.privacy || !weights) return undefined;
   const { privacy, version } = model;
-  const examples =
-    sessionSpace === hashFeatureSpace(model.featureSpace) ? session : { ...session, events: [] };
+  const examples = areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
+    ? session
+    : { ...session, events: [] };
   const isComparison = model.referenceVersion > 0 && Math.random() < model.comparisonFraction;
   const reference = isComparison ? readOrSkip(() => decodeWeights(model.referenceWeights)) : undefined;
   if (isComparison && !reference) return undefined;

@@ -10,10 +10,10 @@ export const WEIGHT_COUNT = FEATURE_COUNT + CATEGORY_BIAS_COUNT;
 
 const MAX_WEIGHT_MAGNITUDE = 64;
 
-export function decodeWeights(encoded: Uint8Array): number[] {
-  check(encoded.length === 4 * WEIGHT_COUNT, `expected ${WEIGHT_COUNT} weights, got ${encoded.length} bytes`);
+export function decodeWeights(encoded: Uint8Array, count = WEIGHT_COUNT): number[] {
+  check(encoded.length === 4 * count, `expected ${count} weights, got ${encoded.length} bytes`);
   const view = createView(encoded);
-  const weights = Array.from({ length: WEIGHT_COUNT }, (_, index) => view.getFloat32(4 * index, true));
+  const weights = Array.from({ length: count }, (_, index) => view.getFloat32(4 * index, true));
   check(
     weights.every((weight) => Math.abs(weight) <= MAX_WEIGHT_MAGNITUDE),
     "a weight is out of range",

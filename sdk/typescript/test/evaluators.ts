@@ -1,23 +1,19 @@
 /** The SDK's result for each section of the conformance vectors. It runs in Node and in Hermes. */
 
-import {
-  applySyncResponse,
-  getReportedFeatureSpace,
-  getUsableWeights,
-  listCandidates,
-  loadCache,
-} from "../src/cache.js";
-import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
+import { encodeCacheChanges, loadCache } from "../src/cache-records.js";
+import { type Cache, EMPTY_CACHE, applySyncResponse, getReportedFeatureSpace } from "../src/cache.js";
 import {
   type BehaviourEvent,
-  Candidates,
   EMPTY_HISTORY,
   addEvents,
   computeDwellStrength,
-  decodeWeights,
+  createEvent,
   dropVector,
-  selectTiles,
-} from "../src/model.js";
+} from "../src/history.js";
+import { createExternalItem, getItem, unpackVector } from "../src/items.js";
+import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
+import { computeScores, createZeros } from "../src/model.js";
+import { type Pool, createPool, getDisplay, getOffer } from "../src/pool.js";
 import {
   type Budget,
   canSpend,
@@ -28,10 +24,71 @@ import {
   generateRow,
   resolveLimits,
 } from "../src/privacy.js";
-import { computeCrc32, computeDigest, encodeFrame, readOrSkip } from "../src/schema.js";
-import { decodeSyncResponse } from "../src/slate.js";
+import { encodeMessage } from "../src/protobuf.js";
+import { listServerOrder, retrieveRows } from "../src/retrieval.js";
+import { computeCrc32, computeDigest, readOrSkip } from "../src/schema.js";
+import { CACHED_IMAGE_BONUS, TileSelector } from "../src/selection.js";
+import { decodeSyncBody } from "../src/tables.js";
+import { runSteps } from "../src/timing.js";
 import { compareModels, trainSession } from "../src/training.js";
-import { fromHex, toHex } from "./support.js";
+import { decodeWeights } from "../src/weights.js";
+import { fromHex, toHex, toSnakeCase } from "./support.js";
+
+const renameKeys = (value: object) =>
+  Object.fromEntries(Object.entries(value).map(([key, each]) => [toSnakeCase(key), each]));
+
+function installResponse(cache: Cache, body: string): Cache {
+  const decoded = runSteps(decodeSyncBody(fromHex(body)));
+  return runSteps(applySyncResponse(cache, decoded, decoded.response.unixTime));
+}
+
+function listItems(cache: Cache, unixTime: number) {
+  const pool = runSteps(createPool(cache, unixTime));
+  return listServerOrder(pool, (row) => pool.isListed[row] === 1, Infinity).map((row) => ({
+    item: getItem(pool.columns, row),
+    tile: { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) },
+  }));
+}
+
+function evaluateSession(pool: Pool, input: any) {
+  const { columns } = pool;
+  const weights = decodeWeights(fromHex(input.weights));
+  const events: BehaviourEvent[] = input.events.map(
+    ({ row, kind, dwell_ms, position, external }: any, index: number) => {
+      const { item_id, category = "", brand = "", price = "" } = external ?? {};
+      if (external) return createEvent(createExternalItem(item_id, category, brand, price), "view", 1);
+      const strength = kind === "dwell" ? computeDwellStrength(dwell_ms) : Number(kind !== "skip");
+      const event = createEvent(getItem(columns, row), kind, strength, position);
+      return index < input.vectorless_count ? dropVector(event) : event;
+    },
+  );
+  const session = {
+    history: addEvents(EMPTY_HISTORY, events.slice(0, input.history_count)),
+    events: events.slice(input.history_count),
+    pool,
+  };
+  const history = addEvents(session.history, session.events);
+  const selector = new TileSelector();
+  input.displayed_rows.forEach((row: number) => selector.addTile(columns.category[row]));
+  session.events.forEach((event) => selector.addEvent(event));
+  const rows = retrieveRows(
+    pool,
+    history.interests,
+    (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
+  );
+  const scores = computeScores(weights, { columns, rows }, history, pool);
+  const values = rows.map(
+    (row, index) => scores[index] + CACHED_IMAGE_BONUS * input.image_rows.includes(row),
+  );
+  const categories = rows.map((row) => columns.category[row]);
+  return {
+    retrieved_rows: rows,
+    scores,
+    selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),
+    delta: trainSession(weights, session),
+    comparison: compareModels(weights, decodeWeights(fromHex(input.reference_weights)), session),
+  };
+}
 
 export const evaluators: Record<string, (input: any) => object> = {
   digests: ({ content }) => ({
@@ -41,12 +98,11 @@ export const evaluators: Record<string, (input: any) => object> = {
 
   sync_requests(input) {
     const token = parseToken(input.token);
-    const body = encodeFrame(SyncRequest, {
+    const body = encodeMessage(SyncRequest, {
+      ...Object.fromEntries(Object.keys(SyncRequest.fields).map((name) => [name, input[toSnakeCase(name)]])),
       token,
-      modelVersion: input.model_version,
       featureSpace: fromHex(input.feature_space),
-      catalogRevision: input.catalog_revision,
-      slateCounter: input.slate_counter,
+      libraryId: fromHex(input.library_id),
       receipts: input.receipts.map(fromHex),
     });
     return { body: toHex(body), device_id: toHex(getDeviceId(token)) };
@@ -59,65 +115,46 @@ export const evaluators: Record<string, (input: any) => object> = {
       kind,
       payload: fromHex(payload),
     };
-    return { body: toHex(encodeFrame(UploadRequest, { token: parseToken(token), ...upload })) };
+    return { body: toHex(encodeMessage(UploadRequest, { token: parseToken(token), ...upload })) };
   },
 
-  slates({ body }) {
-    const [, candidates] = decodeSyncResponse(fromHex(body));
+  tiles({ body, unix_time }) {
+    const items = listItems(installResponse(EMPTY_CACHE, body), unix_time);
     return {
-      attributes: candidates.map(({ item }) => Object.values(item).slice(0, 7)),
-      vectors: candidates.map(({ item }) => item.vector),
-      server_scores: candidates.map(({ item }) => item.serverScore),
-      displays: candidates.map(({ display }) => Object.values(display)),
+      records: items.map(({ item: { vector, serverScore, ...record } }) => renameKeys(record)),
+      vectors: items.map(({ item }) => Object.assign(createZeros(24), unpackVector(item))),
+      server_scores: items.map(({ item }) => item.serverScore),
+      tiles: items.map(({ tile }) => renameKeys(tile)),
     };
   },
 
+  /** Each state goes through the stored form. */
   sync_sequences({ responses }) {
     const records = {};
     const states = responses.map(({ body }: any) => {
-      const result = readOrSkip(() => applySyncResponse(loadCache(records), fromHex(body)));
-      const cache = loadCache(Object.assign(records, result?.changes));
-      if (result && JSON.stringify(listCandidates(cache)) !== JSON.stringify(listCandidates(result.cache)))
-        throw new Error("the stored pool differs from the installed one");
+      const installed = readOrSkip(() => installResponse(loadCache(records), body));
+      const cache = loadCache(
+        Object.assign(records, installed && runSteps(encodeCacheChanges(records, installed))),
+      );
+      const { modelVersion, catalogRevision, blockCount, vectorBlockCount, isRerankingEnabled } =
+        cache.cursor;
       return {
-        is_accepted: result !== undefined,
-        model_version: cache.modelVersion,
+        ...renameKeys({ modelVersion, catalogRevision, blockCount, vectorBlockCount }),
+        is_accepted: installed !== undefined,
         feature_space: toHex(getReportedFeatureSpace(cache)),
-        catalog_revision: cache.catalogRevision,
         slate_counter: cache.slateCounter,
-        is_reranked: getUsableWeights(cache) !== undefined && cache.isRerankingEnabled,
-        pool: listCandidates(cache).map(({ display }) => `${display.itemId} ${display.price}`),
+        is_reranked: cache.weights !== undefined && isRerankingEnabled,
+        items: listItems(cache, 0).map(({ item, tile }) =>
+          [tile.itemId, tile.regularPrice, item.popularity, item.vector[0]].join("|"),
+        ),
       };
     });
     return { states };
   },
 
-  models(input) {
-    const items = decodeSyncResponse(fromHex(input.slate))[1].map(({ item }) => item);
-    const weights = decodeWeights(fromHex(input.weights));
-    const events: BehaviourEvent[] = input.events.map(
-      ({ index, kind, dwell_ms, position }: any, eventIndex: number) => {
-        const strength = kind === "dwell" ? computeDwellStrength(dwell_ms) : Number(kind === "tap");
-        const event = { item: items[index], isTap: kind === "tap", position, strength };
-        return eventIndex < input.vectorless_count ? dropVector(event) : event;
-      },
-    );
-    const history = addEvents(EMPTY_HISTORY, events.slice(0, input.history_count));
-    const session = { history, events: events.slice(input.history_count), pool: items };
-    const scores = new Candidates(items).computeScores(weights, addEvents(history, session.events));
-    const displayedCategories = items.slice(0, input.displayed_count).map((item) => item.category);
-    return {
-      scores: [...scores],
-      order: selectTiles(
-        scores,
-        items,
-        [...items.keys()].slice(input.displayed_count),
-        displayedCategories,
-        12,
-      ),
-      delta: trainSession(weights, session),
-      comparison: compareModels(weights, decodeWeights(fromHex(input.reference_weights)), session),
-    };
+  models({ body, sessions }) {
+    const pool = runSteps(createPool(installResponse(EMPTY_CACHE, body), 0));
+    return { sessions: sessions.map((session: object) => evaluateSession(pool, session)) };
   },
 
   codewords: ({ device_id, base_version, row, dimension }) => ({
