@@ -1,7 +1,7 @@
 """`splitrank evaluate`: try SplitRank on a shop's own event log."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import typer
@@ -35,7 +35,7 @@ def evaluate_log(
         Path | None, typer.Option("--report", help="Write the JSON report to this file.")
     ] = None,
     seed: Annotated[
-        int, typer.Option(min=0, help="Seed of the slates and of the replay's privacy noise.")
+        int, typer.Option(min=0, help="Seed of the sample of targets and of the privacy noise.")
     ] = 0,
     epsilon: Annotated[float | None, typer.Option(help="Privacy loss per upload.  [default: 4]")] = None,
     mechanism: Annotated[
@@ -45,6 +45,16 @@ def evaluate_log(
     tap_events: Annotated[
         list[str] | None, typer.Option("--tap-event", help="An event value that means a tap. Repeatable.")
     ] = None,
+    purchase_events: Annotated[
+        list[str] | None,
+        typer.Option("--purchase-event", help="An event value that means a purchase. Repeatable."),
+    ] = None,
+    max_target_count: Annotated[
+        int, typer.Option("--max-targets", min=1, help="Size of the sample of test taps that is scored.")
+    ] = 20_000,
+    is_validation: Annotated[
+        bool, typer.Option("--validation", help="Leave out the test sessions, and split the others again.")
+    ] = False,
     event_columns: Annotated[
         list[str] | None, typer.Option("--event-column", help="FIELD=NAME: a column of the event log.")
     ] = None,
@@ -57,14 +67,14 @@ def evaluate_log(
     encoding: EncodingOption = DEFAULT_ENCODING,
     as_json: JsonOption = False,
 ) -> None:
-    """Replay an event log through private federated training, and compare it with other rankers.
+    """Replay an event log through the whole product, and compare it with other rankers.
 
     Example: splitrank evaluate --catalog catalog.csv --events events.csv.gz --report report.json
     """
     from splitrank.catalog.readers.files import read_catalog
     from splitrank.evaluation.dataset import build_dataset
-    from splitrank.evaluation.evaluation import evaluate_dataset
-    from splitrank.evaluation.event_log import EventLogOptions, read_taps
+    from splitrank.evaluation.evaluation import Evaluator
+    from splitrank.evaluation.event_log import EventLogOptions, read_events
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
     from splitrank.protocol.versions import Mechanism
 
@@ -82,16 +92,27 @@ def evaluate_log(
     log_options = EventLogOptions(
         columns=parse_columns("--event-column", event_columns),
         tap_events=tap_events or (),
+        purchase_events=purchase_events or (),
         timestamp_format=timestamp_format,
         encoding=encoding,
     )
     with show_progress() as report_progress:
         report_progress("Reading", 0)
         items = read_catalog(catalog_path, catalog_options).items
-        log = read_taps(events_path, [item.item_id for item in items], log_options)
-        evaluation = evaluate_dataset(build_dataset(items, log), privacy, buffer_size, seed, report_progress)
-    settings = {"mechanism": mechanism, "epsilon": privacy.epsilon, "buffer_size": buffer_size, "seed": seed}
-    report = msgspec.structs.asdict(evaluation) | {
+        log = read_events(events_path, [item.item_id for item in items], log_options)
+        evaluator = Evaluator(
+            seed=seed, privacy=privacy, buffer_size=buffer_size, report_progress=report_progress
+        )
+        dataset = build_dataset(items, log, is_validation=is_validation)
+        evaluation = evaluator.evaluate_dataset(dataset, max_target_count)
+    settings = {
+        "mechanism": mechanism,
+        "epsilon": privacy.epsilon,
+        "buffer_size": buffer_size,
+        "seed": seed,
+        "validation": is_validation,
+    }
+    report: dict[str, Any] = msgspec.structs.asdict(evaluation) | {
         "ignored_row_counts": log.ignored_counts,
         "settings": settings,
     }
@@ -100,15 +121,22 @@ def evaluate_log(
     if as_json:
         print_json(report)
         return
+    rows = [
+        (name, hit_rate, evaluation.ndcg_at_10[name]) for name, hit_rate in evaluation.hit_rate_at_10.items()
+    ]
+    for name in ("initial_weights", "shuffled_identifiers"):
+        rows.append((f"returning_device, {name}", report[name]["hit_rate_at_10"], report[name]["ndcg_at_10"]))
+    held = {name: f"{fraction:.1%}" for name, fraction in evaluation.target_on_device_fraction.items()}
     print_table(
-        ["ranker", "ndcg_at_10"], [(name, f"{ndcg:.4f}") for name, ndcg in evaluation.ndcg_at_10.items()]
+        ["ranker", "hit_rate_at_10", "ndcg_at_10", "on device"],
+        [(name, f"{hit_rate:.4f}", f"{ndcg:.4f}", held.get(name, "")) for name, hit_rate, ndcg in rows],
     )
     console.print()
     print_table(
-        ["version", "uploads", "ndcg_at_10"],
+        ["version", "uploads", "hit_rate_at_10"],
         [
-            (point.version, point.upload_count, f"{point.ndcg_at_10:.4f}")
-            for point in evaluation.learning_curve
+            (each.version, each.upload_count, f"{each.hit_rate_at_10:.4f}")
+            for each in evaluation.learning_curve
         ],
     )
     console.print()

@@ -1,98 +1,112 @@
-"""The temporal split of a tap log, and the item records and slates that follow from its training part."""
+"""The temporal split of an event log into training and test sessions."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from splitrank.catalog.encoder import encode_catalog
 from splitrank.catalog.item import CatalogItem
-from splitrank.evaluation.event_log import EventLogError, TapLog
-from splitrank.model.examples import IndexArray, Session
-from splitrank.model.features import Candidates, prepare_candidates
-from splitrank.model.history import EVENT_DTYPE, EventArray, EventKind, History
+from splitrank.evaluation.event_log import EventLog, EventLogError
+from splitrank.model.arrays import IndexArray, count_earlier_occurrences
+from splitrank.protocol.tokens import MAX_ORDER_COUNT
 
 TRAINING_FRACTION = 0.8
-SLATE_SIZE = 300
-_DRAW_COUNT = 3 * SLATE_SIZE
-_UNTAPPED_WEIGHT = 1e-9  # Fills a slate when fewer than SLATE_SIZE items have a training tap.
+
+
+class Target(NamedTuple):
+    """A tap to predict. Items are indexes into the catalog."""
+
+    session_index: int
+    item_index: int
+    earlier_taps: IndexArray
+    recent_orders: tuple[int, ...]  # The user's before the session, newest first.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Dataset:
-    """Sessions are arrays of item indexes, ordered by first tap."""
+    items: Sequence[CatalogItem]
+    tapped_items: IndexArray  # By session, then by time. Sessions are ordered by their first tap.
+    session_starts: IndexArray  # Offsets into `tapped_items`, and finally its length.
+    training_session_count: int
+    training_purchases: list[tuple[int, int]]  # Buyer and item, in time order.
+    recent_orders: dict[int, tuple[int, ...]]  # By test session.
 
-    training_sessions: list[IndexArray]
-    test_sessions: list[IndexArray]
-    tap_counts: IndexArray
-    cumulative_tap_counts: NDArray[np.float64]
-    category_indexes: IndexArray  # Of the exact category; -1 if unknown.
-    tap_events: EventArray  # For each item, the event of a tap on it.
+    def get_session(self, session_index: int) -> IndexArray:
+        return self.tapped_items[self.session_starts[session_index] : self.session_starts[session_index + 1]]
 
-    def sample_slate(self, generator: np.random.Generator) -> IndexArray:
-        """Return SLATE_SIZE distinct items in the order drawn, each in proportion to its tap count."""
-        item_count = len(self.tap_counts)
-        if item_count <= SLATE_SIZE:
-            return np.arange(item_count)
-        uniforms = np.sort(generator.random(_DRAW_COUNT)) * self.cumulative_tap_counts[-1]
-        draws = generator.permutation(np.searchsorted(self.cumulative_tap_counts, uniforms, side="right"))
-        slate = np.fromiter(dict.fromkeys(draws.tolist()), np.intp)[:SLATE_SIZE]
-        if missing_count := SLATE_SIZE - len(slate):
-            # Exponential arrival times continue the same process without repetitions.
-            arrivals = generator.standard_exponential(item_count) / (self.tap_counts + _UNTAPPED_WEIGHT)
-            arrivals[slate] = np.inf
-            earliest = np.argpartition(arrivals, missing_count)[:missing_count]
-            return np.concatenate([slate, earliest[np.argsort(arrivals[earliest])]])
-        return slate
+    def find_target_offsets(self) -> IndexArray:
+        """Return each test tap that is not the first of its session, and whose item is new to the session."""
+        starts = self.session_starts[self.training_session_count :]
+        offsets, session_starts = np.arange(starts[0], starts[-1]), np.repeat(starts[:-1], np.diff(starts))
+        is_new = count_earlier_occurrences(session_starts << 32 | self.tapped_items[offsets]) == 0
+        return np.asarray(offsets[is_new & (offsets > session_starts)])
 
-    def get_candidates(self, item_indexes: IndexArray) -> Candidates:
-        events = self.tap_events.take(item_indexes)
-        return prepare_candidates(events["item"], events["server_score"])
-
-    def create_session(self, item_indexes: IndexArray, generator: np.random.Generator) -> Session:
-        """Return what a device would hold after tapping `item_indexes`."""
-        slate = self.get_candidates(self.sample_slate(generator))
-        return Session(history=History(), events=self.tap_events.take(item_indexes), slate=slate)
-
-
-def split_sessions(log: TapLog) -> tuple[list[IndexArray], list[IndexArray]]:
-    """Return the training and test sessions. No training tap is later than the first test tap."""
-    _, first_taps, sessions_of_taps = np.unique(log.session_indexes, return_index=True, return_inverse=True)
-    training_count = int(TRAINING_FRACTION * len(first_taps))
-    if training_count == 0:
-        raise EventLogError(f"the log must have at least 2 sessions, got {len(first_taps)}")
-    first_test_tap = np.sort(first_taps)[training_count]
-    session_starts = first_taps[sessions_of_taps]
-    kept = np.flatnonzero(
-        (session_starts >= first_test_tap) | (np.arange(len(session_starts)) < first_test_tap)
-    )
-    kept = kept[np.argsort(session_starts[kept], kind="stable")]
-    sessions = np.split(log.item_indexes[kept], 1 + np.flatnonzero(np.diff(session_starts[kept])))
-    return sessions[:training_count], sessions[training_count:]
+    def sample_targets(self, max_count: int, seed: int) -> list[Target]:
+        """Return a uniform sample of the targets, in the order of their sessions."""
+        offsets = np.sort(np.random.default_rng(seed).permutation(self.find_target_offsets())[:max_count])
+        if not len(offsets):
+            raise EventLogError("no test session has taps on two items; use a longer log")
+        session_indexes = self.session_starts.searchsorted(offsets, "right") - 1
+        return [
+            Target(
+                session_index,
+                int(self.tapped_items[offset]),
+                self.tapped_items[self.session_starts[session_index] : offset],
+                self.recent_orders[session_index],
+            )
+            for session_index, offset in zip(session_indexes.tolist(), offsets.tolist(), strict=True)
+        ]
 
 
-def build_dataset(items: Sequence[CatalogItem], log: TapLog) -> Dataset:
-    """Split `log`, and encode `items` with the training tap count in place of their sales rank."""
-    training_sessions, test_sessions = split_sessions(log)
-    tap_counts = np.bincount(np.concatenate(training_sessions), minlength=len(items))
-    sales_ranks = 1 + np.searchsorted(np.sort(-tap_counts), -tap_counts)
-    ranked_items = [
-        msgspec.structs.replace(item, sales_rank=sales_rank)
-        for item, sales_rank in zip(items, sales_ranks.tolist(), strict=True)
-    ]
-    tap_events = np.zeros(len(items), EVENT_DTYPE)
-    tap_events["item"] = encode_catalog(ranked_items)
-    tap_events["server_score"] = tap_events["item"]["popularity"]
-    tap_events["kind"], tap_events["has_vector"], tap_events["strength"] = EventKind.TAP, True, 1
-    index_by_category = {"": -1}
-    category_indexes = [index_by_category.setdefault(item.category, len(index_by_category)) for item in items]
+def _find_first_taps(log: EventLog, event_count: int) -> tuple[IndexArray, IndexArray]:
+    """Return the taps among the first `event_count` events, and for each the first tap of its session."""
+    taps = np.flatnonzero(~log.is_purchase[:event_count])
+    _, first_indexes, sessions = np.unique(log.session_indexes[taps], return_index=True, return_inverse=True)
+    if len(first_indexes) * TRAINING_FRACTION < 1:
+        raise EventLogError(f"the log must have at least 2 sessions to split, got {len(first_indexes)}")
+    return taps, taps[first_indexes][sessions]
+
+
+def _find_test_starts(first_taps: IndexArray) -> IndexArray:
+    starts = np.unique(first_taps)
+    return starts[int(TRAINING_FRACTION * len(starts)) :]
+
+
+def _list_recent_orders(log: EventLog, session_starts: IndexArray) -> list[tuple[int, ...]]:
+    orders_by_user: dict[int, tuple[int, ...]] = {}
+    recent_orders = []
+    for index in np.union1d(session_starts, np.flatnonzero(log.is_purchase)).tolist():
+        user, item = int(log.user_indexes[index]), int(log.item_indexes[index])
+        orders = orders_by_user.get(user, ())
+        if log.is_purchase[index]:
+            orders_by_user[user] = tuple(dict.fromkeys((item, *orders)))[:MAX_ORDER_COUNT]
+        else:
+            recent_orders.append(orders)
+    return recent_orders
+
+
+def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation: bool = False) -> Dataset:
+    """Split `log` so that no training event is later than the first test tap.
+
+    With `is_validation`, the test sessions are discarded and the training sessions are split in the same way.
+    """
+    taps, first_taps = _find_first_taps(log, len(log.item_indexes))
+    if is_validation:
+        taps, first_taps = _find_first_taps(log, _find_test_starts(first_taps)[0])
+    test_starts = _find_test_starts(first_taps)
+    kept = np.flatnonzero((taps < test_starts[0]) | (first_taps >= test_starts[0]))
+    kept = kept[first_taps[kept].argsort(kind="stable")]
+    session_starts = np.flatnonzero(np.diff(first_taps[kept], prepend=-1, append=-1))
+    training_session_count = len(session_starts) - 1 - len(test_starts)
+    purchases = np.flatnonzero(log.is_purchase[: test_starts[0]])
     return Dataset(
-        training_sessions=training_sessions,
-        test_sessions=test_sessions,
-        tap_counts=tap_counts,
-        cumulative_tap_counts=np.cumsum(tap_counts, dtype=np.float64),
-        category_indexes=np.array(category_indexes),
-        tap_events=tap_events,
+        items=items,
+        tapped_items=log.item_indexes[taps[kept]],
+        session_starts=session_starts,
+        training_session_count=training_session_count,
+        training_purchases=list(
+            zip(log.user_indexes[purchases].tolist(), log.item_indexes[purchases].tolist(), strict=True)
+        ),
+        recent_orders=dict(enumerate(_list_recent_orders(log, test_starts), training_session_count)),
     )

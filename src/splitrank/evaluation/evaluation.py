@@ -1,105 +1,157 @@
-"""The whole evaluation: train centrally and federated, then score every ranker on the test sessions."""
+"""The whole evaluation: federated training on the training sessions, then every ranker on the targets."""
 
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from random import Random
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from splitrank.evaluation.centralized import BATCH_SIZES, apply_newton_step
-from splitrank.evaluation.dataset import Dataset
-from splitrank.evaluation.event_log import EventLogError
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
-from splitrank.evaluation.scoring import BASELINE_NAMES, evaluate_rankers, list_targets
+from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
+from splitrank.evaluation.scoring import (
+    Ranks,
+    compute_hit_rate,
+    compute_ndcg,
+    rank_best_sellers,
+    rank_by_item_knn,
+)
+from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT, Session
+from splitrank.model.history import History
 from splitrank.model.training import train_session
-from splitrank.model.weights import FEATURE_SPECS, Weights, create_initial_weights
+from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.versions import PrivacyParameters
 
-MAX_UPLOAD_COUNT = 50_000  # From the latest training sessions. The learning curve is nearly flat by then.
-MAX_TARGET_COUNT = 60_000  # A uniform sample of this size has a standard error below 0.002.
-_MAX_CURVE_POINT_COUNT = 20
+# The latest training sessions upload, up to about this many taps. The learning curve is nearly flat by then.
+MAX_TRAINING_TAP_COUNT = 150_000
+MAX_CURVE_TARGET_COUNT = 4000
+_MAX_CURVE_POINT_COUNT = 7
 
-ReportProgress = Callable[[str, float], None]
+ElementT = TypeVar("ElementT")
 
 
 class CurvePoint(msgspec.Struct, frozen=True):
     version: int
     upload_count: int
+    hit_rate_at_10: float
     ndcg_at_10: float
 
 
 class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
+    hit_rate_at_10: dict[str, float]
     ndcg_at_10: dict[str, float]
-    federated_fraction_of_centralized: float | None  # None if `centralized` is 0.
+    target_on_device_fraction: dict[str, float]
+    initial_weights: dict[str, float]  # This and the next two are results of `returning_device`.
+    shuffled_identifiers: dict[str, float]
     learning_curve: list[CurvePoint]
     federated_weights: dict[str, float]
     counts: dict[str, int]
 
 
-def train_centralized(dataset: Dataset, seed: int, report_progress: Callable[[float], None]) -> Weights:
-    generator = np.random.default_rng([seed, 1])
-    weights, sessions = create_initial_weights(), dataset.training_sessions
-    for step, batch_size in enumerate(BATCH_SIZES):
-        report_progress(sum(BATCH_SIZES[:step]) / sum(BATCH_SIZES))
-        batch = generator.permutation(len(sessions))[:batch_size]
-        weights = apply_newton_step(weights, (dataset.create_session(sessions[i], generator) for i in batch))
-    return weights
+def compute_metrics(ranks: Sequence[Ranks]) -> dict[str, float]:
+    return {"hit_rate_at_10": compute_hit_rate(ranks), "ndcg_at_10": compute_ndcg(ranks)}
 
 
-def train_federated(
-    dataset: Dataset, federation: Federation, seed: int, report_progress: Callable[[float], None]
-) -> None:
-    """Upload one randomized delta for each session, in time order, on the latest version."""
-    generator = np.random.default_rng([seed, 2])
-    sessions = dataset.training_sessions[-MAX_UPLOAD_COUNT:]
-    for index, taps in enumerate(sessions):
-        if index % 100 == 0:
-            report_progress(index / len(sessions))
-        delta = train_session(federation.weights, dataset.create_session(taps, generator))
-        federation.upload_delta(delta, federation.version)
-    federation.publish_version()
+def shuffle_identifiers(dataset: Dataset, seed: int) -> Dataset:
+    item_ids = Random(seed).sample([item.item_id for item in dataset.items], len(dataset.items))
+    pairs = zip(dataset.items, item_ids, strict=True)
+    return replace(dataset, items=[msgspec.structs.replace(item, item_id=item_id) for item, item_id in pairs])
 
 
-def evaluate_dataset(
-    dataset: Dataset, privacy: PrivacyParameters, buffer_size: int, seed: int, report_progress: ReportProgress
-) -> Evaluation:
-    generator = np.random.default_rng([seed, 0])
-    targets = list_targets(dataset.test_sessions)
-    if not targets:
-        raise EventLogError(
-            f"none of the {len(dataset.test_sessions)} test sessions has taps on two items; use a longer log"
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Evaluator:
+    seed: int = 0
+    privacy: PrivacyParameters = DEFAULT_PRIVACY
+    buffer_size: int = AggregationConfig().buffer_size
+    report_progress: Callable[[str, float], None] = lambda *_: None
+
+    def _track_progress(self, stage: str, elements: Sequence[ElementT]) -> Iterator[ElementT]:
+        for index, element in enumerate(elements):
+            if index % 100 == 0:
+                self.report_progress(stage, index / len(elements))
+            yield element
+
+    def train_model(self, dataset: Dataset, server: Server) -> Federation:
+        """Upload one randomized delta for each session, in time order, and publish the last version."""
+        federation, fleet = Federation(self.privacy, self.buffer_size, Random(self.seed)), Fleet(server)
+        session_indexes = range(dataset.training_session_count)
+        tap_counts = np.diff(dataset.session_starts)[session_indexes].clip(max=1 + MAX_RETRIEVAL_LIST_COUNT)
+        upload_count = tap_counts[::-1].cumsum().searchsorted(MAX_TRAINING_TAP_COUNT, "right")
+        for session_index in self._track_progress("Training", session_indexes[-upload_count:]):
+            device = fleet.get_device(session_index)
+            events = device.create_events(dataset.get_session(session_index)[:MAX_SESSION_EVENT_COUNT])
+            session = Session(history=History(), events=events, pool=device.candidates.pool)
+            federation.upload_delta(train_session(federation.weights, session), federation.version)
+        federation.publish_version()
+        server.publish_weights(federation.weights)
+        return federation
+
+    def rank_targets(
+        self, fleet: Fleet, targets: Sequence[Target], models: Sequence[Weights | None]
+    ) -> tuple[list[Sequence[Ranks]], float]:
+        """Return the ranks under each of `models`, and the fraction of the targets that the device holds."""
+        ranks, held_count = [], 0
+        for target in self._track_progress("Scoring", targets):
+            device = fleet.get_device(target.session_index, target.recent_orders)
+            held_count += len(device.find_rows([target.item_index]))
+            ranks.append([device.rank_target(target, weights) for weights in models])
+        return list(zip(*ranks, strict=True)), held_count / len(targets)
+
+    def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
+        server = Server(dataset)
+        weights = self.train_model(dataset, server).weights
+        return compute_metrics(self.rank_targets(Fleet(server), targets, [weights])[0][0])
+
+    def evaluate_dataset(self, dataset: Dataset, max_target_count: int) -> Evaluation:
+        targets = dataset.sample_targets(max_target_count, self.seed)
+        shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
+        server = Server(dataset)
+        federation = self.train_model(dataset, server)
+        weights, new_fleet, fleet = federation.weights, Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
+        (server_ranks, new_ranks), new_held_fraction = self.rank_targets(new_fleet, targets, [None, weights])
+        (initial_ranks, ranks), held_fraction = self.rank_targets(
+            fleet, targets, [create_initial_weights(), weights]
         )
-    scored_targets = [targets[index] for index in generator.permutation(len(targets))[:MAX_TARGET_COUNT]]
-    centralized_weights = train_centralized(dataset, seed, partial(report_progress, "Centralized training"))
-    federation = Federation(privacy, buffer_size, Random(seed))
-    train_federated(dataset, federation, seed, partial(report_progress, "Federated training"))
-    versions = np.unique(
-        np.linspace(1, federation.version, _MAX_CURVE_POINT_COUNT).round().astype(int)
-    ).tolist()
-    models = [centralized_weights, *(federation.weights_by_version[version] for version in versions)]
-    results = evaluate_rankers(
-        dataset, scored_targets, models, generator, partial(report_progress, "Scoring")
-    )
-    centralized, *curve = results[len(BASELINE_NAMES) :]
-    return Evaluation(
-        ndcg_at_10=dict(zip(BASELINE_NAMES, results, strict=False))
-        | {"initial": curve[0], "centralized": centralized, "federated": curve[-1]},
-        federated_fraction_of_centralized=curve[-1] / centralized if centralized else None,
-        learning_curve=[
-            CurvePoint(version, federation.upload_counts[version], ndcg)
-            for version, ndcg in zip(versions, curve, strict=True)
-        ],
-        federated_weights={
-            spec.name: round(weight, 4)
-            for spec, weight in zip(FEATURE_SPECS, federation.weights.tolist(), strict=False)
-        },
-        counts={
-            "item_count": len(dataset.tap_counts),
-            "training_session_count": len(dataset.training_sessions),
-            "test_session_count": len(dataset.test_sessions),
-            "upload_count": federation.upload_counts[federation.version],
-            "target_count": len(targets),
-            "scored_target_count": len(scored_targets),
-        },
-    )
+        ranks_by_ranker = {
+            "best_sellers": list(rank_best_sellers(dataset, targets)),
+            "server_order": server_ranks,
+            "new_device": new_ranks,
+            "returning_device": ranks,
+            "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
+        }
+        versions = sorted(set(map(round, np.geomspace(1, federation.version, _MAX_CURVE_POINT_COUNT))))
+        curve_targets = dataset.sample_targets(min(max_target_count, MAX_CURVE_TARGET_COUNT), self.seed)
+        curve_ranks, _ = self.rank_targets(
+            fleet, curve_targets, [federation.weights_by_version[each] for each in versions]
+        )
+        return Evaluation(
+            hit_rate_at_10={name: compute_hit_rate(each) for name, each in ranks_by_ranker.items()},
+            ndcg_at_10={name: compute_ndcg(each) for name, each in ranks_by_ranker.items()},
+            target_on_device_fraction={"new_device": new_held_fraction, "returning_device": held_fraction},
+            initial_weights=compute_metrics(initial_ranks),
+            shuffled_identifiers=shuffled_metrics,
+            learning_curve=[
+                CurvePoint(version, federation.upload_counts[version], **compute_metrics(each))
+                for version, each in zip(versions, curve_ranks, strict=True)
+            ],
+            federated_weights={
+                name: round(float(weights[index]), 4) for name, index in FEATURE_INDEXES.items()
+            },
+            counts={
+                "item_count": len(dataset.items),
+                "library_item_count": fleet.count_library_items(),
+                "new_device_library_item_count": new_fleet.count_library_items(),
+                "library_sync_count": fleet.sync_count,
+                "training_purchase_count": len(dataset.training_purchases),
+                "training_session_count": dataset.training_session_count,
+                "upload_count": federation.upload_counts[federation.version],
+                "test_session_count": len(dataset.recent_orders),
+                "target_count": len(dataset.find_target_offsets()),
+                "scored_target_count": len(targets),
+                "learning_curve_target_count": len(curve_targets),
+            },
+        )

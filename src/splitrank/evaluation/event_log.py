@@ -1,8 +1,10 @@
-"""Reading the taps of an event log."""
+"""Reading the taps and purchases of an event log."""
 
+from array import array
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from pathlib import Path
 
 import numpy as np
@@ -25,9 +27,11 @@ COLUMN_NAMES = {
     "item_id": ("item_id", "item", "product_id", "product", "sku", "handle"),
     "timestamp": ("timestamp", "event_time", "event_timestamp", "datetime", "time", "date", "ts"),
     "event": ("event", "event_type", "event_name", "action", "type"),
+    "user_id": ("user_id", "user", "customer_id", "visitor_id", "user_pseudo_id"),
 }
 _TAP_EVENTS = ("tap", "click")
-_OTHER_EVENTS = {"impression", "cart", "addtocart", "purchase", "order", "transaction", "skip", "dwell", ""}
+_PURCHASE_EVENTS = ("purchase", "order", "transaction")
+_OTHER_EVENTS = {"impression", "cart", "addtocart", "skip", "dwell", ""}
 _MISSING_VALUES = {"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-"}
 
 
@@ -38,22 +42,25 @@ class EventLogError(SplitRankError):
 @dataclass(frozen=True, slots=True, kw_only=True)
 class EventLogOptions:
     columns: Mapping[str, str] = field(default_factory=dict)  # Column name by field.
-    tap_events: Sequence[str] = ()  # If given, every other event value is ignored.
+    tap_events: Sequence[str] = ()  # If given, every unknown event value is ignored.
+    purchase_events: Sequence[str] = ()
     timestamp_format: str | None = None  # A strptime pattern.
     encoding: str = DEFAULT_ENCODING
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class TapLog:
-    """Taps by time, then by row."""
+class EventLog:
+    """Taps and purchases by time, then by row."""
 
+    is_purchase: NDArray[np.bool_]
+    user_indexes: NDArray[np.intp]  # Each session without a `user_id` is a user of its own.
     session_indexes: NDArray[np.intp]
     item_indexes: NDArray[np.intp]
     ignored_counts: dict[str, int]  # Rows that are not in the log, by reason.
 
 
-def read_taps(path: Path, item_ids: Sequence[str], options: EventLogOptions) -> TapLog:
-    """Return the taps that have a session and an item of `item_ids`."""
+def read_events(path: Path, item_ids: Sequence[str], options: EventLogOptions) -> EventLog:
+    """Return the purchases, and the taps with a session, of the items in `item_ids`."""
     if unknown_fields := options.columns.keys() - COLUMN_NAMES.keys():
         raise EventLogError(
             f"--event-column takes the fields {', '.join(COLUMN_NAMES)}, got {unknown_fields}"
@@ -76,61 +83,82 @@ def read_taps(path: Path, item_ids: Sequence[str], options: EventLogOptions) -> 
         raise EventLogError(f"{path}: {error}") from error
 
 
-def _is_tap(event: str, options: EventLogOptions) -> bool:
+class _RowKind(Enum):
+    TAP = auto()
+    PURCHASE = auto()
+    OTHER = auto()
+
+
+def _classify_event(event: str, options: EventLogOptions) -> _RowKind:
     name = normalize_name(event)
-    is_tap = name in map(normalize_name, options.tap_events or _TAP_EVENTS)
-    if not (
-        is_tap or options.tap_events or name in _OTHER_EVENTS or event.strip().lower() in _MISSING_VALUES
-    ):
-        raise TableError(
-            f"event must be impression, tap, cart or purchase, got {event[:40]!r};"
-            " name the values that mean a tap with --tap-event"
-        )
-    return is_tap
+    if name in map(normalize_name, options.tap_events or _TAP_EVENTS):
+        return _RowKind.TAP
+    if name in map(normalize_name, (*options.purchase_events, *_PURCHASE_EVENTS)):
+        return _RowKind.PURCHASE
+    if options.tap_events or name in _OTHER_EVENTS or event.strip().lower() in _MISSING_VALUES:
+        return _RowKind.OTHER
+    raise TableError(
+        f"event must be impression, tap, cart or purchase, got {event[:40]!r};"
+        " name the values that mean a tap with --tap-event, and a purchase with --purchase-event"
+    )
 
 
-def _read_rows(table: Table, columns: list[int], item_ids: Sequence[str], options: EventLogOptions) -> TapLog:
-    session_column, item_column, timestamp_column, event_column = columns  # -1 if absent.
+def _parse_identifier(text: str, field_name: str) -> str:
+    if "E+" in text:
+        parse_item_id(text, field_name)  # Refuses a number that a spreadsheet has rounded.
+    text = text.strip()
+    return "" if text.lower() in _MISSING_VALUES else text
+
+
+def _read_rows(
+    table: Table, columns: list[int], item_ids: Sequence[str], options: EventLogOptions
+) -> EventLog:
+    session_column, item_column, timestamp_column, event_column, user_column = columns  # -1 if absent.
     index_by_item = {item_id: index for index, item_id in enumerate(item_ids)}
-    index_by_session: dict[str, int] = {}
-    is_tap_by_event = {"": event_column < 0}
-    first_lines: dict[str, int] = {}
+    first_session_lines: dict[str, int] = {}
+    first_user_lines: dict[str, int] = {}
+    first_timestamp_lines: dict[str, int] = {}
+    kinds_by_event = {"": _RowKind.TAP if event_column < 0 else _RowKind.OTHER}
     ignored_counts: Counter[str] = Counter()
-    session_indexes, item_indexes, timestamps = [], [], []
-    timestamp = ""  # A row without one follows the preceding tap.
+    values, timestamps = array("q"), []
+    timestamp = ""  # A row without one follows the preceding event.
     for line_number, cells in table:
         cells.append("")
-        event, session_id, item_id = cells[event_column], cells[session_column].strip(), cells[item_column]
+        event, item_id = cells[event_column], cells[item_column]
         try:
-            if event not in is_tap_by_event:
-                is_tap_by_event[event] = _is_tap(event, options)
+            if (kind := kinds_by_event.get(event)) is None:
+                kind = kinds_by_event[event] = _classify_event(event, options)
             if item_id not in index_by_item and item_id.strip():
                 item_id = parse_item_id(item_id)
-            if "E+" in session_id:
-                parse_item_id(session_id, "session_id")
+            session_id = _parse_identifier(cells[session_column], "session_id")
+            user_id = _parse_identifier(cells[user_column], "user_id")
         except (TableError, CatalogError) as error:
             raise TableError(f"line {line_number}: {error}") from error
-        if not is_tap_by_event[event]:
-            ignored_counts["not_a_tap"] += 1
-        elif session_id.lower() in _MISSING_VALUES:
+        if kind is _RowKind.OTHER:
+            ignored_counts["other_event"] += 1
+        elif kind is _RowKind.TAP and not session_id:
             ignored_counts["no_session_id"] += 1
         elif item_id not in index_by_item:
             ignored_counts["item_not_in_catalog"] += 1
         else:
             if (text := cells[timestamp_column].strip()).lower() not in _MISSING_VALUES:
                 timestamp = text
-                first_lines.setdefault(text, line_number)
-            session_indexes.append(index_by_session.setdefault(session_id, len(index_by_session)))
-            item_indexes.append(index_by_item[item_id])
+                first_timestamp_lines.setdefault(text, line_number)
+            session = first_session_lines.setdefault(session_id, line_number) if session_id else line_number
+            user = first_user_lines.setdefault(user_id, line_number) if user_id else -session
+            values.extend((kind is _RowKind.PURCHASE, user, session, index_by_item[item_id]))
             timestamps.append(timestamp)
-    if not item_indexes:
+    times = parse_timestamps(first_timestamp_lines, options.timestamp_format)
+    order = np.argsort([times.get(text, -np.inf) for text in timestamps], kind="stable")
+    is_purchase, users, sessions, items = np.array(values, np.intp).reshape(-1, 4)[order].T
+    if is_purchase.all():
         raise TableError(
             f"no tap has a session_id and an item of the catalog; ignored rows: {dict(ignored_counts)}"
         )
-    times = parse_timestamps(first_lines, options.timestamp_format) | {"": -np.inf}
-    order = np.argsort([times[text] for text in timestamps], kind="stable")
-    return TapLog(
-        session_indexes=np.array(session_indexes)[order],
-        item_indexes=np.array(item_indexes)[order],
+    return EventLog(
+        is_purchase=is_purchase.astype(np.bool_),
+        user_indexes=users,
+        session_indexes=sessions,
+        item_indexes=items,
         ignored_counts=dict(ignored_counts),
     )
