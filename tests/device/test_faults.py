@@ -3,17 +3,17 @@
 import multiprocessing
 from random import Random
 
+import numpy as np
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
-from fixtures.scripted_gateway import GROUP_SIZE, VirtualPhone, create_group
+from fixtures.scripted_gateway import VirtualPhone, create_vectors
 from splitrank.device import MemoryStorage, SqliteStorage
 from splitrank.device.records import FORMAT_KEY, _FormatRecord
 from splitrank.device.storage import BUDGET_KEY, StorageError
 from splitrank.protocol.framing import encode_frame
-from splitrank.protocol.groups import decode_groups
 from splitrank.protocol.messages import UPLOADS_PATH, OutcomeStatus
 
 
@@ -47,17 +47,9 @@ def check_rankings(phone):
             model = ranking.cache.model
             assert model == phone.gateway.models[model.version]
             assert ranking.history_feature_space == model.feature_space
-            interests = ranking.history.interests
-            items = [
-                *ranking.candidates.items[ranking.selected_indexes],
-                *interests["item"][interests["has_vector"]],
-            ]
-            for item in items:
-                group_number, index = divmod(int(item["item_number"]), GROUP_SIZE)
-                expected = decode_groups(
-                    model.feature_space, create_group(model.feature_space, group_number), 1
-                )
-                assert item["vector"].tolist() == expected.items["vector"][index].tolist()
+            for items in (ranking.result.candidates.items, ranking.history.interests["item"]):
+                expected = create_vectors(model.feature_space, items["item_number"].astype(np.int64))
+                assert (items["vector"] == expected)[items["vector"].any(axis=1)].all()
 
 
 def run_two_sessions_and_drain(phone):
@@ -121,17 +113,17 @@ def test_any_corrupt_record_costs_at_most_one_sync():
             check_rankings(phone)
 
 
-def test_slate_from_another_feature_space_in_storage_is_not_ranked():
+@pytest.mark.parametrize("key", ["slate", "model", "vectors/1", "state"])
+def test_stored_record_of_another_feature_space_is_never_combined_with_the_others(key):
     phone = VirtualPhone()
     phone.open_feed()
-    old_records = dict(phone.storage.records)
+    old_record = phone.storage.records[key]
     phone.gateway.publish(feature_space=b"B" * 16)
-    for _ in range(3):
-        phone.sync_again()
-    phone.storage.records |= {"slate/1": old_records["slate/1"], "model": old_records["model"]}
+    phone.sync_again()
+    phone.storage.records[key] = old_record
     phone.restart()
-    tiles = phone.device.get_next_tiles(1000)
-    assert len(tiles) == 600 and not any(tile.is_reranked for tile in tiles)
+    phone.device.get_next_tiles(1000)
+    check_rankings(phone)
     assert phone.device.model_version == 2
 
 

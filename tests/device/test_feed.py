@@ -1,14 +1,14 @@
-import msgspec
 import numpy as np
 import pytest
-from splitrank.device.pool import MAX_SLATE_COUNT, decode_sync_response
 
-from fixtures import scripted_gateway
-from fixtures.scripted_gateway import VirtualPhone
+from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, START_TIME, VirtualPhone
 from splitrank.model.weights import WEIGHT_COUNT
-from splitrank.protocol.groups import compute_server_scores
+from splitrank.protocol.items import compute_bucket
+from splitrank.protocol.messages import SYNC_PATH
+from splitrank.protocol.sync_body import decode_sync_body
 
-SLATE_SIZE = 300
+LIBRARY_ITEM_COUNT = 512
+ITEM_COUNT = 522
 
 
 @pytest.fixture
@@ -18,11 +18,21 @@ def phone():
     return phone
 
 
-def get_server_order(slate):
-    response, groups = decode_sync_response(slate.body)
-    scores = compute_server_scores(groups, response.group_scores).tolist()
-    numbers = groups.items["item_number"].tolist()
-    return [numbers[index] for index in sorted(range(len(numbers)), key=lambda index: -scores[index])]
+def get_server_order(phone):
+    body = decode_sync_body(phone.gateway.answer(SYNC_PATH, phone.sent[-1][1].body)[1])
+    scores = {}
+    for group, group_score in zip(body.groups, body.response.group_scores, strict=True):
+        numbers = group.attributes["item_number"] if group.slots is None else group.slots
+        scores.update(zip(numbers.tolist(), group.scores.astype(int) + group_score, strict=True))
+    return list(
+        dict.fromkeys([*sorted(scores, key=lambda number: -scores[number]), *range(LIBRARY_ITEM_COUNT)])
+    )
+
+
+def get_all_tiles(phone):
+    phone.device.end_session()
+    phone.device.start_session()
+    return {tile.item_number: tile for tile in phone.device.get_next_tiles(2000)}
 
 
 def count_next_of_category(record_events):
@@ -50,26 +60,32 @@ def test_feed_is_empty_before_the_first_slate():
 
 
 def test_no_tile_repeats_in_a_session_even_if_a_later_slate_holds_it(phone):
-    first_tiles = phone.device.get_next_tiles(100)
-    build = phone.gateway.build_sync_response
-    phone.gateway.build_sync_response = lambda request: build(
-        msgspec.structs.replace(request, slate_counter=0)
-    )
+    tiles = phone.device.get_next_tiles(1000)
     phone.sync_again()
-    item_ids = [tile.item_id for tile in first_tiles + phone.device.get_next_tiles(1000)]
-    assert len(item_ids) == len(set(item_ids)) == SLATE_SIZE
+    item_ids = [tile.item_id for tile in tiles + phone.device.get_next_tiles(1000)]
+    assert len(item_ids) == len(set(item_ids)) == ITEM_COUNT + 10
+    assert [tile.position for tile in tiles] == list(range(ITEM_COUNT))
     assert phone.device.get_next_tiles(1) == []
-    phone.device.end_session()
-    phone.device.start_session()
-    assert len(phone.device.get_next_tiles(1000)) == SLATE_SIZE
+    numbers = get_all_tiles(phone).keys()
+    assert len(numbers) == ITEM_COUNT and FIRST_INLINE_NUMBER not in numbers
 
 
-def test_pool_keeps_only_the_latest_slates(phone):
-    for _ in range(5):
-        phone.sync_again()
-    numbers = {tile.item_number for tile in phone.device.get_next_tiles(5000)}
-    assert numbers == set(range((6 - MAX_SLATE_COUNT) * SLATE_SIZE, 6 * SLATE_SIZE))
-    assert len([key for key in phone.storage.records if key.startswith("slate/")]) == MAX_SLATE_COUNT
+@pytest.mark.parametrize("is_reranking_enabled", [True, False])
+def test_first_40_tiles_avoid_the_previous_session_also_offline_and_after_a_restart(
+    phone, is_reranking_enabled
+):
+    phone.gateway.response_overrides["is_reranking_enabled"] = is_reranking_enabled
+    phone.sync_again()
+    phone.go_offline()
+    previous_ids = []
+    for tile_count in (300, 40, 4, 100, 400, 40):
+        phone.open_feed()
+        item_ids = [tile.item_id for _ in range(tile_count // 4) for tile in phone.device.get_next_tiles(4)]
+        assert len(item_ids) == tile_count and not set(item_ids[:40]) & set(previous_ids)
+        previous_ids = item_ids
+        phone.device.end_session()
+        if tile_count > 40:
+            phone.restart()
 
 
 @pytest.mark.parametrize(
@@ -86,9 +102,7 @@ def test_unusable_model_gives_server_order_and_no_upload(phone, model_fields):
     phone.gateway.publish(**model_fields)
     phone.sync_again()
     tiles = phone.device.get_next_tiles(1000)
-    server_order = [
-        number for slate in phone.device.client.cache.slates for number in get_server_order(slate)
-    ]
+    server_order = get_server_order(phone)
     displayed_numbers = {tile.item_number for tile in displayed}
     assert [tile.item_number for tile in tiles] == [n for n in server_order if n not in displayed_numbers]
     assert not any(tile.is_reranked for tile in tiles)
@@ -103,18 +117,98 @@ def test_operator_can_switch_reranking_off_and_on(phone):
         assert phone.device.get_next_tiles(1)[0].is_reranked is is_enabled
 
 
-def test_removals_and_prices_reach_pooled_items_and_survive_a_restart(phone):
-    phone.gateway.removed_item_numbers += [5, 17]
-    phone.gateway.change_price(6, "7.50")
+def test_older_app_falls_back_to_server_order():
+    phone = VirtualPhone(max_feature_schema=1)
+    phone.open_feed()
+    assert [tile.item_number for tile in phone.device.get_next_tiles(50)] == get_server_order(phone)[:50]
+
+
+def test_tile_has_the_shop_fields_and_the_time_of_its_price(phone):
+    phone.gateway.response_overrides["catalog_age_seconds"] = 7
     phone.sync_again()
-    for _ in range(2):
-        tiles = {tile.item_number: tile for tile in phone.device.get_next_tiles(1000)}
-        assert len(tiles) == 2 * SLATE_SIZE - 2 and not tiles.keys() & {5, 17}
-        assert (tiles[6].price, tiles[6].item["price_bucket"], tiles[7].price) == ("7.50", 99, "10.00")
-        phone.restart()
+    price_time = phone.clock.get_unix_time() - 7
+    phone.clock.unix_offset += 5000
+    phone.restart()
+    tile = get_all_tiles(phone)[7]
+    assert (tile.title, tile.url, tile.attributes) == (
+        "Café item 7",
+        "https://shop.test/7",
+        {"rating": "4.5"},
+    )
+    assert (tile.price, tile.regular_price, tile.sale_price, tile.currency) == ("14.00", "14.00", "", "EUR")
+    assert tile.price_time == pytest.approx(price_time, abs=0.01)
 
 
-def test_new_feature_space_replaces_the_pool_and_strips_history_vectors(phone):
+@pytest.mark.parametrize("clock_error_seconds", [0, -86400, 10**8])
+def test_sale_starts_and_ends_offline_by_the_server_clock(phone, clock_error_seconds):
+    phone.clock.unix_offset += clock_error_seconds
+    phone.gateway.schedule_sale(7, "9.99", START_TIME + 1000, START_TIME + 2000)
+    phone.sync_again()
+    phone.restart()
+    for seconds, sale_price in [(999, ""), (1001, "9.99"), (1999, "9.99"), (2001, "")]:
+        phone.clock.now = seconds
+        tile = get_all_tiles(phone)[7]
+        assert (tile.price, tile.sale_price, tile.regular_price) == (
+            sale_price or "14.00",
+            sale_price,
+            "14.00",
+        )
+        end_time = pytest.approx(START_TIME + 2000 + clock_error_seconds, abs=1)
+        assert tile.sale_end_time == (end_time if sale_price else None)
+
+
+@pytest.mark.parametrize("method_name", ["record_view", "record_search_click", "record_cart_addition"])
+@pytest.mark.parametrize("item_number", [77, FIRST_INLINE_NUMBER])
+def test_event_outside_the_feed_brings_its_category(phone, method_name, item_number):
+    getattr(phone.device, method_name)(f" item-{item_number} ")
+    categories = [tile.category for tile in phone.device.get_next_tiles(12)]
+    assert categories.count(f"Category {item_number // 10 % 15 + 1}") >= 3
+
+
+def test_view_of_an_item_that_is_not_held_uses_the_fields_from_the_app(phone):
+    phone.device.record_view("unknown", category="Coats > Rain", price="12.50")
+    phone.device.get_next_tiles(1)
+    assert phone.observer.rankings[-1].history.interests["item"]["category"] == [
+        compute_bucket("Coats > Rain")
+    ]
+    for error_type, arguments in [
+        (TypeError, {"item_id": 7}),
+        (ValueError, {"item_id": "a", "price": "12,50"}),
+    ]:
+        with pytest.raises(error_type, match=list(arguments)[-1]):
+            phone.device.record_view(**arguments)
+
+
+def test_hidden_and_ordered_items_are_left_out_even_if_they_arrive_later(phone):
+    phone.device.hide_item("item-5")
+    phone.device.hide_item("item-600")
+    phone.device.record_order("item-6")
+    phone.gateway.response_overrides["ordered_item_numbers"] = (7).to_bytes(4, "little")
+    phone.gateway.total_block_count = 3
+    phone.sync_again()
+    phone.restart()
+    assert set(range(768)) - get_all_tiles(phone).keys() == {5, 6, 7, 600}
+    phone.device.unhide_item("item-600")
+    assert set(range(768)) - get_all_tiles(phone).keys() == {5, 6, 7}
+    phone.device.reset()
+    assert set(range(768)) - get_all_tiles(phone).keys() == {7}
+
+
+def test_most_behaviour_that_is_kept_fits_its_record(phone):
+    phone.gateway.publish(feature_space=b"B" * 64)
+    phone.sync_again()
+    for tile in phone.device.get_next_tiles(300):
+        phone.device.record_tap(tile)
+        phone.device.record_skip(tile)
+        phone.device.hide_item(f"unknown-{tile.position}")
+        phone.device.record_order(f"unknown-{tile.position}")
+    phone.device.hide_item("item-5")
+    phone.device.end_session()
+    phone.restart()
+    assert 5 not in get_all_tiles(phone)
+
+
+def test_new_feature_space_strips_history_vectors(phone):
     tapped, still_visible = phone.device.get_next_tiles(2)
     phone.device.record_tap(tapped)
     phone.gateway.publish(feature_space=b"B" * 16)
@@ -122,10 +216,10 @@ def test_new_feature_space_replaces_the_pool_and_strips_history_vectors(phone):
     phone.device.record_tap(still_visible)
     tiles = phone.device.get_next_tiles(1000)
     assert {(tile.feature_space, tile.is_reranked) for tile in tiles} == {(b"B" * 16, True)}
-    assert len(tiles) == SLATE_SIZE
+    assert len(tiles) == ITEM_COUNT - 2
     interests = phone.observer.rankings[-1].history.interests
     assert interests["item"]["category"].tolist() == [tapped.item["category"], still_visible.item["category"]]
-    assert not interests["has_vector"].any() and not interests["item"]["vector"].any()
+    assert not interests["item"]["vector"].any()
     phone.device.end_session()
     [(_, delta)] = phone.observer.trained
     assert not delta.any()
@@ -143,34 +237,6 @@ def test_offline_restart_keeps_the_pair_and_the_history(phone):
     [next_tile] = phone.device.get_next_tiles(1)
     assert next_tile.is_reranked and next_tile.category == tile.category
     assert len(phone.observer.rankings[-1].history.interests) == 1
-
-
-def test_prefetch_list_is_in_server_order_whatever_was_displayed(phone):
-    for tile in phone.device.get_next_tiles(20):
-        phone.device.record_tap(tile)
-    server_order = get_server_order(phone.device.client.cache.slates[0])
-    assert phone.device.get_prefetch_urls() == [f"https://images.test/{n}.jpg" for n in server_order]
-
-
-def test_group_with_an_invalid_display_block_is_skipped():
-    phone = VirtualPhone()
-    phone.gateway.response_overrides["display_dictionary"] = scripted_gateway.DICTIONARY[:3]
-    phone.open_feed()
-    del phone.gateway.response_overrides["display_dictionary"]
-    phone.sync_again()
-    assert {tile.item_number for tile in phone.device.get_next_tiles(1000)} == set(range(300, 600))
-
-
-def test_decompression_bomb_is_not_kept(monkeypatch):
-    create_fields = scripted_gateway.DisplayFields
-    monkeypatch.setattr(
-        scripted_gateway,
-        "DisplayFields",
-        lambda *fields: create_fields(*fields)._replace(brand="x" * 100_000),
-    )
-    phone = VirtualPhone()
-    phone.open_feed()
-    assert sum(len(tile.brand) for tile in phone.device.get_next_tiles(1000)) <= 4 << 20
 
 
 @pytest.mark.parametrize("dwell_ms", [-1, float("nan"), float("inf")])

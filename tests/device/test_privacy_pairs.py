@@ -3,27 +3,25 @@
 import asyncio
 import threading
 import time
-import zlib
 from random import Random
 
 import msgspec
 import pytest
 
-from fixtures.scripted_gateway import VirtualPhone, create_refusal
-from splitrank.device import MemoryStorage, PrivacyLimits, feed
+from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_refusal
+from splitrank.device import PrivacyLimits, trainers
 from splitrank.device.connection import format_request
 from splitrank.device.exchange import Response
 from splitrank.device.gateways import parse_endpoint
 from splitrank.device.retry import QUIET_PERIOD_SECONDS
 from splitrank.device.runner import ClientRunner
-from splitrank.device.storage import StorageError
 from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.framing import decode_frame, encode_frame
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import Mechanism
+from splitrank.protocol.wire import decode_request, encode_message
 
 HOSTILE_OVERRIDES = [{}, {}, {"display_dictionary": b"x"}, {"next_sync_ms": 0}, {"server_time": 2**52}]
 
@@ -33,7 +31,7 @@ def record_no_events(device, random):
 
 
 def exhaust_the_pool(device, random):
-    for tile in device.get_next_tiles(400):
+    for tile in device.get_next_tiles(200):
         device.record_skip(tile)
 
 
@@ -42,17 +40,18 @@ def record_random_events(device, random):
         device.record_dwell(tile, random.uniform(0, 20_000))
         if random.random() < 0.5:
             device.record_tap(tile)
+        random.choice([device.record_view, device.record_order, device.hide_item])(tile.item_id)
 
 
 def mask_random_fields(request):
     """Zero the payload, the upload identifier and the scripted receipts, which echo the identifier."""
     if request.path == SYNC_PATH:
-        sync = decode_frame(request.body, SyncRequest)
-        return encode_frame(
+        sync = decode_request(request.body, SyncRequest)
+        return encode_message(
             msgspec.structs.replace(sync, receipts=tuple(bytes(len(each)) for each in sync.receipts))
         )
-    upload = decode_frame(request.body, UploadRequest)
-    return encode_frame(
+    upload = decode_request(request.body, UploadRequest)
+    return encode_message(
         msgspec.structs.replace(upload, upload_id=bytes(16), payload=bytes(len(upload.payload)))
     )
 
@@ -106,7 +105,7 @@ def get_traffic(phone):
 @pytest.mark.parametrize("seed", range(4))
 def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
     expected_traffic, expected_prefetch_lists, _ = record_traffic(record_no_events, seed, mechanism, 0.0)
-    assert sum(b"/v1/uploads" in wire for *_, wire in expected_traffic) >= 5
+    assert sum(b"/v2/uploads" in wire for *_, wire in expected_traffic) >= 5
     for behave, training_seconds in [(exhaust_the_pool, 0.05), (record_random_events, 0.2)]:
         traffic, prefetch_lists, trained = record_traffic(behave, seed, mechanism, training_seconds)
         assert traffic == expected_traffic
@@ -143,24 +142,6 @@ async def test_connection_closes_after_the_quiet_period_not_when_training_ends()
     phone.clock.now += QUIET_PERIOD_SECONDS
     await runner.wait_until_idle()
     assert close_times == [session_end_time + QUIET_PERIOD_SECONDS]
-
-
-class QuotaStorage(MemoryStorage):
-    def __init__(self, quota_bytes, is_compressed):
-        super().__init__()
-        self.quota_bytes, self.is_compressed = quota_bytes, is_compressed
-        self.attempted_sizes = []
-
-    def commit(self, changes):
-        values = filter(None, (self.records | changes).values())
-        self.attempted_sizes.append(sum(map(self.compute_size, values)))
-        if self.attempted_sizes[-1] > self.quota_bytes:
-            raise StorageError("the disk is full")
-        super().commit(changes)
-
-    def compute_size(self, value):
-        # Short records hold random upload identifiers, whose compressed size varies by chance.
-        return len(zlib.compress(value, 1)) if self.is_compressed and len(value) > 512 else len(value)
 
 
 def record_hostile_run(behave, seed, quota_bytes):
@@ -200,7 +181,7 @@ def test_hostile_responses_and_a_nearly_full_disk_reveal_nothing(seed):
 
 
 def test_failed_training_still_uploads(monkeypatch):
-    monkeypatch.setattr(feed, "train_session", lambda *arguments: 1 / 0)
+    monkeypatch.setattr(trainers, "train_session", lambda *arguments: 1 / 0)
     phone = VirtualPhone()
     phone.run_session()
     phone.upload_in_background()
@@ -211,13 +192,13 @@ def test_failed_training_still_uploads(monkeypatch):
 async def test_network_thread_is_blocked_for_the_quiet_period_however_long_training_takes(
     monkeypatch, training_seconds
 ):
-    is_test_over, train_session = threading.Event(), feed.train_session
+    is_test_over, train_session = threading.Event(), trainers.train_session
 
     def train_slowly(*arguments):
         is_test_over.wait(training_seconds)
         return train_session(*arguments)
 
-    monkeypatch.setattr(feed, "train_session", train_slowly)
+    monkeypatch.setattr(trainers, "train_session", train_slowly)
     phone = VirtualPhone()
     phone.open_feed()
     runner = ClientRunner(phone.device.client, Transport())

@@ -4,6 +4,7 @@ import math
 import pytest
 
 from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_refusal, create_token
+from sdk.conformance.inputs import add_unknown_content
 from splitrank.device import Device, MemoryStorage
 from splitrank.device.exchange import Response
 from splitrank.protocol.framing import ProtocolError
@@ -55,7 +56,7 @@ def test_failures_retry_once_at_once_then_back_off_across_gateways():
     phone.go_online()
     phone.device.notify_online()
     phone.run_for(1)
-    assert phone.device.client.cache.slate_counter == 2
+    assert phone.device.client.cache.state.slate_counter == 2
 
 
 def test_overload_refusal_is_never_retried_before_retry_after():
@@ -95,8 +96,8 @@ def test_older_response_is_discarded_even_after_a_restart(change):
     phone = VirtualPhone()
     phone.open_feed()
     phone.sync_again()
-    older_body = phone.device.client.cache.slates[0].body
-    phone.gateway.publish() if change == "version" else phone.gateway.removed_item_numbers.append(3)
+    older_body = phone.gateway.answer(SYNC_PATH, phone.sent[-1][1].body)[1]
+    phone.gateway.publish() if change == "version" else phone.gateway.set_availability([3], 0)
     phone.sync_again()
     phone.restart()
     installed = phone.device.client.cache
@@ -105,7 +106,7 @@ def test_older_response_is_discarded_even_after_a_restart(change):
     assert phone.device.client.cache is installed and phone.sent[-1][1].failure_count > 0
 
 
-@pytest.mark.parametrize("defect", ["missing model", "wrong digest", "model tag", "group tag", "no groups"])
+@pytest.mark.parametrize("defect", ["missing model", "wrong digest", "model tag"])
 def test_working_pair_stays_until_the_next_is_complete(defect):
     phone = VirtualPhone()
     phone.open_feed()
@@ -113,34 +114,27 @@ def test_working_pair_stays_until_the_next_is_complete(defect):
     gateway.publish(
         feature_space=b"B" * 16, **({"weights_digest": bytes(16)} if defect == "wrong digest" else {})
     )
-    gateway.group_count = 0 if defect == "no groups" else 30
     gateway.response_overrides = {
         "missing model": {"model": None},
         "model tag": {"model": gateway.models[1], "model_version": 1},
-        "group tag": {"model": gateway.models[1], "model_version": 1, "feature_space": b"A" * 16},
     }.get(defect, {})
     phone.run_for(200)
     assert phone.device.client.cache is installed
     assert phone.device.get_next_tiles(1)[0].is_reranked
 
 
-def test_response_without_groups_updates_the_model_and_keeps_the_pool():
+def test_added_response_fields_and_frames_are_ignored():
     phone = VirtualPhone()
-    phone.open_feed()
-    phone.gateway.publish()
-    phone.gateway.group_count = 0
-    phone.gateway.removed_item_numbers.append(1)
-    phone.sync_again()
-    tiles = phone.device.get_next_tiles(1000)
-    assert len(tiles) == 299 and tiles[0].model_version == 2
+    phone.answer = lambda path, body: (200, add_unknown_content(phone.gateway.answer(path, body)[1]))
+    phone.run_session()
+    phone.upload_in_background()
+    assert phone.observer.rankings[-1].is_reranked and len(phone.device.client.uploader.queue.receipts) == 1
 
 
 def test_listed_gateways_are_remembered_but_cannot_downgrade_tls():
     phone = VirtualPhone()
-    added = GatewayAddress("https://d.test", "https://d.test:444")
-    unusable = [
-        GatewayAddress(url, url) for url in ("http://e.test", "https://f.test:x", "https://g\r\n.test")
-    ]
+    added = GatewayAddress("https://d.test", 444)
+    unusable = [GatewayAddress(url) for url in ("http://e.test", "https://f.test:x", "https://g\r\n.test")]
     phone.gateway.response_overrides["gateways"] = (*unusable, added)
     phone.open_feed()
     phone.restart()

@@ -6,7 +6,6 @@ from fixtures.scripted_gateway import VirtualPhone, create_refusal, create_token
 from splitrank.device import PrivacyLimits
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import (
     SYNC_PATH,
     UPLOADS_PATH,
@@ -16,6 +15,7 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
+from splitrank.protocol.wire import encode_message
 
 DAY_SECONDS = 86400
 
@@ -105,7 +105,7 @@ def test_only_a_permanent_refusal_deletes_an_upload(phone, code):
     [
         (200, b""),
         (200, b"<html>Sign in to this network</html>"),
-        (200, encode_frame(UploadResponse(bytes(16), b"receipt"))),
+        (200, encode_message(UploadResponse(bytes(16), b"receipt"))),
         (204, b""),
         (400, b"<html>Bad Request</html>"),
         (502, create_refusal(RefusalCode.STALE)[1]),
@@ -211,13 +211,19 @@ def test_neither_clock_alone_refills_the_budget(phone):
 
 @pytest.mark.parametrize(
     "privacy_fields",
-    [{"epsilon": 4.5}, {"epsilon": 0.0}, {"epsilon": float("nan")}, {"clip_norm": float("inf")}],
+    [
+        {"mechanism": 7},
+        {"epsilon": 4.5},
+        {"epsilon": 0.0},
+        {"epsilon": float("nan")},
+        {"clip_norm": float("inf")},
+    ],
 )
 def test_server_cannot_loosen_privacy(privacy_fields):
     phone = VirtualPhone()
     phone.gateway.publish(privacy=msgspec.structs.replace(DEFAULT_PRIVACY, **privacy_fields))
     phone.run_session()
-    assert phone.observer.trained == []
+    assert phone.observer.trained == [] and phone.observer.rankings[-1].is_reranked
 
 
 def test_comparison_report_spends_the_same_budget():
@@ -227,3 +233,13 @@ def test_comparison_report_spends_the_same_budget():
     phone.run_session()
     phone.run_session()
     assert [upload.kind for upload, _ in phone.observer.trained] == [UploadKind.COMPARISON]
+
+
+def test_unknown_outcome_status_means_pending(phone):
+    phone.upload_in_background()
+    phone.gateway.response_overrides["outcomes"] = (Outcome(77, 1),)
+    phone.open_feed()
+    assert len(phone.device.client.uploader.queue.receipts) == 1 and phone.observer.installed_versions == [
+        1,
+        1,
+    ]
