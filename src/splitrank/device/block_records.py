@@ -4,10 +4,11 @@ import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from splitrank.device.library import EMPTY_SLOT, Library, create_library
-from splitrank.protocol.framing import Message, decode_frame, encode_frame
+from splitrank.protocol.framing import Message
 from splitrank.protocol.messages import BLOCK_SIZE
 
 
@@ -46,6 +47,8 @@ BLOCK_PARTS = (
 
 
 class _PartRecord(Message, frozen=True):
+    """It has no frame, because the record that lists it has its checksum."""
+
     planes: bytes  # Compressed: for each column, byte 0 of every slot, then byte 1, and so on.
     texts: list[bytes]
 
@@ -62,7 +65,7 @@ def encode_part(library: Library, part: BlockPart, block_index: int) -> bytes:
     texts = [library.texts[name][block_index] for name in part.text_names]
     if part.is_text_compressed:
         texts = list(map(_compress_bytes, texts))
-    return encode_frame(_PartRecord(_compress_bytes(planes), texts))
+    return msgspec.msgpack.encode(_PartRecord(_compress_bytes(planes), texts))
 
 
 def find_changed_blocks(previous: Library, library: Library, part: BlockPart) -> set[int]:
@@ -85,7 +88,7 @@ def decode_library(blocks: Sequence[Sequence[bytes]], dictionary: bytes) -> Libr
         return create_library(dictionary)
     columns, texts = {}, {}
     for part, encoded in zip(BLOCK_PARTS, zip(*blocks, strict=True), strict=True):
-        records = [decode_frame(each, _PartRecord) for each in encoded]
+        records = [msgspec.msgpack.decode(each, type=_PartRecord) for each in encoded]
         content = b"".join(zlib.decompress(record.planes) for record in records)
         planes = np.frombuffer(content, np.uint8).reshape(len(records), -1, BLOCK_SIZE)
         for name in part.column_names:
