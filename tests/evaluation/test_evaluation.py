@@ -1,32 +1,61 @@
 import json
-from random import Random
+import math
+import tracemalloc
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from typer.testing import CliRunner
 
 from fixtures.datasets import get_dataset_path
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.cli.main import app
-from splitrank.config.aggregation import AggregationConfig
-from splitrank.evaluation.dataset import SLATE_SIZE, build_dataset, split_sessions
-from splitrank.evaluation.evaluation import train_federated
-from splitrank.evaluation.event_log import EventLogOptions, TapLog, read_taps
-from splitrank.evaluation.federation import Federation
-from splitrank.evaluation.scoring import (
-    compute_item_similarities,
-    compute_ndcg,
-    evaluate_rankers,
-    list_targets,
-)
-from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.device.behaviour import Behaviour
+from splitrank.device.clock import Clock
+from splitrank.device.feed import Feed
+from splitrank.device.images import ImagePlanner, ImageSpending
+from splitrank.device.observer import Observer
+from splitrank.device.options import ImagePolicy
+from splitrank.evaluation.dataset import build_dataset
+from splitrank.evaluation.evaluation import Evaluator
+from splitrank.evaluation.event_log import EventLog, EventLogOptions, read_events
+from splitrank.evaluation.replay import Fleet, Server
+from splitrank.evaluation.scoring import compute_hit_rate, compute_ndcg, rank_best_sellers, rank_by_item_knn
+from splitrank.protocol.items import create_external_item
 
 
-def create_log(session_indexes, item_indexes):
-    return TapLog(
-        session_indexes=np.array(session_indexes), item_indexes=np.array(item_indexes), ignored_counts={}
+def create_dataset(sessions, items, *, item_count=None, purchases=(), users=None, is_validation=False):
+    """`purchases` has the indexes of the events that are purchases; the others are taps."""
+    log = EventLog(
+        is_purchase=np.isin(np.arange(len(items)), purchases),
+        user_indexes=np.array(sessions if users is None else users),
+        session_indexes=np.array(sessions),
+        item_indexes=np.array(items),
+        ignored_counts={},
     )
+    catalog = [
+        CatalogItem(
+            f"sku-{index}", category=f"c{index % 7}", brand=f"b{index % 11}", price=str(1 + index % 50)
+        )
+        for index in range(item_count or max(items) + 1)
+    ]
+    return build_dataset(catalog, log, is_validation=is_validation)
+
+
+def create_random_dataset(seed, session_count, tap_count, item_count):
+    items = np.random.default_rng(seed).integers(item_count, size=session_count * tap_count)
+    return create_dataset(np.arange(session_count).repeat(tap_count), items, item_count=item_count)
+
+
+def measure_peak_bytes(function):
+    tracemalloc.start()
+    try:
+        function()
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
 
 
 def run_evaluate(directory, *arguments):
@@ -34,63 +63,118 @@ def run_evaluate(directory, *arguments):
     return CliRunner().invoke(app, ["evaluate", *map(str, [*files, *arguments])])
 
 
-def test_training_taps_after_the_first_test_tap_are_discarded():
-    training, test = split_sessions(create_log([9, 1, 9, 2, 3, 0, 9, 0], range(8)))
-    assert [session.tolist() for session in training] == [[0, 2], [1], [3], [4]]
-    assert [session.tolist() for session in test] == [[5, 7]]
+def test_training_events_after_the_first_test_tap_are_discarded():
+    dataset = create_dataset([9, 1, 9, 2, 3, 3, 0, 9, 0, 3], range(10), purchases=[5, 9])
+    assert [dataset.get_session(index).tolist() for index in range(5)] == [[0, 2], [1], [3], [4], [6, 8]]
+    assert (dataset.training_session_count, dataset.training_purchases) == (4, [(3, 5)])
 
 
-def test_first_and_repeated_taps_are_not_targets():
-    assert [target.tap_index for target in list_targets([np.array([5, 5, 2, 5, 1, 2])])] == [2, 4]
+def test_validation_sees_no_test_session():
+    dataset = create_dataset(range(100), range(100), is_validation=True)
+    assert (dataset.training_session_count, dataset.tapped_items.tolist()) == (64, list(range(80)))
 
 
-def test_ndcg_averages_over_ties_and_stops_at_rank_10():
-    scores = np.array([[9] + [0] * 11, [1, 2, 1] + [0] * 9, [0] + [1] * 10 + [-1]])
-    assert compute_ndcg(scores) == pytest.approx([1, (1 / np.log2(3) + 0.5) / 2, 0])
+def test_first_and_repeated_taps_are_not_targets_and_a_token_has_only_earlier_orders():
+    sessions, items = [1, 2, 3, 4, 4, 4, *[5] * 7], [0, 0, 0, 0, 8, 9, 5, 5, 7, 2, 5, 1, 2]
+    targets = create_dataset(sessions, items, purchases=[4, 5, 8], users=[0] * 13).sample_targets(10, seed=0)
+    assert [(target.item_index, target.earlier_taps.tolist()) for target in targets] == [
+        (2, [5, 5]),
+        (1, [5, 5, 2, 5]),
+    ]
+    assert {target.recent_orders for target in targets} == {(9, 8)}
 
 
-def test_item_similarity_is_the_cosine_of_binary_session_vectors():
-    similarities = compute_item_similarities([np.array([0, 1, 1]), np.array([0, 2])], 4).toarray()
-    np.testing.assert_allclose(similarities[:, 0], [0, 0.5**0.5, 0.5**0.5, 0], rtol=1e-6)
+def test_metrics_average_over_ties_and_stop_at_rank_10():
+    ranks = [range(1), range(9, 11), range(10, 11)]
+    assert compute_hit_rate(ranks) == 0.5
+    assert compute_ndcg(ranks) == pytest.approx((1 + 0.5 / math.log2(11)) / 3)
 
 
-@pytest.mark.parametrize("tapped_item_count", [50, 2000])
-def test_slates_are_distinct_and_follow_tap_counts(tapped_item_count):
-    taps = [0] * 400 + list(range(tapped_item_count))
-    items = [CatalogItem(str(index)) for index in range(3000)]
-    dataset = build_dataset(items, create_log([0] * len(taps) + [1], [*taps, 2999]))
+def test_best_sellers_count_buyers_and_leave_out_tapped_items():
+    sessions, items = [1, 1, 1, 2, 3, 1, 2, 3, 1, 2, 3, 4, 5, 5], [1, 1, 1, 2, 2, 3, 3, 3, 0, 0, 0, 0, 3, 2]
+    dataset = create_dataset(sessions, items, purchases=range(8))
+    assert list(rank_best_sellers(dataset, dataset.sample_targets(1, seed=0))) == [range(1)]
+
+
+@settings(max_examples=25)
+@given(st.integers(0, 2**32))
+def test_item_knn_matches_a_direct_computation(seed):
+    dataset = create_random_dataset(seed, session_count=15, tap_count=8, item_count=11)
+    sessions = [{index for index in range(12) if item in dataset.get_session(index)} for item in range(11)]
+    targets = dataset.sample_targets(100, seed)
+    for target, ranks in zip(targets, rank_by_item_knn(dataset, targets), strict=True):
+        scores = {
+            item: sum(
+                0.7**age
+                * len(sessions[item] & sessions[tap])
+                / math.sqrt((len(sessions[item]) + 20) * (len(sessions[tap]) + 20))
+                for age, tap in enumerate(target.earlier_taps[::-1][:5])
+            )
+            for item in set(range(11)) - set(target.earlier_taps)
+        }
+        margins = np.array(list(scores.values())) - scores[target.item_index]
+        assert (margins > 1e-9).sum() <= ranks.start < ranks.stop <= (margins > -1e-9).sum()
+
+
+@pytest.mark.slow
+def test_item_knn_memory_does_not_grow_with_the_pairs_of_long_sessions():
+    dataset = create_random_dataset(0, session_count=400, tap_count=900, item_count=50_000)
+    targets = dataset.sample_targets(500, seed=0)
+    assert measure_peak_bytes(lambda: list(rank_by_item_knn(dataset, targets))) < 200e6
+
+
+@pytest.mark.slow
+def test_a_replayed_session_does_no_work_in_proportion_to_the_catalog():
+    items = np.random.default_rng(0).integers(250, size=80)
+    dataset = create_dataset(np.arange(10).repeat(8), items, item_count=60_000)
+    device = Fleet(Server(dataset, slot_count=1024)).get_device(0)
+    targets, weights = dataset.sample_targets(1, seed=0), device.candidates.cache.weights
+    assert measure_peak_bytes(lambda: device.select_rows(targets[0], weights)) < 4 * len(dataset.items)
+
+
+def test_replay_selects_the_tiles_of_the_feed():
+    dataset = create_random_dataset(1, session_count=40, tap_count=6, item_count=2000)
+    fleet = Fleet(Server(dataset), max_block_count=4)
+    for target in dataset.sample_targets(40, seed=0):
+        device = fleet.get_device(target.session_index)
+        cache = device.candidates.cache
+        feed = Feed(Behaviour(), ImagePlanner(ImagePolicy(), ImageSpending(), Clock()), Observer(), Clock())
+        feed.install_cache(cache)
+        for item in (dataset.items[index] for index in target.earlier_taps):
+            feed.record_view(
+                item.item_id, create_external_item(item.item_id, item.category, item.brand, item.price)
+            )
+            feed.exclude_item(item.item_id, is_order=False)
+        item_ids = [
+            device.candidates.get_display(row).item_id for row in device.select_rows(target, cache.weights)
+        ]
+        assert item_ids == [tile.item_id for tile in feed.get_next_tiles(10)]
+
+
+@pytest.mark.slow
+def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_purchases(tmp_path):
     generator = np.random.default_rng(0)
-    slates = np.array([dataset.sample_slate(generator) for _ in range(300)])
-    assert all(len(set(slate)) == SLATE_SIZE for slate in slates)
-    assert (slates[:, : min(tapped_item_count, SLATE_SIZE)] < tapped_item_count).all()
-    assert (slates[:, 0] == 0).mean() == pytest.approx(401 / len(taps), abs=0.07)
-
-
-def test_command_learns_a_preference_that_version_1_lacks(tmp_path):
-    generator = np.random.default_rng(0)
-    brands, categories = generator.integers(20, size=400), generator.integers(8, size=400)
-    rows = (f"{index},c{categories[index]},b{brands[index]}\n" for index in range(400))
-    (tmp_path / "catalog.csv").write_text("item_id,category,brand\n" + "".join(rows))
+    rows = (f"{index},c{generator.integers(8)}\n" for index in range(400))
+    (tmp_path / "catalog.csv").write_text("item_id,category\n" + "".join(rows))
     rows = (
-        f"{session_id},{item_id}\n"
-        for session_id in range(700)
-        for item_id in generator.choice(np.flatnonzero(brands == session_id % 20), 3)
+        f"{session_id},{first_item + offset}\n"
+        for session_id, first_item in enumerate(generator.integers(396, size=500))
+        for offset in (0, 2, 3)
     )
     (tmp_path / "events.csv").write_text("session_id,item_id\n" + "".join(rows))
-    result = run_evaluate(tmp_path, "--report", tmp_path / "report.json", "--buffer-size", 100)
+    result = run_evaluate(
+        tmp_path, "--report", tmp_path / "report.json", "--buffer-size", 100, "--max-targets", 150
+    )
     assert result.exit_code == 0, result.output
     report = json.loads((tmp_path / "report.json").read_text())
-    ndcg = report["ndcg_at_10"]
-    assert list(ndcg) == [
-        "server_order",
-        "category_heuristic",
-        "item_knn",
-        "initial",
-        "centralized",
-        "federated",
-    ]
-    assert min(ndcg["federated"], ndcg["centralized"]) > 2 * ndcg["initial"]
-    assert [point["upload_count"] for point in report["learning_curve"]] == [0, 100, 200, 300, 400, 500, 560]
+    hit_rates, counts = report["hit_rate_at_10"], report["counts"]
+    rankers = ["best_sellers", "server_order", "new_device", "returning_device", "cloud_item_knn"]
+    assert list(hit_rates) == list(report["ndcg_at_10"]) == rankers
+    assert hit_rates["best_sellers"] == pytest.approx(10 / 400, rel=0.01)
+    for variant in ("initial_weights", "shuffled_identifiers"):
+        assert hit_rates["returning_device"] > 2 * report[variant]["hit_rate_at_10"]
+    assert report["learning_curve"][-1]["upload_count"] == counts["upload_count"] == 400
+    assert (counts["target_count"], counts["scored_target_count"]) == (200, 150)
 
 
 @pytest.mark.parametrize(
@@ -111,18 +195,17 @@ def test_command_refuses_with_the_cause(tmp_path, monkeypatch, events, arguments
     assert cause in str(run_evaluate(tmp_path, *arguments).exception)
 
 
-def test_real_sessions_give_the_published_baselines_and_federated_training_beats_them():
+@pytest.mark.slow
+def test_product_keeps_three_quarters_of_the_cloud_hit_rate_on_real_validation_sessions():
     items = read_catalog(get_dataset_path("uci_clothing/catalog.csv")).items
-    path = get_dataset_path("uci_clothing/events.csv.gz")
-    dataset = build_dataset(items, read_taps(path, [item.item_id for item in items], EventLogOptions()))
-    federation = Federation(DEFAULT_PRIVACY, AggregationConfig().buffer_size, Random(0))
-    train_federated(dataset, federation, 0, lambda _: None)
-    *baselines, federated = evaluate_rankers(
-        dataset,
-        list_targets(dataset.test_sessions),
-        [federation.weights],
-        np.random.default_rng(0),
-        lambda _: None,
+    log = read_events(
+        get_dataset_path("uci_clothing/events.csv.gz"), [item.item_id for item in items], EventLogOptions()
     )
-    assert baselines == pytest.approx([0.063, 0.122, 0.247], abs=0.001)
-    assert federated > max(baselines)
+    columns = {
+        name: getattr(log, name)[:40_000]
+        for name in ("is_purchase", "user_indexes", "session_indexes", "item_indexes")
+    }
+    dataset = build_dataset(items, EventLog(**columns, ignored_counts={}))
+    targets = dataset.sample_targets(2000, seed=0)
+    hit_rate = Evaluator().evaluate_returning_device(dataset, targets)["hit_rate_at_10"]
+    assert hit_rate > 0.75 * compute_hit_rate(list(rank_by_item_knn(dataset, targets)))

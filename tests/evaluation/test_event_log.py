@@ -2,7 +2,7 @@ import gzip
 
 import pytest
 
-from splitrank.evaluation.event_log import EventLogError, EventLogOptions, read_taps
+from splitrank.evaluation.event_log import EventLogError, EventLogOptions, read_events
 
 HEADER = "user_id,session_id,timestamp,item_id,event,dwell_ms\n"
 ITEM_IDS = ["A", "B", "007"]
@@ -11,7 +11,7 @@ ITEM_IDS = ["A", "B", "007"]
 def read_text(tmp_path, text, **options):
     path = tmp_path / "events.csv.gz"
     path.write_bytes(gzip.compress(text.encode()))
-    return read_taps(path, ITEM_IDS, EventLogOptions(**options))
+    return read_events(path, ITEM_IDS, EventLogOptions(**options))
 
 
 def read_timestamps(tmp_path, timestamps, **options):
@@ -26,8 +26,16 @@ def test_taps_are_ordered_by_time_then_row_and_other_rows_are_counted(tmp_path):
     rows += ",s,5,A,impression,\n,NULL,5,A,tap,\n,s,5,7,tap,"
     log = read_text(tmp_path, HEADER + rows)
     assert log.item_indexes.tolist() == [1, 2, 0, 0]
-    assert log.session_indexes.tolist() == [1, 1, 1, 0]
-    assert log.ignored_counts == {"not_a_tap": 1, "no_session_id": 1, "item_not_in_catalog": 1}
+    assert (log.session_indexes == log.session_indexes[0]).tolist() == [True, True, True, False]
+    assert log.ignored_counts == {"other_event": 1, "no_session_id": 1, "item_not_in_catalog": 1}
+
+
+def test_a_buyer_is_the_user_or_else_the_session_or_else_the_row(tmp_path):
+    rows = "u,s,1,A,tap,\nu,,2,A,Purchase,\n,t,3,A,paid,\n,t,4,B,paid,\n,,5,A,order,\n,,6,B,order,\n"
+    log = read_text(tmp_path, HEADER + rows, purchase_events=["paid"])
+    users = log.user_indexes.tolist()
+    assert log.is_purchase.tolist() == [False] + [True] * 5
+    assert [users.index(user) for user in users] == [0, 0, 2, 2, 4, 5]
 
 
 def test_spreadsheet_export_with_other_names_and_no_event_column(tmp_path):

@@ -59,7 +59,7 @@ def test_a_view_of_an_item_that_is_not_held_retrieves_its_neighbours_by_identifi
     items["popularity"] = 128
     items["identifier_code"] = [compute_identifier_code(f"SKU-{2 * slot}") for slot in range(5000)]
     pool, view = create_pool(generator, items), create_event(create_external_item("SKU-8001"), EventKind.VIEW)
-    assert set(retrieve_rows(pool, view, pool.is_listed)[:64]) == set(range(3969, 4033))
+    assert set(retrieve_rows(pool, view, pool.is_listed)[:32]) == set(range(3985, 4017))
 
 
 def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
@@ -78,7 +78,7 @@ def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
 def test_one_large_category_does_not_displace_the_others_from_retrieval():
     generator = np.random.default_rng(2)
     items = create_items(generator, 500)
-    items["category"], items["popularity"] = np.maximum(np.arange(500), 400), np.linspace(255, 1, 500)
+    items["category"], items["popularity"] = np.maximum(np.arange(500), 220), np.linspace(255, 1, 500)
     pool = create_pool(generator, items)
     assert len(set(items["category"][retrieve_rows(pool, join_events(), pool.is_listed)])) == 100
 

@@ -12,11 +12,11 @@ from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchor
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
-CANDIDATE_COUNT = 256
-NEIGHBOUR_COUNTS = (64, 32, 16, 16)  # For each anchor, newest first.
+CANDIDATE_COUNT = 192
+NEIGHBOUR_COUNTS = (48, 24, 12, 12)  # For each anchor, newest first.
 INTEREST_CATEGORY_COUNT = 6
 ROWS_PER_CATEGORY = 4
-DISCOVERY_SCAN_COUNT = 512
+DISCOVERY_SCAN_COUNT = 320
 
 
 class Pool:

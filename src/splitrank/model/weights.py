@@ -50,7 +50,7 @@ FEATURE_SPECS = (
     WeightSpec("latest_price", 0.0, 0.0),
     WeightSpec("recent_price", 0.125, 0.0),
     WeightSpec("lasting_price"),
-    WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.03125),
+    WeightSpec("recent_skipped_category", -0.375, upper_bound=-0.03125),
     WeightSpec("lasting_skipped_category", -0.75, upper_bound=0.0),
     WeightSpec("recent_skipped_department", upper_bound=0.0),
     WeightSpec("lasting_skipped_department", upper_bound=0.0),
