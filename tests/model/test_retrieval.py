@@ -77,8 +77,8 @@ def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
 
 def test_one_large_category_does_not_displace_the_others_from_retrieval():
     generator = np.random.default_rng(2)
-    items = create_items(generator, 500)
-    items["category"], items["popularity"] = np.maximum(np.arange(500), 220), np.linspace(255, 1, 500)
+    items = create_items(generator, 320)
+    items["category"], items["popularity"] = np.maximum(np.arange(320), 220), np.linspace(255, 1, 320)
     pool = create_pool(generator, items)
     assert len(set(items["category"][retrieve_rows(pool, join_events(), pool.is_listed)])) == 100
 
