@@ -25,6 +25,7 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 MARKUP = "<img src=/markup onerror=alert(1)>"
 IMAGE = '<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>'
 ITEM_COUNT = 300
+UNREADABLE_IMAGE_PATH = "/7"
 SCROLL_ROWS = """async (rowCount) => {
   const targetCount = tiles.children.length + 2 * rowCount;
   for (let step = 0; step < 4 * rowCount && tiles.children.length < targetCount; step++) {
@@ -42,7 +43,10 @@ class Shop:
 
     async def serve_image(self, request):
         self.image_requests.append(request.path)
-        return web.Response(text=IMAGE, content_type="image/svg+xml", headers={"Cache-Control": "no-store"})
+        headers = {"Cache-Control": "no-store"}
+        if request.path != UNREADABLE_IMAGE_PATH:
+            headers["Access-Control-Allow-Origin"] = "*"
+        return web.Response(text=IMAGE, content_type="image/svg+xml", headers=headers)
 
     async def open_page(self):
         page = await self.browser.new_page(viewport={"width": 1160, "height": 880})
@@ -110,13 +114,13 @@ async def test_lingering_changes_the_next_tiles_in_the_tunnel_and_sends_nothing(
     await check_reaction(page, linger)
     await expect(page.locator("#events")).to_contain_text("Lingered")
     await expect(page.locator("#events")).to_contain_text("Skipped")
-    assert requests == []
+    assert all(request.url.startswith("blob:") for request in requests)
 
 
 async def test_feed_reranks_after_a_reload_without_a_network(page):
     await page.evaluate("navigator.serviceWorker.ready")
     await page.context.set_offline(True)
-    await page.context.route("**/v1/*", lambda route: route.abort())
+    await page.context.route("**/v2/*", lambda route: route.abort())
     await page.reload()
     await page.wait_for_selector(".tile")
     await check_reaction(page, lambda tile: tile.click())
@@ -126,16 +130,25 @@ async def test_image_requests_do_not_depend_on_scrolling_and_titles_stay_text(sh
     shop.image_requests.clear()
     await page.locator(".tile").first.click()
     await page.evaluate(SCROLL_ROWS, 10)
-    assert await page.locator(".tile canvas").count() >= 20
+    await expect(page.locator(".tile canvas").nth(19)).to_be_attached()
     assert shop.image_requests == []
     await expect(page.locator(".name").first).to_contain_text(MARKUP)
     assert await page.locator("img[onerror]").count() == 0
 
 
+async def test_stored_images_are_shown_after_a_reload_without_a_download(shop, page):
+    shop.image_requests.clear()
+    await page.reload()
+    await expect(page.locator("#image-count")).to_have_text(str(ITEM_COUNT))
+    await expect(page.locator(".tile canvas").first).to_be_visible()
+    await expect(page.locator("#library-fraction")).to_have_text("100%")
+    assert set(shop.image_requests) == {UNREADABLE_IMAGE_PATH}
+
+
 async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
     bodies = []
     page.on(
-        "request", lambda request: "/v1/" in request.url and bodies.append(request.post_data_buffer.hex())
+        "request", lambda request: "/v2/" in request.url and bodies.append(request.post_data_buffer.hex())
     )
     await page.check("#consent")
     await page.locator(".tile").first.click()

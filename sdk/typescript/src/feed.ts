@@ -11,7 +11,7 @@ import {
   listEvents,
 } from "./history.js";
 import type { ImagePlanner } from "./images.js";
-import { Item, VECTOR_SIZE, getItem, hashText } from "./items.js";
+import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem, hashText } from "./items.js";
 import { computeScores } from "./model.js";
 import { type Offer, type Pool, createPool, findRow, getDisplay, getOffer } from "./pool.js";
 import { CANDIDATE_COUNT, type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
@@ -43,7 +43,7 @@ function parseTile(tile: Tile): Item {
   const item = readOrSkip(() => {
     [tile?.position, tile?.historyId].forEach(uint32.parse);
     text.parse(tile.featureSpace);
-    return Item.parse(Item.format(tile.item ?? {}));
+    return Item.parse([...SCALAR_NAMES.map((name) => tile.item?.[name]), tile.item?.vector]);
   });
   if (item?.vector.length === VECTOR_SIZE) return item;
   throw new TypeError("tile must be a result of getNextTiles, or a copy with all of its fields");
@@ -166,6 +166,12 @@ export class Feed {
   private get weights(): number[] | undefined {
     const { cursor, weights } = this.pool.cache;
     return cursor.isRerankingEnabled ? weights : undefined;
+  }
+
+  /** Return the tiles that the next session avoids. A short session adds to those of the one before. */
+  private mergeTiles(): Int32Array {
+    const previous = this.displayed.size < UNREPEATED_TILE_COUNT ? this.behaviour : NO_BEHAVIOUR;
+    return this.displayedBitmap.map((word, index) => word | previous.previousTiles[index]);
   }
 
   private setFeatureSpace(featureSpace: string): boolean {

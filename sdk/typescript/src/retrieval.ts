@@ -6,10 +6,10 @@ import type { Item } from "./items.js";
 import { type Pool, findSlots, findStart, sortSlots } from "./pool.js";
 import { MAX_SLOT_COUNT } from "./tables.js";
 
-export const CANDIDATE_COUNT = 256;
+export const CANDIDATE_COUNT = 192;
 export const MAX_CLOSENESS = 16;
 
-const NEIGHBOUR_COUNTS = [64, 32, 16, 16]; // For each anchor, newest first.
+const NEIGHBOUR_COUNTS = [48, 24, 12, 12]; // For each anchor, newest first.
 const CATEGORY_SCAN_COUNT = 256;
 const BRAND_SCAN_COUNT = 128;
 const IDENTIFIER_SCAN_RADIUS = 128;
@@ -20,7 +20,7 @@ const AFFINITY_LIMIT = 1024;
 const CACHED_ITEM_COUNT = 32;
 const INTEREST_CATEGORY_COUNT = 6;
 const ROWS_PER_CATEGORY = 4;
-const DISCOVERY_SCAN_COUNT = 512;
+const DISCOVERY_SCAN_COUNT = 320;
 
 // Working memory, zero between calls except `sortKeys`. Allocating it for each event would cause frequent garbage collections.
 const scannedBits = new Int32Array(MAX_SLOT_COUNT / 32);

@@ -1,8 +1,9 @@
 import { expect, test, vi } from "vitest";
 import { BUDGET_KEY, Device, MemoryStorage, type Records } from "../src/index.js";
 import { computeCrc32, createView, encodeFrame, uint32 } from "../src/schema.js";
+import { createSlate } from "./gateway.js";
 import { type Answer, failNetwork, phone, refuse, runFor } from "./phone.js";
-import { OTHER_TOKEN, TOKEN, getResponse } from "./support.js";
+import { OTHER_TOKEN, TOKEN } from "./support.js";
 
 test("syncs follow a jittered timer only while the feed is open", async () => {
   await phone.runSession(3000);
@@ -63,8 +64,8 @@ test("a silent gateway is hedged, once if every gateway is silent", async () => 
   phone.device.requestSync();
   await runFor(2);
   expect(phone.sent.slice(1).map(({ url }) => url)).toEqual([
-    "https://a.test/v1/sync",
-    "https://b.test/v1/sync",
+    "https://a.test/v2/sync",
+    "https://b.test/v2/sync",
   ]);
   expect(phone.countEvents("install")).toBe(2);
   phone.answer = stall;
@@ -79,7 +80,7 @@ test("an upload to a silent gateway is hedged after the time that batching may t
     url.includes("a.test") ? new Promise(() => {}) : phone.serve(url, body, signal);
   await phone.uploadInBackground();
   const [first, second] = phone.sent.filter(({ url }) => url.endsWith("/uploads"));
-  expect(second.url).toBe("https://b.test/v1/uploads");
+  expect(second.url).toBe("https://b.test/v2/uploads");
   expect(second.time - first.time).toBeCloseTo(940, -1);
 });
 
@@ -110,7 +111,7 @@ test("the budget holds across restarts and a restore, and refills after a day", 
 
 test("nothing is activated or sent unless its commit succeeded", async () => {
   await phone.runSession();
-  phone.slate = getResponse("newer version");
+  phone.slate = createSlate({ model: { version: 2 } });
   const commit = vi.spyOn(phone.storage, "commit").mockRejectedValue(new Error("disk full"));
   await phone.runSession(200);
   expect(phone.device.modelVersion).toBe(1);
@@ -122,21 +123,21 @@ test("nothing is activated or sent unless its commit succeeded", async () => {
 test("an offline restart keeps the pair and the history", async () => {
   await phone.runSession(5, 0);
   phone.device.startSession();
-  const initialOrder = phone.device.getNextTiles(100);
-  phone.device.recordTap(initialOrder[0]);
+  const tapped = phone.device.getNextTiles(8)[7];
+  phone.device.recordTap(tapped);
   phone.answer = failNetwork;
   await phone.restart();
   phone.device.startSession();
-  const tiles = phone.device.getNextTiles(100);
+  const tiles = phone.device.getNextTiles(1000);
   expect(tiles.every((tile) => tile.isReranked)).toBe(true);
-  expect(new Set(tiles.map((tile) => tile.itemId)).size).toBe(10);
-  expect(tiles[0].itemId).not.toBe(initialOrder[0].itemId);
+  expect(new Set(tiles.map((tile) => tile.itemId)).size).toBe(256);
+  expect(tiles[0].category).toBe(tapped.category);
   expect(phone.device.getNextTiles(1)).toEqual([]);
 });
 
 /** Yield frames with one byte replaced and the checksum repaired, so that they reach the parsers. */
 function* generateMutations(frame: Uint8Array, count: number) {
-  const length = createView(frame).getUint32(0, true);
+  const length = Math.min(createView(frame).getUint32(0, true) || Infinity, frame.length - 8);
   for (let index = 0; index < count; index++) {
     const mutated = frame.slice();
     mutated[8 + ((index * 7919) % length)] = [0, 0x7f, 0x91, 0xc0, 0xc3, 0xc6, 0xcb, 0xdd, 0xff][index % 9];
@@ -151,7 +152,7 @@ test("mutated records and responses never break the app's calls", async () => {
   const variants: Records[] = Object.entries(records).flatMap(([key, record]) =>
     [new Uint8Array(), ...generateMutations(record, 20)].map((mutated) => ({ ...records, [key]: mutated })),
   );
-  const responses = [...generateMutations(getResponse("newer version"), variants.length)];
+  const responses = [...generateMutations(createSlate({ model: { version: 2 } }), variants.length)];
   for (const [index, variant] of variants.entries()) {
     phone.storage = new MemoryStorage(variant);
     phone.answer = () => new Response(responses[index]);

@@ -1,68 +1,113 @@
 /** Responses of a test gateway. */
 
 import { deflateRaw } from "pako";
-import { type Model, SyncRequest, SyncResponse, UploadRequest, UploadResponse } from "../src/messages.js";
-import { computeCrc32, createView, decodeFrame, encodeFrame, splitFrame } from "../src/schema.js";
+import { hashText } from "../src/items.js";
+import {
+  ItemTable,
+  type Model,
+  SyncRequest,
+  SyncResponse,
+  UploadRequest,
+  UploadResponse,
+} from "../src/messages.js";
+import { type Decoded, decodeMessage, encodeMessage } from "../src/protobuf.js";
+import { encodeText, readFrame } from "../src/schema.js";
 import { getResponse } from "./support.js";
 
-const GROUP_SIZE = 30;
+export type TableFields = Partial<Decoded<typeof ItemTable>>;
 
-const concatenate = (...parts: Uint8Array[]) => Uint8Array.from(parts.flatMap((part) => Array.from(part)));
+const MODEL = decodeMessage(SyncResponse, getResponse("first block")).model!;
+export const TAG = MODEL.featureSpace;
+
+export const createRange = (start: number, end: number) =>
+  Array.from({ length: end - start }, (_, index) => start + index);
+
+function concatenate(parts: Uint8Array[]) {
+  const result = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((offset, part) => (result.set(part, offset), offset + part.length), 0);
+  return result;
+}
+
+/** Each field is its size in bytes, and its value in each row. */
+export const encodePlanes = (...fields: [number, number[]][]) =>
+  deflateRaw(
+    Uint8Array.from(
+      fields.flatMap(([size, values]) =>
+        createRange(0, size).flatMap((index) => values.map((value) => value >>> (8 * index))),
+      ),
+    ),
+  );
+
+export const encodeLines = (lines: string[]) => deflateRaw(encodeText(`${lines.join("\n")}\n`));
+
+export const selectSlots = (slots: number[]): TableFields => ({
+  rowCount: slots.length,
+  slots: encodePlanes([2, slots.map((slot, index) => slot - (slots[index - 1] ?? -1) - 1)]),
+});
+
+const displays: Uint8Array[] = [];
+const encodeDisplay = (number: number) =>
+  (displays[number] ??= deflateRaw(
+    encodeText(`${number}\tcafé\tc${number % 10}\t\thttps://i.test/${number}\t/p/${number}\trating\x1f4`),
+  ));
+
+/** Whole items in 10 categories. Each has its slot as its number and identifier. */
+export function createItems(slots: number[], display?: Uint8Array): TableFields {
+  const encoded = slots.map((slot) => display ?? encodeDisplay(slot));
+  return {
+    ...selectSlots(slots),
+    attributes: encodePlanes(
+      [4, slots],
+      [2, slots.map((slot) => 1 + (hashText(`c${slot % 10}`) % 65535))],
+      [3, slots.map(() => 0)],
+    ),
+    displayLengths: encodePlanes([2, encoded.map((each) => each.length)]),
+    displays: concatenate(encoded),
+    prices: encodeLines(slots.map(() => "20.00")),
+    currencies: encodeLines(slots.map(() => "EUR")),
+    featureSpace: TAG,
+    vectors: concatenate(
+      slots.map((slot) =>
+        Uint8Array.from(createRange(0, 12), (axis) => hashText(`${slot * 977 + axis * axis}`)),
+      ),
+    ),
+  };
+}
+
+const BLOCK = createItems(createRange(0, 256));
+
+export interface SlateOptions extends Partial<Omit<SyncResponse, "model">> {
+  model?: Partial<Model>;
+  updates?: TableFields[];
+}
+
+/** Return a sync response. By default, it replaces the library by one block. */
+export function createSlate({ model: modelFields, updates, ...fields }: SlateOptions = {}) {
+  const model = { ...MODEL, version: 1, ...modelFields };
+  updates ??= [{ ...BLOCK, featureSpace: model.featureSpace }];
+  const response = encodeMessage(SyncResponse, {
+    model,
+    modelVersion: model.version,
+    blockCount: 1,
+    updateCount: updates.length,
+    groupScores: Uint8Array.of(0),
+    nextSyncMs: 60_000,
+    isTrainingEnabled: true,
+    isRerankingEnabled: true,
+    ...fields,
+  });
+  const group = { ...selectSlots(createRange(0, 100)), scores: encodePlanes([1, Array(100).fill(0)]) };
+  return concatenate([response, ...[...updates, group].map((table) => encodeMessage(ItemTable, table))]);
+}
 
 /** Return the body of a successful response, with `slate` for a sync. */
 export function answerRequest(url: string, body: Uint8Array, slate: Uint8Array) {
   if (url.endsWith("/uploads")) {
-    const { uploadId } = decodeFrame(UploadRequest, body);
-    return encodeFrame(UploadResponse, { uploadId, receipt: uploadId });
+    const { uploadId } = decodeMessage(UploadRequest, body);
+    return encodeMessage(UploadResponse, { uploadId, receipt: uploadId });
   }
-  const [response, groups] = splitFrame(SyncResponse, slate);
-  response.outcomes = decodeFrame(SyncRequest, body).receipts.map(() => ({ status: 1, version: 9 }));
+  const response = decodeMessage(SyncResponse, slate);
+  response.outcomes = decodeMessage(SyncRequest, body).receipts.map(() => ({ status: 1, version: 9 }));
   response.serverTime = Math.floor(Date.now() / 1000);
-  return concatenate(encodeFrame(SyncResponse, response), groups);
-}
-
-function createGroup(tag: Uint8Array, firstNumber: number, displayBlock?: Uint8Array) {
-  const numbers = Array.from({ length: GROUP_SIZE }, (_, index) => firstNumber + index);
-  const rows = numbers.map((number) => [number, number >> 8, number % 2, 0, 1 + (number % 10)]);
-  const planes = Uint8Array.from(
-    { length: 25 * GROUP_SIZE },
-    (_, index) => rows[index % GROUP_SIZE][Math.floor(index / GROUP_SIZE)],
-  );
-  const fields = [...numbers, ...numbers.map(() => "caf\xc3\xa9"), ...numbers.map((number) => number % 10)];
-  const text = fields.join("\n") + "\n".repeat(3 * GROUP_SIZE);
-  const blocks = [
-    deflateRaw(planes),
-    displayBlock ?? deflateRaw(Uint8Array.from(text, (byte) => byte.charCodeAt(0))),
-  ];
-  const group = concatenate(new Uint8Array(11), ...blocks);
-  group[4] = GROUP_SIZE;
-  createView(group).setUint16(5, blocks[0].length, true);
-  createView(group).setUint32(7, blocks[1].length, true);
-  createView(group).setUint32(0, computeCrc32(group.subarray(4), computeCrc32(tag)), true);
-  return group;
-}
-
-interface SlateOptions {
-  model?: Partial<Model>;
-  groupCount?: number;
-  displayBlock?: Uint8Array;
-  paddingSize?: number;
-}
-
-/** Return a sync response with 300 items in 10 categories. */
-export function createSlate({ model, groupCount = 10, displayBlock, paddingSize = 0 }: SlateOptions = {}) {
-  const [response] = splitFrame(SyncResponse, getResponse("first slate"));
-  const { featureSpace, version: modelVersion } = Object.assign(response.model!, model);
-  const [groupScores, displayDictionary] = [new Uint8Array(groupCount), new Uint8Array(paddingSize)];
-  return concatenate(
-    encodeFrame(SyncResponse, {
-      ...response,
-      featureSpace,
-      modelVersion,
-      groupScores,
-      displayDictionary,
-      gateways: [],
-    }),
-    ...Array.from(groupScores, (_, index) => createGroup(featureSpace, index * GROUP_SIZE, displayBlock)),
-  );
+  return concatenate([encodeMessage(SyncResponse, response), readFrame(slate)[1]]);
 }

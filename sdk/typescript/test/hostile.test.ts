@@ -2,23 +2,16 @@
 
 import { deflateRawSync } from "node:zlib";
 import { expect, test, vi } from "vitest";
-import { MemoryStorage, type Records } from "../src/index.js";
-import { createSlate } from "./gateway.js";
-import { type Answer, Phone, failNetwork, phone, refuse, runFor } from "./phone.js";
-
-const countBytes = (records: Records) => Object.values(records).reduce((sum, value) => sum + value.length, 0);
-
-class QuotaStorage extends MemoryStorage {
-  quotaBytes = Infinity;
-
-  override async commit(changes: Records) {
-    if (countBytes({ ...this.records, ...changes }) > this.quotaBytes) throw new Error("the storage is full");
-    await super.commit(changes);
-  }
-}
+import { createFrame } from "../src/schema.js";
+import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
+import { type Answer, Phone, QuotaStorage, countBytes, failNetwork, phone, refuse, runFor } from "./phone.js";
 
 const BEHAVIOURS: ((phone: Phone) => void)[] = [
   () => {},
+  ({ device }) =>
+    createRange(0, 99).forEach((number) =>
+      device[(["hideItem", "recordOrder", "recordView"] as const)[number % 3]](`${number}`),
+    ),
   ({ device }) => device.getNextTiles(1).forEach((tile) => device.recordTap(tile)),
   ({ device }) =>
     device.getNextTiles(1000).forEach((tile, index) => device.recordDwell(tile, 700 * (index % 3))),
@@ -41,6 +34,7 @@ async function expectEqualTraffic(
       await runFor(2);
       behave(phone);
       await runFor(70);
+      phone.sent.push(...phone.fetchImages(true).map((url) => ({ url, time: 0, body: new Uint8Array() })));
       await phone.device.endSession();
     });
     await phone.uploadInBackground();
@@ -60,8 +54,11 @@ test.each<[string, Answer]>([
   ["ordinary responses", serveSlate({})],
   ["a network failure", failNetwork],
   ["refusals", () => refuse(503, "overloaded", 3000)],
-  ["oversized responses", () => new Response(new Uint8Array(2 << 20))],
-  ["corrupt display text", serveSlate({ displayBlock: Uint8Array.of(255) })],
+  ["oversized responses", () => new Response(new Uint8Array(5 << 20))],
+  [
+    "corrupt display text",
+    serveSlate({ keptBlockCount: 1, updates: [createItems(createRange(0, 99), Uint8Array.of(255))] }),
+  ],
   ["another feature space", serveSlate({ model: { version: 2, featureSpace: new Uint8Array(999) } })],
   ["an unknown model", serveSlate({ model: { version: 2, featureSchema: 99 } })],
   ["comparisons only", serveSlate({ model: { version: 2, comparisonFraction: 1, referenceVersion: 1 } })],
@@ -85,7 +82,11 @@ test(
       const traffic = await expectEqualTraffic(async (phone, runSession) => {
         await phone.runSession(2, 0);
         (phone.storage as QuotaStorage).quotaBytes = countBytes(phone.storage.records) + freeBytes;
-        phone.slate = createSlate({ paddingSize: 2000 });
+        phone.slate = createSlate({
+          keptBlockCount: 1,
+          blockCount: 2,
+          updates: [createItems(createRange(256, 300))],
+        });
         await runSession();
         await phone.restart();
         await runSession();
@@ -113,6 +114,7 @@ test.each([
   [{ epsilon: 0.5 }, { minUploadEpsilon: 1 }, 0],
   [{ epsilon: NaN }, {}, 0],
   [{ mechanism: 1 }, {}, 0],
+  [{ mechanism: 7 }, {}, 0],
   [{ mechanism: 1 }, { mechanisms: ["gaussian"] as const }, 2],
   [{ clipNorm: 5e-324 }, { minClipNorm: 0 }, 0],
   [{ clipNorm: 2 }, { maxClipNorm: 1 }, 0],
@@ -132,19 +134,34 @@ test.each([
 test("a model with an empty tag re-ranks nothing", async () => {
   await phone.runSession();
   await phone.device.close();
-  phone.storage.records.model = phone.storage.records.model.slice(0, -1);
-  phone.slate = createSlate({ model: { version: 2, featureSpace: new Uint8Array() }, groupCount: 0 });
+  phone.storage.records.weights = phone.storage.records.weights.slice(0, -1);
+  phone.slate = createSlate({
+    model: { version: 2, featureSpace: new Uint8Array() },
+    keptBlockCount: 1,
+    updates: [],
+  });
   await (await phone.restart()).runSession(5, 0);
   expect(phone.device.getNextTiles(2).map((tile) => tile.isReranked)).toEqual([false, false]);
 });
 
-test("one response inflates to at most 4 MiB of text", async () => {
-  phone.slate = createSlate({
-    groupCount: 64,
-    displayBlock: deflateRawSync("x".repeat(1e6) + "\n".repeat(179)),
-  });
+const BOMB = deflateRawSync(new Uint8Array(60 << 20).fill(49));
+
+test("a display that inflates to 60 MiB only empties its slot", async () => {
+  phone.slate = createSlate({ updates: [createItems([0, 1]), createItems(createRange(1, 60), BOMB)] });
   await phone.runSession(5, 0);
-  const textLength = phone.device.getNextTiles(2000).reduce((sum, tile) => sum + tile.itemId.length, 0);
-  expect(phone.countEvents("install")).toBe(1);
-  expect(textLength).toBeLessThanOrEqual(4 << 20);
-}, 60_000);
+  expect(phone.device.getNextTiles(100).map((tile) => tile.itemId)).toEqual(["0"]);
+});
+
+test.each([
+  ["inflates to more than 33 bytes", createSlate({ updates: [{ ...selectSlots([0]), prices: BOMB }] })],
+  ["row_count must be in", createSlate({ updates: [{ rowCount: 2 ** 31, slots: BOMB }] })],
+  ["update_count must be at most", createSlate({ updateCount: 2 ** 31 })],
+  [
+    "a repeated field has over",
+    createFrame(Uint8Array.from({ length: 1 << 20 }, (_, index) => (index % 2 ? 0 : 0x5a))),
+  ],
+])("a response is refused if %s", async (message, body) => {
+  phone.answer = () => new Response(body);
+  await phone.runSession(0.1, 0);
+  expect(String((phone.events[0] as any).error)).toContain(message);
+});

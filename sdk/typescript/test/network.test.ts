@@ -100,7 +100,7 @@ describe.each([
       (_, response) => requestCount++ || Readable.from(generateChunks()).pipe(response),
       { fetch },
     );
-    expect(String((await waitForEvent("error")).error)).toContain("exceeds 1048576 bytes");
+    expect(String((await waitForEvent("error")).error)).toContain("exceeds 4194304 bytes");
     expect(sentBytes).toBeLessThan(64 << 20); // The kernel's buffers take several MiB.
   });
 });
@@ -111,7 +111,7 @@ test("the size limit applies after content decoding", async () => {
     (_, response) => response.setHeader("Content-Encoding", "gzip").end(bomb),
     {},
   );
-  expect(String((await waitForEvent("error")).error)).toContain("exceeds 1048576 bytes");
+  expect(String((await waitForEvent("error")).error)).toContain("exceeds 4194304 bytes");
 });
 
 test("training blocks the thread equally long with and without taps", async () => {

@@ -1,12 +1,15 @@
 /** A device in virtual time, with a scripted network. */
 
 import { afterEach, beforeEach, vi } from "vitest";
-import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
-import { answerRequest } from "./gateway.js";
-import { TOKEN, getResponse, toHex } from "./support.js";
+import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage, type Records } from "../src/index.js";
+import { answerRequest, createSlate } from "./gateway.js";
+import { TOKEN, toHex } from "./support.js";
 
 // Virtual time stands still while code runs. network.test.ts covers the duration of training.
-vi.mock("../src/timing.js", () => ({ runInFixedTime: (work: Function) => work(() => false) }));
+vi.mock("../src/timing.js", async (importOriginal) => ({
+  ...(await importOriginal()),
+  runInFixedTime: (work: Function) => work(() => false),
+}));
 
 export type Answer = (url: string, body: Uint8Array, signal: AbortSignal) => Response | Promise<Response>;
 
@@ -14,10 +17,28 @@ export const refuse = (status: number, code: string, retry_after_ms = 0) =>
   Response.json({ code, retry_after_ms }, { status });
 export const failNetwork = () => Promise.reject(new TypeError("Failed to fetch"));
 
+export const countBytes = (records: Records) =>
+  Object.values(records).reduce((sum, value) => sum + value.length, 0);
+
+export class QuotaStorage extends MemoryStorage {
+  quotaBytes = Infinity;
+
+  override async commit(changes: Records) {
+    if (countBytes({ ...this.records, ...changes }) > this.quotaBytes) throw new Error("the storage is full");
+    await super.commit(changes);
+  }
+}
+
+const GATEWAYS = ["https://a.test", "https://b.test"].map((url) => ({
+  url,
+  firstSlatePort: 0,
+  backgroundPort: 0,
+}));
+
 export class Phone {
   device!: Device;
   storage = new MemoryStorage();
-  slate = getResponse("first slate");
+  slate = createSlate({ gateways: GATEWAYS });
   sent: { time: number; url: string; body: Uint8Array }[] = [];
   events: DeviceEvent[] = [];
 
@@ -67,6 +88,13 @@ export class Phone {
     this.device.startSession();
     await runFor(2);
     return this.device.getNextTiles(100).map((tile) => tile.itemId);
+  }
+
+  /** Report every listed image as 10,000 bytes, and return their URLs. */
+  fetchImages(isMetered: boolean): string[] {
+    const urls = this.device.getPrefetchUrls({ isMetered });
+    for (const url of urls) this.device.recordCachedImage(url, 10_000);
+    return urls.length > 0 ? [...urls, ...this.fetchImages(isMetered)] : [];
   }
 
   async uploadInBackground() {

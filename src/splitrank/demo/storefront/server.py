@@ -14,6 +14,7 @@ from splitrank.protocol.messages import GatewayAddress
 STATIC_DIRECTORY = Path(__file__).with_name("static")
 
 _HOST = "127.0.0.1"
+_POLICY = "default-src 'self'; connect-src *; img-src * blob: data:; frame-ancestors 'none'"
 
 
 @contextlib.asynccontextmanager
@@ -21,11 +22,9 @@ async def serve_storefront(
     operator: Operator, gateways: Sequence[GatewayAddress], port: int = 0, recent_orders: Sequence[str] = ()
 ) -> AsyncIterator[str]:
     """Serve the storefront on loopback and yield its URL. The gateways must not use TLS."""
-    gateway_urls = " ".join(url for each in gateways for url in (each.url, each.first_slate_url))
-    policy = f"default-src 'self'; connect-src 'self' {gateway_urls}; img-src * data:; frame-ancestors 'none'"
 
     async def get_page(request: web.Request) -> web.FileResponse:
-        return web.FileResponse(STATIC_DIRECTORY / "index.html", headers={"Content-Security-Policy": policy})
+        return web.FileResponse(STATIC_DIRECTORY / "index.html", headers={"Content-Security-Policy": _POLICY})
 
     async def create_identity(request: web.Request) -> web.Response:
         return web.json_response(

@@ -48,7 +48,10 @@ export class FeedView {
     this.pictures.render(element.querySelector(".picture"), tile);
     element.querySelector(".brand").textContent = tile.brand;
     element.querySelector(".name").textContent = element.title = tile.title || tile.itemId;
-    element.querySelector(".price").textContent = tile.price;
+    const regularPrice = Object.assign(document.createElement("s"), {
+      textContent: tile.salePrice && tile.regularPrice,
+    });
+    element.querySelector(".price").append(`${tile.price} ${tile.currency} `, regularPrice);
     Object.assign(element.dataset, {
       itemId: tile.itemId,
       category: tile.category,

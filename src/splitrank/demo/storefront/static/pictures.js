@@ -2,6 +2,9 @@
 
 const CONCURRENT_LOAD_COUNT = 4;
 const CANVAS_WIDTH = 340;
+const LOAD_TIMEOUT_MS = 20_000;
+const UNKNOWN_IMAGE_BYTES = 64_000;
+const CACHE_NAME = "images";
 // Shown for a product without a loaded image. The first matching pattern applies.
 const SYMBOLS = Object.entries({
   "sneaker|running shoe": "👟",
@@ -61,36 +64,63 @@ const SYMBOLS = Object.entries({
 
 const findSymbol = (text) => SYMBOLS.find(([pattern]) => pattern.test(text))?.[1];
 
-export class Pictures {
-  #images = new Map();
-  #queue = [];
-  #activeCount = 0;
-  #isOnline;
-  #onLoad;
+const getCacheKey = (url) => `image?${new URLSearchParams({ url })}`; // The URL itself would be normalized.
 
-  constructor(isOnline, onLoad) {
-    this.#isOnline = isOnline;
-    this.#onLoad = onLoad;
+const loadImage = (src) =>
+  new Promise((resolve, onerror) => {
+    const image = new Image();
+    Object.assign(image, { referrerPolicy: "no-referrer", onload: () => resolve(image), onerror, src });
+  });
+
+async function decodeBlob(blob) {
+  const url = URL.createObjectURL(blob);
+  return loadImage(url).finally(() => URL.revokeObjectURL(url));
+}
+
+export class Pictures {
+  #images = new Map(); // By URL: a stored Blob, or an Image in memory if its host forbids reading it.
+  #isLoading = false;
+
+  /** `onChange` receives the number of cached images. */
+  static async open(device, isOnline, onChange) {
+    const cache = await caches.open(CACHE_NAME);
+    const pictures = Object.assign(new Pictures(), { device, isOnline, onChange, cache });
+    const readEntry = async (key) => [
+      new URL(key.url).searchParams.get("url"),
+      await (await cache.match(key)).blob(),
+    ];
+    const entries = await Promise.all((await cache.keys()).map(readEntry));
+    pictures.#images = new Map(entries);
+    device.setCachedImages(new Map(entries.map(([url, blob]) => [url, blob.size])));
+    onChange(entries.length);
+    return pictures;
   }
 
-  /** Load `urls` in order, and forget the images that are no longer listed. */
-  prefetch(urls) {
-    const listed = new Set(urls.filter((url) => /^https?:\/\//.test(url)));
-    for (const url of this.#images.keys()) if (!listed.has(url)) this.#images.delete(url);
-    this.#queue = [...listed].filter((url) => !this.#images.has(url));
-    while (this.#activeCount < CONCURRENT_LOAD_COUNT && this.#queue.length && this.#isOnline())
-      this.#loadQueue();
+  /** Load what the SDK lists, until its budget is spent. */
+  async prefetch() {
+    while (!this.#isLoading && this.isOnline()) {
+      const { type, saveData } = navigator.connection ?? {};
+      const urls = this.device.getPrefetchUrls({ isMetered: type === "cellular" || saveData === true });
+      if (urls.length === 0) return;
+      const loadUrls = async () => {
+        while (urls.length > 0 && this.isOnline()) await this.#loadUrl(urls.shift());
+      };
+      this.#isLoading = true;
+      await Promise.all(Array.from({ length: CONCURRENT_LOAD_COUNT }, loadUrls));
+      this.#isLoading = false;
+    }
   }
 
   /** Fill `element` with the tile's symbol, and with its image if that has already loaded. */
-  render(element, tile) {
+  async render(element, tile) {
     const hue = [...tile.category].reduce(
       (hash, character) => (hash * 31 + character.codePointAt(0)) % 360,
       7,
     );
     element.style.setProperty("--hue", hue);
     element.textContent = findSymbol(tile.category) ?? findSymbol(tile.title) ?? "🛍️";
-    const image = this.#images.get(tile.image);
+    const cached = tile.canShowImage && this.#images.get(tile.image);
+    const image = cached instanceof Blob ? await decodeBlob(cached).catch(() => null) : cached;
     if (!image?.naturalWidth) return;
     // Inserting an <img>, even the loaded one, can fetch it again and so reveal that the tile appeared.
     const height = (CANVAS_WIDTH * image.naturalHeight) / image.naturalWidth;
@@ -99,15 +129,26 @@ export class Pictures {
     element.replaceChildren(canvas);
   }
 
-  async #loadQueue() {
-    this.#activeCount++;
-    while (this.#queue.length && this.#isOnline()) {
-      const url = this.#queue.shift();
-      const image = Object.assign(new Image(), { referrerPolicy: "no-referrer", alt: "" });
-      this.#images.set(url, image);
-      await new Promise((resolve) => Object.assign(image, { onload: resolve, onerror: resolve, src: url }));
-      this.#onLoad();
+  async #loadUrl(url) {
+    const image = /^https?:\/\//.test(url) && (await this.#downloadImage(url).catch(() => null));
+    if (!image) return this.device.recordFailedImage(url);
+    this.#images.set(url, image);
+    for (const evicted of this.device.recordCachedImage(url, image.size ?? UNKNOWN_IMAGE_BYTES)) {
+      this.#images.delete(evicted);
+      await this.cache.delete(getCacheKey(evicted));
     }
-    this.#activeCount--;
+    this.onChange(this.#images.size);
+  }
+
+  async #downloadImage(url) {
+    const signal = AbortSignal.timeout(LOAD_TIMEOUT_MS);
+    const response = await fetch(url, { credentials: "omit", referrerPolicy: "no-referrer", signal }).catch(
+      () => null,
+    );
+    if (!response) return signal.aborted ? null : loadImage(url);
+    if (!response.ok) return null;
+    const blob = await response.blob();
+    await this.cache.put(getCacheKey(url), new Response(blob));
+    return blob;
   }
 }

@@ -13,7 +13,6 @@ const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padSt
 const isOnline = () => !getElement("tunnel").checked && navigator.onLine;
 
 let sentByteCount = 0;
-let imageCount = 0;
 
 function prependEntry(listId, entry) {
   getElement(listId).prepend(entry);
@@ -63,12 +62,13 @@ function showNetworkState() {
 }
 
 async function openStorefront() {
-  const pictures = new Pictures(isOnline, () => setText("image-count", ++imageCount));
+  let pictures, view;
   let isAwaitingOutcome = false;
   const showCache = () => {
     setText("model-version", device.modelVersion || "–");
-    pictures.prefetch(device.getPrefetchUrls());
-    view.fill();
+    setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
+    pictures?.prefetch();
+    view?.fill();
   };
   const eventHandlers = {
     install: showCache,
@@ -91,7 +91,8 @@ async function openStorefront() {
       eventHandlers[event.type]?.(event);
     },
   });
-  const view = new FeedView(device, pictures, {
+  pictures = await Pictures.open(device, isOnline, (count) => setText("image-count", count));
+  view = new FeedView(device, pictures, {
     onEvent: (textContent, isInterest) =>
       prependEntry(
         "events",
@@ -102,7 +103,7 @@ async function openStorefront() {
   const handleNetworkChange = () => {
     showNetworkState();
     if (isOnline()) device.notifyOnline();
-    pictures.prefetch(device.getPrefetchUrls());
+    pictures.prefetch();
   };
   const startSession = () => {
     device.startSession();
