@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items, create_pool
-from splitrank.model.features import compute_bias_indexes, compute_features, compute_scores
+from fixtures.items import create_bounded_weights, create_candidates, create_events, create_items
+from splitrank.model.features import compute_features
 from splitrank.model.history import (
     MAX_INTEREST_COUNT,
     MAX_SKIP_COUNT,
@@ -38,18 +38,6 @@ def create_uniform_items(category_count, items_per_category):
     items["category"] = 1 + np.arange(len(items)) % category_count
     items["department"], items["brand"], items["popularity"] = 0, 0, 128
     return items
-
-
-@given(generators, st.integers(0, 150))
-def test_table_lookups_give_the_weighted_sum_of_the_features(generator, event_count):
-    items = create_items(generator, 40)
-    history = History().add_events(create_events(generator, items, event_count // 2)).drop_vectors()
-    history = history.add_events(create_events(generator, items, event_count // 2))
-    weights, candidates = create_bounded_weights(generator), create_candidates(items)
-    library = create_pool(generator, items).library
-    features = compute_features(candidates, history.interests, history.skips, library)
-    expected = compute_scores(weights, features, compute_bias_indexes(candidates))
-    np.testing.assert_allclose(score_candidates(weights, candidates, history, library), expected, atol=1e-4)
 
 
 @given(generators)

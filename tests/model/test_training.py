@@ -5,8 +5,8 @@ from hypothesis import strategies as st
 from scipy.special import log_softmax
 
 from fixtures.items import create_bounded_weights, create_events, create_items, create_pool
-from splitrank.model.examples import Session, build_examples, gather_histories
-from splitrank.model.features import compute_features, compute_scores
+from splitrank.model.examples import Session, build_examples
+from splitrank.model.features import compute_features, compute_scores, prepare_candidates
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.retrieval import EMPTY_POOL
 from splitrank.model.training import compare_models, compute_derivatives, train_session
@@ -57,19 +57,15 @@ def test_gradient_is_that_of_the_log_likelihood(generator, kinds):
 
 @settings(max_examples=30)
 @given(generators, st.integers(0, 100))
-def test_batched_histories_give_the_features_that_ranking_saw(generator, history_count):
-    session = create_session(generator, tuple(EventKind), 120, history_count)
-    ends = np.array([0, 1, 17, 120])
-    pool, rows = session.pool, generator.integers(35, size=(len(ends), 20))
-    batched = compute_features(
-        pool.get_candidates(rows), *gather_histories(session.history, session.events, ends), pool.library
-    )
-    for features, list_rows, end in zip(batched, rows, ends, strict=True):
-        history = session.history.add_events(session.events[:end])
-        expected = compute_features(
-            pool.get_candidates(list_rows), history.interests, history.skips, pool.library
-        )
-        np.testing.assert_allclose(features, expected, atol=1e-5)
+def test_an_impression_list_has_the_features_that_ranking_saw_before_its_first_tile(generator, history_count):
+    session = create_session(generator, (EventKind.SKIP, EventKind.DWELL), 120, history_count)
+    indexes = np.sort(np.unique(session.events["item"]["item_number"], return_index=True)[1])[8:16]
+    tiles, history = session.events[indexes], session.history.add_events(session.events[: indexes[0]])
+    candidates = prepare_candidates(tiles["item"], tiles["server_score"])
+    features = build_examples(session)[0].features[1]
+    features[FEATURE_INDEXES["position"]] = 0
+    expected = compute_features(candidates, history.interests, history.skips, session.pool.library)
+    np.testing.assert_allclose(features, expected, atol=1e-5)
 
 
 @settings(max_examples=50)

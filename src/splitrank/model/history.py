@@ -59,12 +59,6 @@ def join_events(*event_arrays: EventArray) -> EventArray:
     return np.frombuffer(b"".join(events.tobytes() for events in event_arrays), EVENT_DTYPE)
 
 
-def gather_events(events: EventArray, indexes: NDArray[np.integer]) -> EventArray:
-    """Return `events.flat[indexes]`, with zero bytes for a negative index."""
-    padded_events = np.frombuffer(bytes(EVENT_DTYPE.itemsize) + events.tobytes(), EVENT_DTYPE)
-    return padded_events.take(indexes + 1, mode="clip")
-
-
 def find_anchors(interests: EventArray) -> dict[tuple[int, int], int]:
     """Return the anchors, which are the latest strong interests in distinct items, newest first.
 

@@ -1,11 +1,13 @@
 """Inverted indexes over the library, and the neighbours of an item. docs/model.md is the specification."""
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray, create_triangular_kernel
+from splitrank.model.arrays import create_triangular_kernel
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
@@ -20,15 +22,22 @@ _BRAND_AFFINITY = 48
 _CLOSENESS_AFFINITY = 8
 _CACHED_ITEM_COUNT = 32
 _SORTED_FIELDS = ("popularity", "category", "brand")
-_CLOSENESS_BY_DISTANCE = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
+# By the distance between two codes: MAX_CLOSENESS minus its bit length. The last entry is 0.
+IDENTIFIER_CLOSENESS = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
 _PRICE_CLOSENESS = (MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(np.int32)
 
 SlotArray = NDArray[np.uint16]
+KeyT = TypeVar("KeyT")
+ValueT = TypeVar("ValueT")
 
 
-def compute_identifier_closeness(offsets: NDArray[np.int64]) -> NDArray[np.integer]:
-    """Return MAX_CLOSENESS minus the bit length of each distance between identifier codes, or 0."""
-    return np.asarray(_CLOSENESS_BY_DISTANCE.take(np.abs(offsets), mode="clip"))
+def _call_cached(cache: dict[KeyT, ValueT], function: Callable[[KeyT], ValueT], key: KeyT) -> ValueT:
+    """Unlike `lru_cache` on a method, this makes no reference cycle that would keep an old library alive."""
+    cached = cache.pop(key, None)
+    value = cache[key] = function(key) if cached is None else cached
+    if len(cache) > _CACHED_ITEM_COUNT:
+        cache.pop(next(iter(cache.copy())), None)
+    return value
 
 
 class _InvertedIndex:
@@ -73,32 +82,31 @@ class LibraryIndex:
             self.identifiers = previous.identifiers
         else:
             self.identifiers = _InvertedIndex(codes, np.arange(len(items), dtype=np.uint16))
-        self._neighbours: dict[bytes, IndexArray] = {}
+        # Anchors outlast many events, so an event computes these for at most one item.
+        self._related_cache: dict[tuple[int, int], list[int]] = {}
+        self._neighbour_cache: dict[bytes, SlotArray] = {}
 
     def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
         """Return the slots that the server related to an item; none unless the library holds it."""
-        item_numbers = self.items["item_number"]
+        return _call_cached(self._related_cache, self._compute_related_slots, (item_number, identifier_code))
+
+    def find_neighbours(self, item: np.void) -> SlotArray:
+        """Return slots by descending affinity to `item`, which the library need not hold. Some repeat."""
+        return _call_cached(self._neighbour_cache, self._compute_neighbours, item.tobytes())
+
+    def _compute_related_slots(self, key: tuple[int, int]) -> list[int]:
+        item_number, identifier_code = key
         slots = self.identifiers.get_slots(identifier_code)
-        if item_number not in (numbers := item_numbers[slots].tolist()):
+        if item_number not in (numbers := self.items["item_number"][slots].tolist()):
             return []
         related_slots = self._related_slots[slots[numbers.index(item_number)]].tolist()
-        return [slot for slot in related_slots if slot < len(item_numbers)]
+        return [slot for slot in related_slots if slot < len(self.items)]
 
-    def find_neighbours(self, item: np.void) -> IndexArray:
-        """Return slots by descending affinity to `item`, which the library need not hold. A slot may repeat.
-
-        The result is cached, so that an event computes it for at most one item.
-        """
-        key = item.tobytes()
-        if (neighbours := self._neighbours.get(key)) is None:
-            if len(self._neighbours) >= _CACHED_ITEM_COUNT:
-                self._neighbours = dict(list(self._neighbours.items())[_CACHED_ITEM_COUNT // 2 :])
-            neighbours = self._neighbours[key] = self._compute_neighbours(item)
-        return neighbours
-
-    def _compute_neighbours(self, item: np.void) -> IndexArray:
+    def _compute_neighbours(self, record: bytes) -> SlotArray:
+        (item,) = np.frombuffer(record, ITEM_DTYPE)
         category, brand, price = int(item["category"]), int(item["brand"]), int(item["price_bucket"])
-        start = self.identifiers.find_start(int(item["identifier_code"]))
+        code = int(item["identifier_code"])
+        start = self.identifiers.find_start(code)
         scans = [
             self.identifiers.slots[max(start - IDENTIFIER_SCAN_RADIUS, 0) : start + IDENTIFIER_SCAN_RADIUS]
         ]
@@ -106,16 +114,15 @@ class LibraryIndex:
             scans.append(self.categories.get_slots(category)[:CATEGORY_SCAN_COUNT])
         if brand:
             scans.append(self.brands.get_slots(brand)[:BRAND_SCAN_COUNT])
-        slots = np.concatenate(scans, dtype=np.intp)
+        slots = np.concatenate(scans)
         others = self.items.take(slots)
-        closeness = compute_identifier_closeness(
-            others["identifier_code"] - np.int64(item["identifier_code"])
-        )
+        distances = np.abs(others["identifier_code"].astype(np.intp) - code)
+        closeness = IDENTIFIER_CLOSENESS.take(distances, mode="clip")
         affinities = _CLOSENESS_AFFINITY * (closeness + _PRICE_CLOSENESS[price].take(others["price_bucket"]))
         affinities += others["popularity"]
         affinities[others["category"] == category] += _CATEGORY_AFFINITY if category else 0
         affinities[others["brand"] == brand] += _BRAND_AFFINITY if brand else 0
-        return np.asarray(np.sort(slots - (affinities << 16)) & 0xFFFF)
+        return np.sort(slots - (affinities << 16)).astype(np.uint16)
 
 
 EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))

@@ -7,24 +7,16 @@ import numpy as np
 
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
 from splitrank.model.features import (
-    CATEGORY_BIAS_SCALE,
-    INTEREST_FEATURES,
-    INTEREST_RATES,
-    PRICE_KERNEL,
-    SKIP_FEATURES,
     Candidates,
-    compute_attention,
     compute_bias_indexes,
-    compute_direct_features,
-    compute_skip_attention,
-    convert_to_kernel_weights,
+    compute_features,
+    compute_scores,
     prepare_candidates,
-    unpack_event_vectors,
 )
-from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History, join_events
+from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import FEATURE_COUNT, Weights
+from splitrank.model.weights import Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -32,6 +24,7 @@ DIVERSITY_PENALTY = 1 / 32
 RESERVED_TILE_COUNT = 3
 MAX_RESERVED_TILE_GAP = 3
 CACHED_IMAGE_BONUS = 0.25
+_PRIOR_BATCH_SIZE = 4096
 
 
 class DisplayState(NamedTuple):
@@ -66,36 +59,19 @@ class RankedPool(NamedTuple):
 def score_candidates(
     weights: Weights, candidates: Candidates, history: History, library: LibraryIndex = EMPTY_LIBRARY
 ) -> FloatArray:
-    """Return the weighted sum of `compute_features`, in time linear in the candidates plus the events.
-
-    The weights are applied to the events first, which leaves a few table lookups for each candidate.
-    """
-    interests, skips = history.interests, history.skips
-    weights = convert_to_kernel_weights(weights)
-    scores = weights[:FEATURE_COUNT] @ compute_direct_features(candidates, interests, skips, library)
-    scores += CATEGORY_BIAS_SCALE * weights.take(compute_bias_indexes(candidates))
-    # One row for each kernel: category, department, brand, similarity and, for interests only, price.
-    interest_coefficients = weights[INTEREST_FEATURES] @ compute_attention(
-        interests["strength"], INTEREST_RATES
-    )
-    skip_coefficients = weights[SKIP_FEATURES] @ compute_skip_attention(len(skips))
-    *attribute_rows, similarity_row = np.concatenate([interest_coefficients[:-1], skip_coefficients], axis=1)
-    events = join_events(interests, skips)
-    totals = np.empty(1 << 16, np.float32)  # By bucket. Only the entries that are read get initialized.
-    for (name, column), row in zip(candidates.get_attributes().items(), attribute_rows, strict=True):
-        buckets, event_buckets = column.astype(np.intp), events["item"][name].astype(np.intp)
-        totals[buckets] = totals[event_buckets] = 0
-        np.add.at(totals, event_buckets, row)
-        totals[0] = 0
-        scores += totals.take(buckets)
-    scores += candidates.vectors @ (similarity_row @ unpack_event_vectors(events))
-    price_totals = interest_coefficients[-1] @ PRICE_KERNEL[interests["item"]["price_bucket"]]
-    return np.asarray(scores + price_totals.take(candidates.prices))
+    features = compute_features(candidates, history.interests, history.skips, library)
+    return compute_scores(weights, features, compute_bias_indexes(candidates))
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
     """Return the learned score of `items` for an empty history and a group score of 0, in log-odds."""
-    return score_candidates(weights, prepare_candidates(items, items["popularity"]), History())
+    batches = np.array_split(items, 1 + len(items) // _PRIOR_BATCH_SIZE)
+    return np.concatenate(
+        [
+            score_candidates(weights, prepare_candidates(each, each["popularity"]), History())
+            for each in batches
+        ]
+    )
 
 
 def compute_diversity_penalties(candidates: Candidates, displayed_categories: Sequence[int]) -> FloatArray:

@@ -1,12 +1,11 @@
 """Choosing the few hundred items of the library and the slate that the model scores."""
 
 from collections.abc import Iterable
-from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
 from splitrank.model.features import Candidates, prepare_candidates
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchors
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
@@ -84,7 +83,7 @@ def retrieve_rows(
     pool: Pool, interests: EventArray, is_available: MaskArray, count: int = CANDIDATE_COUNT
 ) -> IndexArray:
     """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""
-    # The lists are short, so plain loops over buffers are three times as fast as array operations.
+    # Few rows are taken from each list, so plain loops over buffers are faster than array operations.
     library, is_remaining = pool.library, bytearray(is_available.data)
 
     def take_rows(rows: Iterable[int], max_count: int) -> list[int]:
@@ -108,17 +107,10 @@ def retrieve_rows(
         rows += take_rows(library.categories.get_slots(category).data, ROWS_PER_CATEGORY)
 
     # Items of a skipped category are never displayed, so without a limit they would fill the result.
-    surplus_rows, row_categories = [], pool.categories.data
-    row_counts: dict[int, int] = {}
-    for row in take_rows(
-        chain(pool.slate_rows.data, library.popular_slots.data), max(count, DISCOVERY_SCAN_COUNT)
-    ):
-        category = row_categories[row]
-        row_count = row_counts[category] = row_counts.get(category, 0) + 1
-        if row_count > ROWS_PER_CATEGORY:
-            surplus_rows.append(row)
-        else:
-            rows.append(row)
-            if len(rows) == count:
-                break
-    return np.array((rows + surplus_rows)[:count], np.intp)
+    remaining_mask, scan_count = np.frombuffer(is_remaining, np.bool_), max(count, DISCOVERY_SCAN_COUNT)
+    slate_rows = find_available_rows(pool.slate_rows, remaining_mask, scan_count)
+    remaining_mask[slate_rows] = False
+    popular_rows = find_available_rows(library.popular_slots, remaining_mask, scan_count - len(slate_rows))
+    others = np.concatenate([slate_rows, popular_rows])
+    is_surplus = count_earlier_occurrences(pool.categories.take(others)) >= ROWS_PER_CATEGORY
+    return np.concatenate([np.array(rows, np.intp), others[~is_surplus], others[is_surplus]])[:count]
