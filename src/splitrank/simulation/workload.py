@@ -27,6 +27,7 @@ DeviceEventKind = Literal[
 OperatorEventKind = Literal[
     "item_insertion",
     "item_removal",
+    "sale",
     "release_compatible",
     "release_incompatible",
     "release_defective",
@@ -60,7 +61,7 @@ Target = Literal[
 Trigger = Literal["after_ack", "during_publication", "after_publication", "between_model_and_slate"]
 
 _BURST_KINDS = {"session_burst", "upload_burst"}
-_ITEM_KINDS = {"item_insertion", "item_removal"}
+_ITEM_KINDS = {"item_insertion", "item_removal", "sale"}
 _NON_RELEASE_KINDS = {*get_args(DeviceEventKind), *get_args(ServerFaultKind), *_ITEM_KINDS}
 _KINDS_BY_FIELD = {
     "duration_s": _NON_RELEASE_KINDS - {"preference_drift", "consent_withdrawal"},
@@ -72,8 +73,8 @@ _DEVICE_SELECTING_KINDS = {"session_end", "consent_withdrawal", "offline", "flap
 _KINDS_BY_TARGET = {
     "all": {*_DEVICE_SELECTING_KINDS, *get_args(ServerFaultKind)},
     "late_cohort": _DEVICE_SELECTING_KINDS,
-    "hottest": {"item_removal", "demand_shift"},
-    "coldest": {"item_removal", "demand_shift"},
+    "hottest": {"item_removal", "sale", "demand_shift"},
+    "coldest": {"item_removal", "sale", "demand_shift"},
 }
 
 METRIC_NAMES = (
@@ -101,6 +102,8 @@ METRIC_NAMES = (
     "control_gain_ratio",
     "new_item_exposure_ratio",
     "removal_p99_sim_s",
+    "change_p99_sim_s",
+    "library_fill_p99_sim_s",
     "adoption_p99_s",
     "rollback_p99_s",
     "upload_ack_p99_s",
@@ -152,6 +155,7 @@ class PopulationConfig(Section, frozen=True):
     full_client_count: Count = 100
     activity_zipf_exponent: Exponent = 0.5
     empty_cache_fraction: Fraction = 0.05
+    partial_library_fraction: Fraction = 0.0
     old_app_fraction: Fraction = 0.0
     slow_device_fraction: Fraction = 0.0
     slow_device_factor: PositiveFloat = 4.0
@@ -172,17 +176,34 @@ class BehaviourConfig(Section, frozen=True):
     deferred_upload_fraction: Fraction = 0.0
 
 
+class ChurnWeights(Section, frozen=True):
+    """The relative frequency of each kind of catalog change."""
+
+    insertion: NonNegativeFloat = 0.0
+    removal: NonNegativeFloat = 0.0
+    price: NonNegativeFloat = 0.0
+    stock: NonNegativeFloat = 0.0
+    image: NonNegativeFloat = 0.0
+
+    def __post_init__(self) -> None:
+        if not any(msgspec.structs.astuple(self)):
+            raise ValueError("churn_weights needs a positive weight")
+
+
 class CatalogConfig(Section, frozen=True):
     item_count: PositiveInt = 50_000
     category_count: PositiveInt = 100
     item_zipf_exponent: Exponent = 1.0
     category_zipf_exponent: Exponent = 1.0
     churn_fraction_per_sim_hour: NonNegativeFloat = 0.0
+    churn_weights: ChurnWeights = ChurnWeights(insertion=1, removal=1, price=1)
+    churn_zipf_exponent: Exponent = 0.0
 
 
 class ConnectivityConfig(Section, frozen=True):
     tls_enabled: bool = True
     idle_timeout_sim_s: NonNegativeFloat = 300.0
+    reconnect_fraction: Fraction = 0.0
     rtt_median_ms: NonNegativeFloat = 60.0
     rtt_sigma: Sigma = 0.5
     downlink_median_kbit_s: PositiveFloat = 20_000.0
@@ -271,9 +292,7 @@ class TimelineEvent(Section, frozen=True):
     def get_fraction(self) -> float:
         if self.fraction is not None:
             return self.fraction
-        return {"item_insertion": 0.01, "item_removal": 0.01}.get(
-            self.kind, 1.0 if self.target == "late_cohort" else 0.3
-        )
+        return 0.01 if self.kind in _ITEM_KINDS else 1.0 if self.target == "late_cohort" else 0.3
 
     def get_factor(self) -> float:
         return 3.0 if self.factor is None else self.factor

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from splitrank.simulation.checker.records import Exchange, Registration
 
@@ -36,6 +37,28 @@ class RequestTimer:
             self.network_fault_time = time
 
 
+class Cursor(NamedTuple):
+    """The fields of a sync request that follow from responses."""
+
+    model_version: int
+    feature_space: bytes
+    slate_counter: int
+    library_id: bytes
+    catalog_revision: int
+    block_count: int
+    vector_block_count: int
+
+
+class Delivery(NamedTuple):
+    """A sync response that reached the device intact."""
+
+    body: bytes
+    slate_counter: int  # The device's, once it has installed the response.
+    replaces_library: bool
+    region: str
+    clock_offset: float  # The server's Unix time minus the harness's.
+
+
 @dataclass(slots=True, eq=False)
 class DeviceState:
     registration: Registration
@@ -47,13 +70,22 @@ class DeviceState:
     past_offline_seconds: float = 0.0
     active_time: float | None = None  # Since when it has been continuously online and in a session.
     sync_timer: RequestTimer | None = None
-    sync_fields: tuple[tuple[int, bytes, int, int], ...] = ()  # Of the last request, then of its response.
+    cursors: tuple[Cursor, ...] = ()  # Of the last request, then of its responses.
+    capabilities: tuple[int, int] | None = None  # Of the last request.
+    delivery: Delivery | None = None  # Until it is installed.
+    region: str = ""
+    catalog_revision: int = 0
+    scroll_seconds: float = 0.0  # In completed sessions.
+    fill_start_seconds: float | None = None  # `scroll_seconds` at the start of an unfinished fill.
     token: bytes = b""
     queued_upload_ids: tuple[bytes, ...] = ()  # Trained, and not yet acknowledged, refused or discarded.
 
     @classmethod
     def register(cls, registration: Registration) -> "DeviceState":
-        return cls(registration, math.inf if registration.has_consent else -math.inf)
+        return cls(registration, math.inf if registration.has_consent else -math.inf, region=registration.region)
+
+    def get_scroll_seconds(self, time: float) -> float:
+        return self.scroll_seconds + (0.0 if self.session_start_time is None else time - self.session_start_time)
 
     def get_offline_seconds(self, time: float) -> float:
         """Return the total time offline up to `time`."""

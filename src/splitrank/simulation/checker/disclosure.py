@@ -7,7 +7,8 @@ from collections.abc import Sequence
 import numpy as np
 from scipy import stats
 
-from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
     SYNC_PATH,
@@ -17,7 +18,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
 )
 from splitrank.protocol.token_format import TOKEN_SIZE
-from splitrank.simulation.checker.devices import DeviceState
+from splitrank.simulation.checker.devices import Cursor, DeviceState
 from splitrank.simulation.checker.findings import Check, Findings
 from splitrank.simulation.checker.records import Exchange, Origin
 
@@ -37,7 +38,7 @@ _RIDGE = 0.1
 def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | UploadRequest | None:
     """Decode the request, and check that a device's own has no byte outside the schema."""
     try:
-        request = decode_frame(exchange.request, _REQUEST_TYPES[exchange.path])
+        request = decode_request(exchange.request, _REQUEST_TYPES[exchange.path])
     except (KeyError, ProtocolError):
         request = None
     if exchange.origin == Origin.DEVICE:
@@ -45,7 +46,7 @@ def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | Upload
             Check.P1,
             request is not None
             and len(request.token) == TOKEN_SIZE
-            and encode_frame(request) == exchange.request
+            and encode_message(request) == exchange.request
             and (not exchange.request_head or _REQUEST_HEAD.fullmatch(exchange.request_head)),
             "device %d sent bytes outside the schema to %s",
             *(exchange.device, exchange.path),
@@ -53,28 +54,52 @@ def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | Upload
     return request
 
 
+def _is_cursor_explained(cursor: Cursor, known: Cursor) -> bool:
+    """A device that cannot read its stored model or slate reports no tag, and may reset other fields."""
+    return cursor == known or (
+        not cursor.feature_space and all(not value or value == each for value, each in zip(cursor, known, strict=True))
+    )
+
+
+def allow_dropped_blocks(device: DeviceState, slate_counter: int, block_count: int) -> None:
+    """Accept the cursor of an install that dropped corrupt blocks, or those that exceed the app's cap."""
+    device.cursors += tuple(
+        {
+            known._replace(block_count=block_count, vector_block_count=min(known.vector_block_count, block_count))
+            for known in device.cursors
+            if known.slate_counter == slate_counter and known.block_count > block_count
+        }.difference(device.cursors)
+    )
+
+
 def check_sync_fields(
     device: DeviceState, request: SyncRequest, response: SyncResponse | None, findings: Findings
 ) -> None:
-    """Check that the request's fields are those of the previous request, or of a response to it."""
-    fields = (request.model_version, request.feature_space, request.catalog_revision, request.slate_counter)
-    if device.sync_fields:
-        is_explained = fields in device.sync_fields or (
-            not request.feature_space  # The stored model or slate was unreadable.
-            and all(fields[i] in (0, *(known[i] for known in device.sync_fields)) for i in (0, 2, 3))
-        )
+    """Check that the cursor is that of the previous request or of a response to it.
+
+    The capabilities may change only together with the cursor.
+    """
+    cursor = Cursor(*(getattr(request, name) for name in Cursor._fields))
+    capabilities = request.max_block_count, request.max_feature_schema
+    if device.cursors:
         findings.expect(
             Check.P2,
-            is_explained,
-            "device %d sent %s, which follows from no earlier response",
-            *(device.registration.device, fields),
+            any(_is_cursor_explained(cursor, known) for known in device.cursors)
+            and (capabilities == device.capabilities or cursor != device.cursors[0]),
+            "device %d sent %s and the capabilities %s, which follow from no earlier response",
+            *(device.registration.device, cursor, capabilities),
         )
-    if device.sync_fields[:1] != (fields,):
-        device.sync_fields = (fields,)
+    device.capabilities = capabilities
+    if device.cursors[:1] != (cursor,):
+        device.cursors = (cursor,)
     if response is not None:
-        counter = request.slate_counter + bool(response.group_scores)
-        next_fields = (response.model_version, response.feature_space, response.catalog_revision, counter)
-        device.sync_fields = (fields, *device.sync_fields[1:][-2:], next_fields)
+        next_cursor = Cursor(
+            response.model_version,
+            (response.model or request).feature_space,
+            request.slate_counter + 1,
+            *(response.library_id, response.catalog_revision, response.block_count, response.vector_block_count),
+        )
+        device.cursors = (cursor, *device.cursors[1:][-2:], next_cursor)
 
 
 class PairTraffic:

@@ -24,12 +24,14 @@ class Check(StrEnum):
     V4 = "Rollback preserves the other promises"
     D1 = "Only compatible inputs are combined"
     D2 = "Without a compatible pair, tiles are in server order"
+    D6 = "A device holds and shows what its responses give"
     P1 = "Requests follow the closed schema"
     P2 = "Sync requests depend only on earlier responses"
     P3 = "Every delta is clipped and noised on the device"
     P5 = "Consent and isolation hold"
     L3 = "One device cannot corrupt or dominate the model"
-    S4 = "A successful sync carries or validates a usable slate"
+    S4 = "A successful sync carries a usable slate"
+    S5 = "Prices and availability are those of the catalog at the device's revision"
 
 
 class Findings(msgspec.Struct):

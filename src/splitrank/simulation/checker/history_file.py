@@ -10,7 +10,7 @@ from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.records import AnyRecord, Publications, RunSettings
 from splitrank.simulation.checker.summary import CheckerError
 
-_MARKER = b"splitrank history 1\n"
+_MARKER = b"splitrank history 2\n"
 _LENGTH = struct.Struct("<I")
 _MAX_RECORD_BYTES = 1 << 26
 

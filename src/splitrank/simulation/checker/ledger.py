@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from splitrank.protocol.framing import ProtocolError, decode_frame
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.wire import decode_response
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, UploadRequest, UploadResponse
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, Refusal, RefusalCode
 from splitrank.protocol.token_format import get_device_id
@@ -148,7 +149,7 @@ class UploadLedger:
     ) -> None:
         findings, upload_id = self._findings, request.upload_id
         try:
-            response = decode_frame(exchange.response, UploadResponse)
+            response = decode_response(exchange.response, UploadResponse)
         except ProtocolError as error:
             findings.expect(
                 Check.U8, False, "upload %s got status 200 without a receipt: %s", upload_id, error

@@ -7,6 +7,7 @@ of each `Exchange`.
 """
 
 from enum import IntEnum
+from typing import NamedTuple
 
 import msgspec
 
@@ -45,6 +46,7 @@ class Registration(Record):
     is_defective: bool = False  # Floods, ignores backoff or poisons: excluded from service metrics.
     privacy_pair_member: int | None = None  # Twice the pair's index, plus 0 or 1.
     is_old_app: bool = False  # Cannot run the served model: excluded from adoption.
+    region: str = ""
 
 
 class Transition(IntEnum):
@@ -119,16 +121,30 @@ class Install(Record):
     weights_digest: bytes
     model_feature_space: bytes
     slate_feature_space: bytes
+    slate_counter: int = 0
+    catalog_revision: int = 0
+    block_count: int = 0
+    has_items: bool = True  # False for a light client, which keeps only its cursor.
+
+
+class DisplayedTile(NamedTuple):
+    item_number: int
+    item_id: str
+    price: str
 
 
 class RankSample(Record):
-    """Everything needed to recompute one order."""
+    """The behavioural inputs and the results of one ranking. The checker derives the items from responses."""
 
-    items: bytes  # ITEM_DTYPE records of the pool's undisplayed items, in the pool's order.
-    server_scores: bytes  # Little-endian int32, one for each item.
     history: bytes  # The serialized history.
     displayed_categories: tuple[int, ...]
-    selected_indexes: tuple[int, ...]  # Indexes into `items` of the tiles returned, in order.
+    reserved_category: int
+    reserved_count: int
+    withheld_item_numbers: tuple[int, ...]  # Listed, but already displayed, hidden or ordered.
+    retrieved_item_numbers: tuple[int, ...]
+    tiles: tuple[DisplayedTile, ...]
+    vector_checksum: int  # These two are from `compute_item_checksums`, over all that the device holds.
+    field_checksum: int
 
 
 class Rank(Record):
@@ -153,15 +169,49 @@ class QueueSnapshot(Record):
     upload_ids: tuple[bytes, ...]
 
 
-class ItemRemoval(Record):
-    """An acknowledged removal from the catalog. Recorded in every part."""
+class RegionChange(Record):
+    """The device got a token of another region."""
+
+    device: int
+    region: str
+
+
+class LibrarySnapshot(Record):
+    """A library that the harness downloaded, to copy it to devices."""
+
+    snapshot_id: int  # Positive, and increasing within a part.
+    parent_id: int  # The snapshot on which `responses` were installed; 0 for an empty cache.
+    region: str
+    responses: tuple[bytes, ...]
+
+
+class LibraryCopy(Record):
+    """The harness replaced the device's library, slate and model: a new version sequence begins."""
+
+    device: int
+    time: float
+    snapshot_id: int
+
+
+class OfferState(NamedTuple):
+    item_id: str
+    is_available: bool = False  # Also False for a removed item.
+    price: str = ""
+    sale_price: str = ""
+    region: str = ""  # Empty for every region that has no state of its own for this item.
+
+
+class CatalogChange(Record):
+    """An acknowledged change to the catalog. Recorded in every part."""
 
     time: float
-    item_ids: tuple[str, ...]
-    empty_revision: int = 0  # The catalog revision of the removal, if it left no item listed.
+    revision: int
+    offers: tuple[OfferState, ...]
+    is_catalog_empty: bool = False
 
 
-AnyRecord = Registration | StateChange | Exchange | Train | Install | Rank | QueueSnapshot | ItemRemoval
+DeviceRecord = StateChange | Exchange | Train | Install | Rank | QueueSnapshot | RegionChange | LibraryCopy
+AnyRecord = Registration | DeviceRecord | LibrarySnapshot | CatalogChange
 
 
 class Publications(Record):

@@ -6,12 +6,15 @@ Features are computed by name. Only the table that gives each name its index is 
 from collections import defaultdict
 
 import numpy as np
+from numpy.typing import NDArray
 
-from splitrank.model.history import EventArray, decode_history
+from splitrank.model.history import EventArray, History, decode_history
 from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 from splitrank.simulation.checker.records import RankSample
 from splitrank.simulation.checker.reference_learning import Vector
+from splitrank.simulation.checker.reference_library import ReferencePool
+from splitrank.simulation.checker.reference_retrieval import compute_closeness, list_anchors, list_related_slots, retrieve_rows
 
 SCORE_TOLERANCE = 1e-3  # The device computes in single precision.
 
@@ -21,7 +24,7 @@ _RATES = {"latest": 0.875, "recent": 0.25, "lasting": 0.0625}
 def _unpack_vectors(items: ItemArray) -> Vector:
     packed = items["vector"]
     levels = np.stack([packed % 16, packed // 16], axis=-1).reshape(len(items), -1) - 7.5
-    return np.asarray(levels / np.linalg.norm(levels, axis=1, keepdims=True))
+    return np.asarray(levels / np.linalg.norm(levels, axis=1, keepdims=True) * packed.any(axis=1, keepdims=True))
 
 
 def _compute_kernels(items: ItemArray, vectors: Vector, event: np.void) -> dict[str, Vector]:
@@ -33,8 +36,9 @@ def _compute_kernels(items: ItemArray, vectors: Vector, event: np.void) -> dict[
             name: 1.0 * (items[name] == item[name]) * (item[name] != 0)
             for name in ("category", "department", "brand")
         },
-        "similarity": vectors @ _unpack_vectors(np.array([item]))[0] * event["has_vector"],
+        "similarity": vectors @ _unpack_vectors(np.array([item]))[0],
         "price": np.maximum(1 - price_distances / 8, 0) * is_price_known,
+        "price_range": np.maximum(1 - price_distances / 24, 0) * is_price_known,
     }
 
 
@@ -54,21 +58,43 @@ def _compute_attention_features(items: ItemArray, events: EventArray, infix: str
 
 def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -> dict[str, Vector]:
     newest = interests[-1] if len(interests) else np.zeros(1, interests.dtype)[0]  # Its strength is 0.
-    offsets = items["item_number"].astype(np.int64) - int(newest["item"]["item_number"])
+    offsets = items["identifier_code"].astype(np.int64) - int(newest["item"]["identifier_code"])
     similarities = _compute_kernels(items, _unpack_vectors(items), newest)["similarity"]
-    kernels = {"high_similarity": np.maximum(similarities, 0) ** 4}
+    kernels = {"high_similarity": np.maximum(similarities, 0) ** 4, "latest_identifier": compute_closeness(items, newest["item"]) / 8}
     for name, distances, width in (
         ("following", offsets, 4),
         ("following", offsets, 32),
         ("preceding", -offsets, 32),
-        ("nearby", np.abs(offsets), 512),
     ):
         kernels[f"{name}_{width}"] = np.maximum(1 - (distances - 1) / width, 0) * (distances > 0)
     return {name: float(newest["strength"]) * kernel for name, kernel in kernels.items()}
 
 
-def compute_scores(weights: Vector, sample: RankSample) -> Vector:
-    items, history = np.frombuffer(sample.items, ITEM_DTYPE), decode_history(sample.history)
+def _compute_anchor_features(items: ItemArray, interests: EventArray, pool: ReferencePool) -> dict[str, Vector]:
+    features = {spec.name: np.zeros(len(items)) for spec in FEATURE_SPECS if spec.name.startswith("anchor_")}
+    popularity = items["popularity"].astype(np.float64)
+    for index, anchor in enumerate(list_anchors(interests)):
+        item, kernels = anchor["item"], _compute_kernels(items, _unpack_vectors(items), anchor)
+        identifier = compute_closeness(items, item) / 16
+        related_numbers = pool.rows["item"]["item_number"][list_related_slots(pool, item)]
+        for name, kernel in {
+            "identifier": identifier,
+            "identifier_price": identifier * kernels["price"],
+            "category_brand": kernels["category"] * kernels["brand"],
+            "category_price": kernels["category"] * kernels["price"],
+            "category_popularity": kernels["category"] * np.maximum(popularity - 128, 0) / 48,
+            "popularity": np.maximum(1 - np.abs(popularity - item["popularity"]) / 64, 0),
+            "price_range": kernels["price_range"],
+            "related": np.isin(items["item_number"], related_numbers),
+        }.items():
+            features[f"anchor_{name}"] += 2 * 0.6**index * float(anchor["strength"]) * kernel
+    return features
+
+
+def compute_scores(
+    weights: Vector, items: ItemArray, server_scores: NDArray[np.integer], history: History, pool: ReferencePool
+) -> Vector:
+    skipped_categories = history.skips["item"]["category"][-12:]
     popularity = items["popularity"].astype(np.float64)
     prices, typical_prices = items["price_bucket"].astype(int), items["typical_price_bucket"].astype(int)
     premiums = np.where(
@@ -78,9 +104,11 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
         "price_premium": premiums,
         "price_deviation": np.abs(premiums),
         "popularity": popularity / 48,
-        "group_score": (np.frombuffer(sample.server_scores, "<i4") - popularity) / 128,
+        "group_score": (server_scores - popularity) / 128,
         "position": np.zeros(len(items)),
         "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
+        "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3) & (items["category"] != 0),
+        **_compute_anchor_features(items, history.interests, pool),
         **_compute_newest_interest_features(items, history.interests),
         **_compute_attention_features(items, history.interests, "_"),
         **_compute_attention_features(items, history.skips, "_skipped_"),
@@ -94,20 +122,30 @@ def compute_scores(weights: Vector, sample: RankSample) -> Vector:
     return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 2)
 
 
-def is_order_reproduced(weights: Vector, sample: RankSample) -> bool:
-    """Return whether each selected tile had the best score, after the diversity penalty, at its turn."""
-    if len(weights) != WEIGHT_COUNT:
+def is_order_reproduced(
+    weights: Vector, sample: RankSample, pool: ReferencePool, items: ItemArray, is_available: NDArray[np.bool_], selected_rows: list[int]
+) -> bool:
+    """Return whether the device retrieved the specified items, and then always selected the best one."""
+    history = decode_history(sample.history)
+    rows = retrieve_rows(pool, items, history.interests, is_available, len(selected_rows))
+    items = items.take(rows)
+    is_retrieved = tuple(items["item_number"].tolist()) == sample.retrieved_item_numbers
+    if len(weights) != WEIGHT_COUNT or not is_retrieved or not set(selected_rows) <= set(rows):
         return False
-    scores = compute_scores(weights, sample)
-    categories = np.frombuffer(sample.items, ITEM_DTYPE)["category"]
-    displayed_categories = list(sample.displayed_categories)
-    for index in sample.selected_indexes:
+    server_scores = np.array(list(map(pool.slate_scores.get, rows, items["popularity"].tolist())))
+    scores, categories = compute_scores(weights, items, server_scores, history, pool), items["category"]
+    displayed_categories, reserved_count = list(sample.displayed_categories), sample.reserved_count
+    for index in map(rows.index, selected_rows):
         repeat_counts = np.zeros(len(scores))
         for category in filter(None, displayed_categories[-8:]):
             repeat_counts += categories == category
         penalized_scores = scores - repeat_counts**2 / 32
-        if not 0 <= index < len(scores) or penalized_scores[index] < penalized_scores.max() - SCORE_TOLERANCE:
+        is_reserved = (categories == sample.reserved_category) & np.isfinite(scores)
+        if reserved_count > 0 and is_reserved.any() and sample.reserved_category not in displayed_categories[-3:]:
+            penalized_scores[~is_reserved] = -np.inf
+        if penalized_scores[index] < penalized_scores.max() - SCORE_TOLERANCE:
             return False
         scores[index] = -np.inf
         displayed_categories.append(int(categories[index]))
+        reserved_count -= int(is_reserved[index])
     return True

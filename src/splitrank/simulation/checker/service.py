@@ -1,19 +1,26 @@
 """Service measurements of one part: latencies, windows, bytes and adoption."""
 
+import bisect
 import math
+import random
 from array import array
+from collections.abc import Mapping
 
 import numpy as np
 
+from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.versions import VersionKind
 from splitrank.simulation.checker.devices import DeviceState, RequestTimer
 from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.checker.lineage import Lineage
-from splitrank.simulation.checker.records import Exchange
+from splitrank.simulation.checker.records import CatalogChange, Exchange
 from splitrank.simulation.checker.summary import PartSummary, Window
 
 _COARSE_LATENCY_SECONDS = 0.02
 _MIN_WINDOW_LATENCY_SECONDS = 0.001
+# Simulated times after which a catalog change that has not arrived, or an unfinished fill, is infinite.
+_OVERDUE_CHANGE_SECONDS = 90.0
+_OVERDUE_FILL_SECONDS = 3600.0
 
 
 def _round_up(latency: float) -> float:
@@ -26,7 +33,9 @@ def _round_up(latency: float) -> float:
 
 
 class ServiceMeter:
-    def __init__(self, summary: PartSummary) -> None:
+    def __init__(self, summary: PartSummary, changes: list[CatalogChange]) -> None:
+        self._changes = changes
+        self._random = random.Random(0)
         self._summary = summary
         self._settings = summary.settings
         # For each interval on one version: online since, end, the version, and its successor or 0.
@@ -59,6 +68,44 @@ class ServiceMeter:
                 self._summary.counts.slate_count += has_groups
                 self._summary.counts.validation_count += not has_groups
 
+    def add_download(
+        self, device: DeviceState, exchange: Exchange, request: SyncRequest, response: SyncResponse, sizes: Mapping[str, int]
+    ) -> None:
+        if self._settings.is_measured(exchange.intended_time):
+            totals = self._summary.received_bytes_by_part
+            for part, byte_count in sizes.items():
+                totals[part] = totals.get(part, 0) + byte_count
+        if not request.slate_counter:
+            device.fill_start_seconds = device.scroll_seconds
+        is_full = response.block_count >= min(response.total_block_count, request.max_block_count)
+        if is_full and device.fill_start_seconds is not None and not exchange.is_corrupted:
+            self._summary.fill_durations.add(device.get_scroll_seconds(exchange.end_time) - device.fill_start_seconds)
+            device.fill_start_seconds = None
+
+    def abandon_fill(self, device: DeviceState) -> None:
+        start_seconds, device.fill_start_seconds = device.fill_start_seconds, None
+        overdue_seconds = _OVERDUE_FILL_SECONDS / self._settings.time_scale
+        if start_seconds is not None and device.scroll_seconds - start_seconds > overdue_seconds:
+            self._summary.fill_durations.add(math.inf)
+
+    def end_revision(self, device: DeviceState, time: float, next_revision: int) -> None:
+        """Time the changes that arrive with `next_revision` or, with 0, that the device stops waiting for."""
+        changes, settings = self._changes, self._settings
+        if device.active_time is None or device.registration.is_defective or not changes:
+            return
+        start_index = max(
+            bisect.bisect_left(changes, max(device.active_time, settings.start_time), key=lambda each: each.time),
+            bisect.bisect_right(changes, device.catalog_revision, key=lambda each: each.revision),
+        )
+        if next_revision:
+            end_index = bisect.bisect_right(changes, next_revision, key=lambda each: each.revision)
+        else:
+            overdue_time = time - _OVERDUE_CHANGE_SECONDS / settings.time_scale
+            end_index = bisect.bisect_left(changes, overdue_time, key=lambda each: each.time)
+        if start_index < end_index:  # One random change represents all of them.
+            latency = time - changes[self._random.randrange(start_index, end_index)].time
+            self._summary.change_latencies.add(latency if next_revision else math.inf, end_index - start_index)
+
     def _add_slate_latency(self, start_time: float, latency: float) -> None:
         self._get_window(start_time).slate_latencies.add(_round_up(latency))
         if self._settings.is_measured(start_time):
@@ -77,11 +124,14 @@ class ServiceMeter:
             self._summary.counts.scroll_seconds += max(min(time, self._settings.end_time) - start_time, 0.0)
         if device.sync_timer is not None and device.sync_timer.has_server_failure:
             self._add_slate_latency(device.sync_timer.start_time, math.inf)
+        device.scroll_seconds = device.get_scroll_seconds(time)
         device.session_start_time = device.sync_timer = None
 
     def end_holding(self, device: DeviceState, time: float, next_version: int) -> None:
         """Note that the device left its version for `next_version`, or with 0 that it stopped scrolling."""
         registration = device.registration
+        if not next_version:
+            self.end_revision(device, time, 0)
         if device.active_time is not None and not (registration.is_defective or registration.is_old_app):
             self._holdings.extend((device.active_time, time, device.paired_version, next_version))
 

@@ -11,7 +11,7 @@ from splitrank.simulation.checker.findings import Findings
 from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.checker.records import RunSettings
 
-SUMMARY_FORMAT = 1
+SUMMARY_FORMAT = 2
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
@@ -94,6 +94,9 @@ class PartSummary(msgspec.Struct):
     acknowledgment_latencies: Histogram = msgspec.field(default_factory=Histogram)
     resolution_latencies: Histogram = msgspec.field(default_factory=Histogram)
     adoption_latencies: Histogram = msgspec.field(default_factory=Histogram)
+    change_latencies: Histogram = msgspec.field(default_factory=Histogram)
+    fill_durations: Histogram = msgspec.field(default_factory=Histogram)
+    received_bytes_by_part: dict[str, int] = {}  # Of the bodies of successful syncs.
     rollback_latencies: dict[int, Histogram] = {}  # From publication, by the rollback's version.
 
 

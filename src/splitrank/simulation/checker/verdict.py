@@ -81,6 +81,7 @@ def evaluate_run(
                 {"lag": lag, "min_weight": compute_lag_weight(max(lag, 0)), "upload_count": count}
                 for lag, count in sorted(summary.lag_counts.items())
             ],
+            "download_kib_by_part": _split_download_rate(summary),
             "windows": series.list_rows(),
         },
     )
@@ -128,9 +129,19 @@ def _divide(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
 
 
+def _compute_download_rate(summary: PartSummary, byte_count: int) -> float | None:
+    return _divide(byte_count / 1024, summary.counts.scroll_seconds * summary.settings.time_scale / 60)
+
+
+def _split_download_rate(summary: PartSummary) -> dict[str, float | None]:
+    parts = summary.received_bytes_by_part
+    parts = {**parts, "http_and_uploads": summary.counts.received_bytes - sum(parts.values())}
+    return {part: _compute_download_rate(summary, byte_count) for part, byte_count in parts.items()}
+
+
 def _compute_slate_metrics(summary: PartSummary, series: WindowSeries) -> dict[str, float | None]:
     counts, candidate_counts = summary.counts, summary.candidate_counts
-    scroll_minutes = counts.scroll_seconds * summary.settings.time_scale / 60
+    time_scale = summary.settings.time_scale
     candidate_count_p1 = None
     if candidate_counts:
         values, weights = zip(*candidate_counts.items(), strict=True)
@@ -144,7 +155,9 @@ def _compute_slate_metrics(summary: PartSummary, series: WindowSeries) -> dict[s
             counts.validation_count, counts.validation_count + counts.slate_count
         ),
         "candidate_count_p1": candidate_count_p1,
-        "download_kib_per_scroll_minute": _divide(counts.received_bytes / 1024, scroll_minutes),
+        "download_kib_per_scroll_minute": _compute_download_rate(summary, counts.received_bytes),
+        "change_p99_sim_s": _multiply(summary.change_latencies.get_quantile(0.99), time_scale),
+        "library_fill_p99_sim_s": _multiply(summary.fill_durations.get_quantile(0.99), time_scale),
         "retry_amplification": _divide(counts.attempt_count, counts.logical_request_count),
     }
 

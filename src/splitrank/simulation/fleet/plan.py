@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.gateway import GatewayConfig
 from splitrank.protocol.messages import GatewayAddress
@@ -14,6 +16,8 @@ from splitrank.simulation.workload import Workload
 _HANDSHAKES_PER_SERVER_CORE_SECOND = 500  # Leaves most of a core free while the initial sessions connect.
 _HANDSHAKES_PER_PART_SECOND = 200
 _RAMP_WARMUP_FRACTION = 0.8
+_QUARTILE_MEANS = (0.137, 0.477, 1.0, 2.386)  # Of the exponential distribution with mean 1.
+_MAX_INITIAL_CHURN_FRACTION = 0.1  # Of the catalog. It bounds the set-up time.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,10 +80,27 @@ def compute_arrival_rate(workload: Workload) -> float:
     return workload.population.scrolling_count / compute_mean_session_seconds(workload)
 
 
-def compute_churn_rate(workload: Workload) -> float:
-    """Return the number of changed items per wall second."""
-    catalog = workload.catalog
-    return catalog.churn_fraction_per_sim_hour * catalog.item_count * workload.run.time_scale / 3600
+def compute_churn_rates(workload: Workload) -> dict[str, float]:
+    """Return the number of changed items per wall second, for each field of ChurnWeights."""
+    catalog, weights = workload.catalog, msgspec.structs.asdict(workload.catalog.churn_weights)
+    rate = catalog.churn_fraction_per_sim_hour * catalog.item_count * workload.run.time_scale / 3600
+    return {kind: rate * weight / sum(weights.values()) for kind, weight in weights.items()}
+
+
+def compute_mean_absence_seconds(workload: Workload) -> float:
+    """Return the mean wall time between two sessions of a device."""
+    population = workload.population
+    idle_ratio = max(population.registered_count / max(population.scrolling_count, 1) - 1, 0)
+    return idle_ratio * compute_mean_session_seconds(workload)
+
+
+def list_initial_library_ages(workload: Workload) -> list[float]:
+    """Return the wall seconds of churn that each snapshot from before the run lacks, in descending order."""
+    rate, mean_seconds = sum(compute_churn_rates(workload).values()), compute_mean_absence_seconds(workload)
+    if not rate * mean_seconds:
+        return []
+    max_seconds = _MAX_INITIAL_CHURN_FRACTION * workload.catalog.item_count / rate
+    return sorted({min(factor * mean_seconds, max_seconds) for factor in _QUARTILE_MEANS}, reverse=True)
 
 
 def create_catalog(workload: Workload) -> SyntheticCatalog:
@@ -89,5 +110,5 @@ def create_catalog(workload: Workload) -> SyntheticCatalog:
         for event in workload.timeline
         if event.kind == "item_insertion"
     )
-    churn_count = math.ceil(compute_churn_rate(workload) * workload.run.duration_s / 3)
+    churn_count = math.ceil(compute_churn_rates(workload)["insertion"] * workload.run.duration_s)
     return SyntheticCatalog(workload.catalog, workload.run.seed, insertion_count + churn_count)

@@ -23,6 +23,8 @@ _ENABLING_PARAMETERS = {
     "slow_device_factor": "slow_device_fraction",
     "tiles_per_sim_s": "full_client_count",
     "tile_rate_sigma": "full_client_count",
+    "churn_weights": "churn_fraction_per_sim_hour",
+    "churn_zipf_exponent": "churn_fraction_per_sim_hour",
     "reorder_delay_s": "reorder_fraction",
     "offline_median_sim_s": "offline_fraction",
     "offline_sigma": "offline_fraction",

@@ -23,7 +23,7 @@ from splitrank.simulation.harness.timeline import EventRecord, Timeline, Timelin
 from splitrank.simulation.harness.workers import Worker, open_task_group
 from splitrank.simulation.workload import ServerFaultKind, Workload, WorkloadError
 
-FRAGMENT_FORMAT = 1
+FRAGMENT_FORMAT = 2
 _PUBLICATION_FRACTION = (1 + DRAIN_TRAFFIC_FRACTION) / 2  # Of the drain.
 
 

@@ -36,6 +36,10 @@ def _get_item_index(item_id: str) -> int:
     return int(item_id) - _FIRST_ITEM_ID
 
 
+def format_image_url(item_id: str, image_hash: int) -> str:
+    return f"https://images.sunvale.example/products/{item_id}/{image_hash:08x}_720x960.jpg"
+
+
 def _list_categories(category_count: int) -> list[tuple[str, str]]:
     """Return (department, product type) pairs in order of popularity; departments alternate."""
     columns = [
@@ -119,8 +123,8 @@ class SyntheticCatalog:
         """Return the public attributes of `item_indexes`, by default of every listed item."""
         inventory = self.inventory
         indexes = np.arange(inventory.listed_count) if item_indexes is None else np.asarray(item_indexes, int)
-        products = [product.removesuffix("s") for _, product in self._categories]
         style_words, names, colours = vocabulary.STYLE_WORDS, vocabulary.MODEL_NAMES, vocabulary.COLOURS
+        materials = vocabulary.MATERIALS
         columns = (
             indexes + _FIRST_ITEM_ID,
             inventory.categories[indexes],
@@ -130,18 +134,25 @@ class SyntheticCatalog:
             self._title_styles[indexes],
             self._text_seeds[indexes],
         )
-        return [
-            CatalogItem(
-                item_id=str(item_id),
-                title=f"{names[text_seed % len(names)]} {style_words[style][(text_seed >> 8) % 3]} "
-                f"{products[category]}, {colours[(text_seed >> 16) % len(colours)]}",
-                category=inventory.category_names[category],
-                brand=_BRAND_NAMES[brand],
-                price=f"{price}.99",
-                image=f"https://images.sunvale.example/products/{item_id}/{text_seed:08x}.jpg",
-                sales_rank=sales_rank or None,
+        items = []
+        for item_id, category, brand, price, sales_rank, style, text_seed in zip(*(column.tolist() for column in columns), strict=True):
+            title = (
+                f"{_BRAND_NAMES[brand]} {names[text_seed % len(names)]} {style_words[style][(text_seed >> 8) % 3]} "
+                f"{materials[(text_seed >> 24) % len(materials)]} {self._categories[category][1].removesuffix('s')} "
+                f"{colours[(text_seed >> 16) % len(colours)]}"
             )
-            for item_id, category, brand, price, sales_rank, style, text_seed in zip(
-                *(column.tolist() for column in columns), strict=True
+            slug = title.lower().replace("& ", "").replace("'", "").replace(" ", "-")
+            items.append(
+                CatalogItem(
+                    item_id=str(item_id),
+                    title=title,
+                    category=inventory.category_names[category],
+                    brand=_BRAND_NAMES[brand],
+                    price=f"{price}.99",
+                    currency="USD",
+                    image=format_image_url(str(item_id), text_seed),
+                    url=f"https://www.sunvale.example/products/{slug}/{item_id}",
+                    sales_rank=sales_rank or None,
+                )
             )
-        ]
+        return items

@@ -1,0 +1,30 @@
+"""What the bytes of a sync response are for."""
+
+from collections import Counter
+
+from splitrank.protocol.framing import ProtocolError, read_frame
+from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.wire import parse_message
+
+
+def measure_response_parts(body: bytes, response: SyncResponse, feature_space: bytes) -> Counter[str]:
+    """Return the byte count of each part. Raise ProtocolError for a bad frame, or a vector of another tag."""
+    model, dictionary = response.model, response.display_dictionary
+    sizes = Counter(fill=len(dictionary), model=len(model.weights + model.reference_weights) if model else 0)
+    start = read_frame(body)[1]
+    sizes["response"] = start - sizes.total()
+    first_block_index = response.update_count - (response.block_count - response.kept_block_count)
+    for index in range(response.update_count + len(response.group_scores)):
+        content, end = read_frame(body, start)
+        table = parse_message(content, "ItemTable")
+        if table.vectors and table.feature_space != feature_space:
+            raise ProtocolError(f"it has vectors of the tag {table.feature_space.hex()}, unlike its model")
+        if index >= response.update_count:
+            part = "slate"
+        elif index >= first_block_index:
+            part = "fill"
+        else:
+            part = "changed_items" if table.attributes else "vectors" if table.vectors else "overlay"
+        sizes[part] += end - start
+        start = end
+    return sizes
