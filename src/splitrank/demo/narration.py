@@ -8,16 +8,14 @@ from rich.table import Table
 from rich.text import Text
 
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.pages import SLATE_SIZE
 from splitrank.demo.scene import (
     DWELL_SECONDS,
-    SHOWN_TILE_COUNT,
     DemoPhone,
     ProductGroup,
     Scene,
     choose_groups,
 )
-from splitrank.device.feed import Tile
+from splitrank.device.tiles import Tile
 from splitrank.simulation import workload as schema
 from splitrank.simulation.checker.verdict import CheckStatus
 from splitrank.simulation.fleet.plan import create_catalog
@@ -27,6 +25,7 @@ from splitrank.simulation.harness.report import Report
 ShowProgress = Callable[[], AbstractContextManager[Callable[[str, float], None]]]
 
 _BAR_WIDTH = 30
+_MIN_GAIN_ITEM_COUNT = 300
 
 
 def create_demo_workload(node_count: int = 1) -> schema.Workload:
@@ -93,24 +92,25 @@ class _Narrator:
             self._console.print(f"  skip       {_describe_tile(tile)}")
         self._console.print(f"  dwell {DWELL_SECONDS} s  {_describe_tile(scene.dwelled)}\n")
         if any(tile.item_id == scene.dwelled.item_id for tile in scene.after):
-            self._console.print("  The pool is exhausted, so these are the tiles of the next session.\n")
+            self._console.print("  The library is exhausted, so these are the tiles of the next session.\n")
         table = Table(box=None, padding=(0, 0, 0, 2))
         for header in ("Next tiles, before", "Next tiles, after"):
             table.add_column(header, no_wrap=True, max_width=48)
-        for tiles in zip(scene.before[:SHOWN_TILE_COUNT], scene.after, strict=False):
+        for tiles in zip(scene.before, scene.after, strict=False):
             table.add_row(*map(self._format_tile, tiles))
         self._console.print(table, soft_wrap=False)
         self._console.print()
         is_reranked = bool(scene.after) and all(tile.is_reranked for tile in scene.after)
         self._check(
-            f"re-ranked the {len(scene.after)} remaining items in {1000 * scene.rerank_seconds:.2f} ms",
+            f"chose {len(scene.after)} tiles from the library in {1000 * scene.rerank_seconds:.2f} ms",
             is_reranked,
         )
-        for group, sign, mark in ((self._dwelled, -1, "+"), (self._skipped, 1, "-")):
-            if positions := scene.compute_mean_positions(group):
-                before, after = positions
-                movement = f"moved from position {before:.0f} to {after:.0f} on average"
-                self._check_quality(f"{group.name} ({mark}) {movement}", sign * (after - before) >= 0)
+        for group, sign, mark in ((self._dwelled, 1, "+"), (self._skipped, -1, "-")):
+            before, after = scene.count_tiles(group)
+            self._check_quality(
+                f"{group.name} ({mark}) went from {before} to {after} of these tiles",
+                sign * (after - before) >= 0,
+            )
 
     def print_learning(self, report: Report) -> None:
         lifts, upload_counts = report.details["session_lifts"], report.details["upload_counts"]
@@ -162,7 +162,7 @@ async def run_demo(
     workload = create_demo_workload(node_count)
     items = create_demo_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
-    expects_gain = len(items) >= SLATE_SIZE and len({item.category for item in items}) > 1
+    expects_gain = len(items) >= _MIN_GAIN_ITEM_COUNT and len({item.category for item in items}) > 1
     narrator = _Narrator(console, *groups, expects_gain=expects_gain)
     store = "1 node on SQLite" if node_count == 1 else f"{node_count} nodes on etcd"
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")

@@ -3,31 +3,30 @@
 import asyncio
 import contextlib
 import re
-import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from statistics import fmean
 
 from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
 from splitrank.device.connection import Connection
 from splitrank.device.device import Device
-from splitrank.device.feed import Tile
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import MemoryStorage
-from splitrank.device.transport import Transport, create_tls_context
+from splitrank.device.tiles import Tile
+from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.snapshots import LibraryDownloader
 
 SKIP_COUNT = 3
 DWELL_SECONDS = 9
-SHOWN_TILE_COUNT = 8
+SHOWN_TILE_COUNT = 12
+_MAX_SCROLLED_TILE_COUNT = 2000
 _SKIP_KEYWORDS = ("sneaker", "trainer", "shoe", "footwear", "boot")
 _DWELL_KEYWORDS = ("rain jacket", "raincoat", "jacket", "coat", "outerwear", "hoodie")
-_SYNC_TIMEOUT_SECONDS = 60.0
 _MIN_ITEM_COUNT = 2  # One to skip and one to dwell on.
 
 
@@ -39,9 +38,9 @@ class ProductGroup:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Scene:
-    """`before` and `after` are the rest of the pool, in display order, without and with the events.
+    """`before` and `after` are the next SHOWN_TILE_COUNT tiles, without and with the events.
 
-    If the rest would be under SHOWN_TILE_COUNT tiles, they are the whole pool in the next session.
+    If fewer are left in this session, they are the first tiles of the next one.
     """
 
     skipped: list[Tile]
@@ -50,14 +49,13 @@ class Scene:
     after: list[Tile]
     rerank_seconds: float  # From the last event to the next SHOWN_TILE_COUNT tiles.
 
-    def compute_mean_positions(self, group: ProductGroup) -> tuple[float, float] | None:
-        """Return the mean position of the group's remaining tiles before and after; None if there is none."""
-        item_ids = set(group.item_ids) - {tile.item_id for tile in (*self.skipped, self.dwelled)}
+    def count_tiles(self, group: ProductGroup) -> tuple[int, int]:
+        """Return the number of the group's tiles before and after."""
+        item_ids = set(group.item_ids)
         before, after = (
-            [position for position, tile in enumerate(tiles, 1) if tile.item_id in item_ids]
-            for tiles in (self.before, self.after)
+            sum(tile.item_id in item_ids for tile in tiles) for tiles in (self.before, self.after)
         )
-        return (fmean(before), fmean(after)) if before else None
+        return before, after
 
 
 def _find_group(items: Sequence[CatalogItem], keywords: Sequence[str], min_count: int) -> ProductGroup:
@@ -94,6 +92,16 @@ def choose_groups(items: Sequence[CatalogItem]) -> tuple[ProductGroup, ProductGr
     return _find_group(others, _SKIP_KEYWORDS, SKIP_COUNT + 1), dwelled
 
 
+def list_demo_orders(*groups: ProductGroup) -> list[str]:
+    """The feed omits ordered items, so a small group has no order."""
+    return [
+        item_id
+        for group in groups
+        if len(group.item_ids) > SHOWN_TILE_COUNT
+        for item_id in group.item_ids[:2]
+    ]
+
+
 class _CutConnection(Connection):
     async def connect(self) -> None:
         raise OSError("the network is unreachable")
@@ -103,25 +111,22 @@ class DemoPhone:
     """A shopper who has bought from both groups, so that her slate holds both."""
 
     def __init__(self, plan: FleetPlan, skipped: ProductGroup, dwelled: ProductGroup) -> None:
-        self._gateways = plan.gateways
-        self._tls_context = create_tls_context(plan.ca_certificate_path)
+        self._plan = plan
         self._skipped_ids, self._dwelled_ids = set(skipped.item_ids), set(dwelled.item_ids)
-        orders = [*skipped.item_ids[:2], *dwelled.item_ids[:2]]
+        orders = list_demo_orders(skipped, dwelled)
         self._token = issue_token(load_token_keys(plan.token_keys_path), "demo", recent_orders=orders)
 
     def _launch_app(self, storage: MemoryStorage) -> Device:
-        device = Device(gateways=self._gateways, token=self._token, storage=storage)
+        device = Device(gateways=self._plan.gateways, token=self._token, storage=storage)
         device.start_session()
         return device
 
     async def play_online(self) -> Scene:
-        storage = MemoryStorage()
-        device = self._launch_app(storage)
-        with contextlib.closing(ClientRunner(device.client, Transport(self._tls_context))):
-            if not await asyncio.to_thread(device.wait_for_slate, _SYNC_TIMEOUT_SECONDS):
-                raise SplitRankError(f"no slate arrived within {_SYNC_TIMEOUT_SECONDS:g} s")
-            self._records = storage.load()
-            return self._play_scene(device)
+        downloader = LibraryDownloader(self._plan)
+        await downloader.fill_library()
+        await downloader.sync_once(self._token)
+        self._records = downloader.storage.load()
+        return self._play_scene(self._launch_app(MemoryStorage(self._records)))
 
     async def play_offline(self) -> Scene:
         """Restart the app from the storage that `play_online` had before its events, without a network."""
@@ -135,7 +140,7 @@ class DemoPhone:
         skipped: list[Tile] = []
         dwelled: list[Tile] = []
         others: list[Tile] = []
-        while len(skipped) < SKIP_COUNT or not dwelled:
+        while (len(skipped) < SKIP_COUNT or not dwelled) and len(others) < _MAX_SCROLLED_TILE_COUNT:
             tiles = device.get_next_tiles(1)
             if not tiles:
                 break
@@ -155,12 +160,12 @@ class DemoPhone:
         passive_device = self._launch_app(MemoryStorage(self._records))
         self._scroll_to_groups(passive_device)
         skipped, dwelled = self._scroll_to_groups(device)
-        before = passive_device.get_next_tiles(sys.maxsize)
+        before = passive_device.get_next_tiles(SHOWN_TILE_COUNT)
         if len(before) < SHOWN_TILE_COUNT:
             for each_device in (passive_device, device):
                 each_device.end_session()
                 each_device.start_session()
-            before = passive_device.get_next_tiles(sys.maxsize)
+            before = passive_device.get_next_tiles(SHOWN_TILE_COUNT)
         for tile in skipped:
             device.record_skip(tile)
         start_time = time.perf_counter()
@@ -171,6 +176,6 @@ class DemoPhone:
             skipped=skipped,
             dwelled=dwelled,
             before=before,
-            after=next_tiles + device.get_next_tiles(sys.maxsize),
+            after=next_tiles,
             rerank_seconds=rerank_seconds,
         )

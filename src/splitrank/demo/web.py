@@ -13,7 +13,7 @@ from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.demo.narration import ShowProgress, create_demo_items
-from splitrank.demo.scene import choose_groups
+from splitrank.demo.scene import choose_groups, list_demo_orders
 from splitrank.demo.storefront.server import serve_storefront
 
 # One visitor cannot fill a buffer, so a version follows within seconds of any upload, with a small step.
@@ -41,7 +41,7 @@ async def run_web_demo(
             await stack.enter_async_context(cluster)
             async with cluster.watch_nodes():
                 operator = await stack.enter_async_context(open_operator(cluster.config))
-            recent_orders = [*skipped.item_ids[:3], *dwelled.item_ids[:1]]
+            recent_orders = list_demo_orders(skipped, dwelled)
             url = await stack.enter_async_context(
                 serve_storefront(operator, cluster.gateways, port, recent_orders)
             )

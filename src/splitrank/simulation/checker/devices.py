@@ -82,10 +82,14 @@ class DeviceState:
 
     @classmethod
     def register(cls, registration: Registration) -> "DeviceState":
-        return cls(registration, math.inf if registration.has_consent else -math.inf, region=registration.region)
+        return cls(
+            registration, math.inf if registration.has_consent else -math.inf, region=registration.region
+        )
 
     def get_scroll_seconds(self, time: float) -> float:
-        return self.scroll_seconds + (0.0 if self.session_start_time is None else time - self.session_start_time)
+        return self.scroll_seconds + (
+            0.0 if self.session_start_time is None else time - self.session_start_time
+        )
 
     def get_offline_seconds(self, time: float) -> float:
         """Return the total time offline up to `time`."""

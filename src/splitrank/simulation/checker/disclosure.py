@@ -8,7 +8,6 @@ import numpy as np
 from scipy import stats
 
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
     SYNC_PATH,
@@ -18,6 +17,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
 )
 from splitrank.protocol.token_format import TOKEN_SIZE
+from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.simulation.checker.devices import Cursor, DeviceState
 from splitrank.simulation.checker.findings import Check, Findings
 from splitrank.simulation.checker.records import Exchange, Origin
@@ -57,7 +57,8 @@ def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | Upload
 def _is_cursor_explained(cursor: Cursor, known: Cursor) -> bool:
     """A device that cannot read its stored model or slate reports no tag, and may reset other fields."""
     return cursor == known or (
-        not cursor.feature_space and all(not value or value == each for value, each in zip(cursor, known, strict=True))
+        not cursor.feature_space
+        and all(not value or value == each for value, each in zip(cursor, known, strict=True))
     )
 
 
@@ -65,7 +66,9 @@ def allow_dropped_blocks(device: DeviceState, slate_counter: int, block_count: i
     """Accept the cursor of an install that dropped corrupt blocks, or those that exceed the app's cap."""
     device.cursors += tuple(
         {
-            known._replace(block_count=block_count, vector_block_count=min(known.vector_block_count, block_count))
+            known._replace(
+                block_count=block_count, vector_block_count=min(known.vector_block_count, block_count)
+            )
             for known in device.cursors
             if known.slate_counter == slate_counter and known.block_count > block_count
         }.difference(device.cursors)
@@ -97,7 +100,12 @@ def check_sync_fields(
             response.model_version,
             (response.model or request).feature_space,
             request.slate_counter + 1,
-            *(response.library_id, response.catalog_revision, response.block_count, response.vector_block_count),
+            *(
+                response.library_id,
+                response.catalog_revision,
+                response.block_count,
+                response.vector_block_count,
+            ),
         )
         device.cursors = (cursor, *device.cursors[1:][-2:], next_cursor)
 

@@ -7,10 +7,10 @@ from typing import NamedTuple
 import msgspec
 
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.wire import decode_response
 from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, UploadRequest, UploadResponse
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, Refusal, RefusalCode
 from splitrank.protocol.token_format import get_device_id
+from splitrank.protocol.wire import decode_response
 from splitrank.simulation.checker.devices import DeviceState, RequestTimer
 from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.records import Exchange, Origin, QueueSnapshot, Train

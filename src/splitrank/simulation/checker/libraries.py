@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.items import ItemArray
+from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker import records
 from splitrank.simulation.checker.devices import Delivery
@@ -66,9 +66,10 @@ class _Reservoir:
 
 def compute_item_checksums(items: ItemArray) -> tuple[int, int]:
     """Return the checksums of the vectors and of all other fields."""
-    other_fields = np.frombuffer(bytearray(items.tobytes()), items.dtype)
-    other_fields["vector"] = 0
-    return zlib.crc32(items["vector"].tobytes()), zlib.crc32(other_fields.tobytes())
+    items = np.frombuffer(bytearray(items.tobytes()), items.dtype)
+    items[items["item_number"] == NO_ITEM_NUMBER] = 0  # An empty slot.
+    vector_checksum, items["vector"] = zlib.crc32(items["vector"].tobytes()), 0
+    return vector_checksum, zlib.crc32(items.tobytes())
 
 
 class LibraryChecker:
@@ -78,14 +79,18 @@ class LibraryChecker:
         self._chains: dict[int, _Chain] = {}  # By device, least recently installed first.
         self._ranks = {True: _Reservoir(_RERANKED_SAMPLE_COUNT), False: _Reservoir(_FALLBACK_SAMPLE_COUNT)}
         self._slates = _Reservoir(_SLATE_SAMPLE_COUNT)
-        self._replayed_snapshots: dict[str, tuple[_Chain, ReferenceLibrary]] = {}  # The latest of each region.
+        self._replayed_snapshots: dict[
+            str, tuple[_Chain, ReferenceLibrary]
+        ] = {}  # The latest of each region.
         self._items_by_tag: dict[bytes, ItemArray] = {}
         # By item and region: the indexes of the changes to the offer, each with the new offer.
         self._offers: dict[str, dict[str, list[tuple[int, records.OfferState]]]] = defaultdict(dict)
 
     def add_snapshot(self, snapshot: records.LibrarySnapshot) -> None:
         parent = self._snapshots.get(snapshot.parent_id)
-        self._snapshots[snapshot.snapshot_id] = _Chain(parent, snapshot.responses, snapshot.snapshot_id, snapshot.region)
+        self._snapshots[snapshot.snapshot_id] = _Chain(
+            parent, snapshot.responses, snapshot.snapshot_id, snapshot.region
+        )
 
     def replace_library(self, device: int, snapshot_id: int = 0) -> None:
         """Without a snapshot, the device is not tracked until a response replaces its whole library."""
@@ -104,7 +109,9 @@ class LibraryChecker:
         if delivery is None:
             chain = replace(chain, parent=chain, responses=(), install=install)
         else:
-            chain = _Chain(chain, (delivery.body,), chain.snapshot_id, delivery.region, install, delivery.clock_offset)
+            chain = _Chain(
+                chain, (delivery.body,), chain.snapshot_id, delivery.region, install, delivery.clock_offset
+            )
             if self._summary.settings.is_measured(install.time) and self._slates.should_sample():
                 self._slates.add_sample(_Sample(chain, None))
         self._chains[install.device] = chain
@@ -143,7 +150,9 @@ class LibraryChecker:
                     self._summary.candidate_counts[count] = self._summary.candidate_counts.get(count, 0) + 1
                 else:
                     items = pool.get_items(chain.install.time + chain.clock_offset)
-                    self._check_rank(rank, pool, items, rank.time + chain.clock_offset, manifests.get(rank.version))
+                    self._check_rank(
+                        rank, pool, items, rank.time + chain.clock_offset, manifests.get(rank.version)
+                    )
 
     def _replay_chain(self, chain: _Chain) -> ReferenceLibrary:
         library, links = ReferenceLibrary(), []
@@ -173,7 +182,10 @@ class LibraryChecker:
         # A retried change may have taken effect at an earlier revision than the acknowledged one.
         possible_count = change_count + (self._changes[change_count - 1].revision < revision)
         is_changed = np.fromiter(map(self._offers.__contains__, pool.rows["item_id"].tolist()), np.bool_)
-        columns = (pool.rows[name][is_changed].tolist() for name in ("item_id", "availabilities", "prices", "sale_prices"))
+        columns = (
+            pool.rows[name][is_changed].tolist()
+            for name in ("item_id", "availabilities", "prices", "sale_prices")
+        )
         for item_id, availability, *prices in zip(*columns, strict=True):
             offers = self._offers[item_id].get(region) or self._offers[item_id].get("", [])
             if known_count := bisect.bisect_left(offers, (change_count,)):
@@ -183,7 +195,16 @@ class LibraryChecker:
                 ]
                 actual = prices if availability == 1 else None
                 template = "device %d was sent item %s with the prices %s at revision %d, instead of %s"
-                self._findings.expect(Check.S5, actual in expected, template, install.device, item_id, actual, revision, expected[0])
+                self._findings.expect(
+                    Check.S5,
+                    actual in expected,
+                    template,
+                    install.device,
+                    item_id,
+                    actual,
+                    revision,
+                    expected[0],
+                )
 
     def _check_vector_origin(self, library: ReferenceLibrary, device: int) -> None:
         """Two feature spaces give an item different vectors, so an equal vector has a false tag."""
@@ -193,24 +214,50 @@ class LibraryChecker:
             if tag != library.feature_space:
                 positions = np.searchsorted(other_items["item_number"], items["item_number"])
                 others = other_items.take(positions, mode="clip")
-                is_reused = (others["item_number"] == items["item_number"]) & (others["vector"] == items["vector"]).all(axis=1)
+                is_reused = (others["item_number"] == items["item_number"]) & (
+                    others["vector"] == items["vector"]
+                ).all(axis=1)
                 template = "device %d was sent %d vectors of the tag %s under the tag %s"
-                self._findings.expect(Check.D1, not is_reused.any(), template, device, is_reused.sum(), tag, library.feature_space)
+                self._findings.expect(
+                    Check.D1,
+                    not is_reused.any(),
+                    template,
+                    device,
+                    is_reused.sum(),
+                    tag,
+                    library.feature_space,
+                )
         if len(items) > len(self._items_by_tag.get(library.feature_space, ())):
             self._items_by_tag[library.feature_space] = items.take(np.argsort(items["item_number"]))
 
     def _check_rank(
-        self, rank: records.Rank, pool: ReferencePool, items: ItemArray, unix_time: float, manifest: Manifest | None
+        self,
+        rank: records.Rank,
+        pool: ReferencePool,
+        items: ItemArray,
+        unix_time: float,
+        manifest: Manifest | None,
     ) -> None:
         assert rank.sample is not None
         sample, expect = rank.sample, self._findings.expect
         is_available = pool.is_listed & ~np.isin(items["item_number"], sample.withheld_item_numbers)
-        rows = [row for tile in sample.tiles for row in np.flatnonzero(is_available & (items["item_number"] == tile.item_number)).tolist()]
-        prices = np.where(pool.find_sales(unix_time)[rows], pool.rows["sale_prices"][rows], pool.rows["prices"][rows])
+        rows = [
+            row
+            for tile in sample.tiles
+            for row in np.flatnonzero(is_available & (items["item_number"] == tile.item_number)).tolist()
+        ]
+        prices = np.where(
+            pool.find_sales(unix_time)[rows], pool.rows["sale_prices"][rows], pool.rows["prices"][rows]
+        )
         expected_tiles = list(zip(pool.rows["item_id"][rows], prices, strict=True))
         vector_checksum, field_checksum = compute_item_checksums(items)
         if not (
-            expect(Check.D6, sample.field_checksum == field_checksum, "device %d holds other items than it was sent", rank.device)
+            expect(
+                Check.D6,
+                sample.field_checksum == field_checksum,
+                "device %d holds other items than it was sent",
+                rank.device,
+            )
             and expect(
                 Check.D6,
                 [(tile.item_id, tile.price) for tile in sample.tiles] == expected_tiles,
@@ -224,6 +271,20 @@ class LibraryChecker:
             expect(Check.D2, rows == expected_rows, "device %d left server order", rank.device)
         elif manifest is not None:
             template = "device %d holds other vectors than those of the tag %s"
-            expect(Check.D1, sample.vector_checksum == vector_checksum, template, rank.device, rank.model_feature_space)
-            is_reproduced = is_order_reproduced(read_weights(manifest.model.weights), sample, pool, items, is_available, rows)
-            expect(Check.D1, is_reproduced, "the order on device %d does not follow from version %d", rank.device, rank.version)
+            expect(
+                Check.D1,
+                sample.vector_checksum == vector_checksum,
+                template,
+                rank.device,
+                rank.model_feature_space,
+            )
+            is_reproduced = is_order_reproduced(
+                read_weights(manifest.model.weights), sample, pool, items, is_available, rows
+            )
+            expect(
+                Check.D1,
+                is_reproduced,
+                "the order on device %d does not follow from version %d",
+                rank.device,
+                rank.version,
+            )

@@ -1,7 +1,7 @@
 """Turns the callbacks of a real `Device` into history records."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -9,11 +9,20 @@ from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.observer import Observer, Ranking
+from splitrank.device.tiles import Tile
 from splitrank.device.uploads import QueuedUpload, UploadQueue
 from splitrank.model.history import encode_history
 from splitrank.protocol.digests import compute_digest
+from splitrank.simulation.checker.libraries import compute_item_checksums
 from splitrank.simulation.checker.part import PartChecker
-from splitrank.simulation.checker.records import Install, QueueSnapshot, Rank, RankSample, Train
+from splitrank.simulation.checker.records import (
+    DisplayedTile,
+    Install,
+    QueueSnapshot,
+    Rank,
+    RankSample,
+    Train,
+)
 
 _compute_digest = lru_cache(maxsize=64)(compute_digest)
 
@@ -26,15 +35,16 @@ def _describe_model(cache: Cache) -> tuple[int, bytes, bytes]:
     return cache.model.version, _compute_digest(weights), cache.model.feature_space
 
 
-def _create_sample(ranking: Ranking) -> RankSample:
-    available_indexes = np.flatnonzero(ranking.is_available)
-    positions = {index: position for position, index in enumerate(available_indexes.tolist())}
+def _create_sample(ranking: Ranking, tiles: Sequence[Tile]) -> RankSample:
+    pool = ranking.pool
+    items = np.frombuffer(pool.library.items.tobytes() + pool.inline_items.tobytes(), pool.inline_items.dtype)
     return RankSample(
-        items=ranking.candidates.items.take(available_indexes).tobytes(),
-        server_scores=ranking.candidates.server_scores[available_indexes].astype("<i4").tobytes(),
-        history=encode_history(ranking.history),
-        displayed_categories=ranking.displayed_categories,
-        selected_indexes=tuple(positions.get(index, -1) for index in ranking.selected_indexes),
+        encode_history(ranking.history),
+        *ranking.display_state,
+        tuple(items["item_number"][pool.is_listed & ~ranking.is_available].tolist()),
+        tuple(ranking.result.candidates.items["item_number"].tolist()),
+        tuple(DisplayedTile(tile.item_number, tile.item_id, tile.price) for tile in tiles),
+        *compute_item_checksums(items),
     )
 
 
@@ -43,25 +53,43 @@ class DeviceRecorder(Observer):
         self._checker = checker
         self._get_time = get_time
         self._device = device
+        self._unrecorded_rankings: list[Ranking] = []
 
     def on_install(self, cache: Cache) -> None:
+        state = cache.state
         self._checker.record(
-            Install(self._device, self._get_time(), *_describe_model(cache), cache.feature_space)
+            Install(
+                self._device,
+                self._get_time(),
+                *_describe_model(cache),
+                *(cache.feature_space, state.slate_counter, state.catalog_revision, state.block_count),
+                has_items=cache.library.block_count == state.block_count,
+            )
         )
 
     def on_rank(self, ranking: Ranking) -> None:
-        is_sampled = not ranking.is_reranked or self._checker.should_sample_rank()
-        self._checker.record(
-            Rank(
-                self._device,
-                self._get_time(),
-                *_describe_model(ranking.cache),
-                ranking.cache.feature_space,
-                ranking.history_feature_space,
-                ranking.is_reranked,
-                _create_sample(ranking) if is_sampled else None,
+        self._unrecorded_rankings.append(ranking)
+
+    def record_tiles(self, tiles: Sequence[Tile]) -> None:
+        """Call it with each result of `get_next_tiles`, outside the timed section."""
+        rankings, self._unrecorded_rankings = self._unrecorded_rankings, []
+        for ranking in rankings:
+            tile_count = len(ranking.result.selected_indexes)
+            is_sampled = self._checker.libraries.should_sample_rank(
+                self._device, is_reranked=ranking.is_reranked
             )
-        )
+            self._checker.record(
+                Rank(
+                    self._device,
+                    self._get_time(),
+                    *_describe_model(ranking.cache),
+                    ranking.cache.feature_space,
+                    ranking.history_feature_space,
+                    ranking.is_reranked,
+                    _create_sample(ranking, tiles[:tile_count]) if is_sampled else None,
+                )
+            )
+            tiles = tiles[tile_count:]
 
     def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
         self._checker.record(

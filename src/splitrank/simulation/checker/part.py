@@ -12,22 +12,25 @@ from typing import Any
 
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.wire import decode_response
-from splitrank.simulation.checker.downloads import measure_response_parts
-from splitrank.simulation.checker.libraries import LibraryChecker
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, SyncResponse, UploadRequest
 from splitrank.protocol.versions import Manifest
+from splitrank.protocol.wire import decode_response
 from splitrank.simulation.checker import records
 from splitrank.simulation.checker.devices import Delivery, DeviceState
-from splitrank.simulation.checker.disclosure import PairTraffic, allow_dropped_blocks, check_sync_fields, read_request
+from splitrank.simulation.checker.disclosure import (
+    PairTraffic,
+    allow_dropped_blocks,
+    check_sync_fields,
+    read_request,
+)
+from splitrank.simulation.checker.downloads import measure_response_parts
 from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.history_file import HistoryWriter, read_history
 from splitrank.simulation.checker.ledger import UploadLedger
+from splitrank.simulation.checker.libraries import LibraryChecker
 from splitrank.simulation.checker.lineage import Lineage
 from splitrank.simulation.checker.outcomes import OutcomeResolver
 from splitrank.simulation.checker.records import Exchange, Origin, Transition
-from splitrank.simulation.checker.reference_learning import read_weights
-from splitrank.simulation.checker.reference_ranking import is_order_reproduced
 from splitrank.simulation.checker.service import ServiceMeter
 from splitrank.simulation.checker.summary import CheckerError, PartSummary
 
@@ -57,7 +60,9 @@ class PartChecker:
             records.RegionChange: self._change_region,
             records.LibrarySnapshot: self.libraries.add_snapshot,
             records.LibraryCopy: lambda copy: self._replace_cache(copy.device, copy.time, copy.snapshot_id),
-            records.CatalogChange: lambda change: bisect.insort(self._changes, change, key=lambda each: each.revision),
+            records.CatalogChange: lambda change: bisect.insort(
+                self._changes, change, key=lambda each: each.revision
+            ),
         }
 
     def record(self, record: records.AnyRecord) -> None:
@@ -180,13 +185,19 @@ class PartChecker:
         """Return the response if the device can install it."""
         try:
             response = decode_response(exchange.response, SyncResponse)
-            if response.model is None and (not request.feature_space or response.model_version > request.model_version):
+            if response.model is None and (
+                not request.feature_space or response.model_version > request.model_version
+            ):
                 raise ProtocolError("it lacks the model that the device needs")
             if response.kept_block_count > request.block_count:
                 raise ProtocolError("it keeps blocks that the device lacks")
-            sizes = measure_response_parts(exchange.response, response, (response.model or request).feature_space)
+            sizes = measure_response_parts(
+                exchange.response, response, (response.model or request).feature_space
+            )
         except ProtocolError as error:
-            self._findings.expect(Check.S4, False, "device %d got an unusable sync: %s", exchange.device, error)
+            self._findings.expect(
+                Check.S4, False, "device %d got an unusable sync: %s", exchange.device, error
+            )
             return None
         self._findings.add_checked(Check.S4)
         if not response.group_scores:
@@ -196,7 +207,11 @@ class PartChecker:
             self._meter.add_download(device, exchange, request, response, sizes)
         if exchange.origin == Origin.DEVICE and not exchange.is_corrupted:
             device.delivery = Delivery(
-                exchange.response, request.slate_counter + 1, response.kept_block_count == 0, device.region, response.unix_time - exchange.end_time
+                exchange.response,
+                request.slate_counter + 1,
+                response.kept_block_count == 0,
+                device.region,
+                response.unix_time - exchange.end_time,
             )
         return response
 

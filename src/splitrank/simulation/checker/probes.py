@@ -11,9 +11,16 @@ from contextlib import asynccontextmanager
 import aiohttp
 
 from splitrank.protocol.framing import ProtocolError, decode_frame
-from splitrank.protocol.wire import encode_message
-from splitrank.protocol.messages import CONTENT_TYPE, MIN_BLOCK_COUNT, MODELS_PATH, SYNC_PATH, UPLOADS_PATH, SyncRequest
+from splitrank.protocol.messages import (
+    CONTENT_TYPE,
+    MIN_BLOCK_COUNT,
+    MODELS_PATH,
+    SYNC_PATH,
+    UPLOADS_PATH,
+    SyncRequest,
+)
 from splitrank.protocol.versions import Manifest
+from splitrank.protocol.wire import encode_message
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.records import Exchange, Origin
 from splitrank.simulation.checker.summary import CheckerError, PartSummary
@@ -139,10 +146,14 @@ async def summarize_part(
         version = manifests[-1].model.version  # A gateway that is behind it refuses the query.
         queries = []
         for upload, other in zip(uploads, uploads[1:] + uploads[:1], strict=True):
-            request = SyncRequest(token=upload.device.token, model_version=version, receipts=(upload.receipt, other.receipt), max_block_count=MIN_BLOCK_COUNT)
+            request = SyncRequest(
+                token=upload.device.token,
+                model_version=version,
+                receipts=(upload.receipt, other.receipt),
+                max_block_count=MIN_BLOCK_COUNT,
+            )
             queries.append(
-                client.probe(checker, upload.device.registration.device, SYNC_PATH
-from splitrank.protocol.wire import encode_message(request))
+                client.probe(checker, upload.device.registration.device, SYNC_PATH, encode_message(request))
             )
         await asyncio.gather(*queries)
         # A periodic publication during the queries may have resolved a receipt.

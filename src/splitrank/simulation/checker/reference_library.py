@@ -28,7 +28,13 @@ ROW_DTYPE = np.dtype(
         ("related_slots", "<u2", (MAX_RELATED_COUNT,)),
     ]
 )
-_COLUMN_DEFAULTS = {"availabilities": 1, "prices": "", "sale_prices": "", "sale_periods": 0, "related_slots": NO_SLOT}
+_COLUMN_DEFAULTS = {
+    "availabilities": 1,
+    "prices": "",
+    "sale_prices": "",
+    "sale_periods": 0,
+    "related_slots": NO_SLOT,
+}
 
 RowArray = NDArray[np.void]
 
@@ -134,7 +140,9 @@ class ReferenceLibrary:
                 parts.append(_apply_table(self.slots[:0], group, self.dictionary))
             else:
                 indexes = np.where(group.slots < len(self.slots), group.slots.astype(int), -1)
-            entries += list(zip(indexes.tolist(), (group.scores.astype(int) + group_score).tolist(), strict=True))
+            entries += list(
+                zip(indexes.tolist(), (group.scores.astype(int) + group_score).tolist(), strict=True)
+            )
         rows, slate_scores = np.concatenate(parts), dict[int, int]()
         for row, score in sorted(entries, key=lambda entry: -entry[1]):
             if row >= 0:

@@ -10,11 +10,16 @@ from numpy.typing import NDArray
 
 from splitrank.model.history import EventArray, History, decode_history
 from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT
-from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+from splitrank.protocol.items import ItemArray
 from splitrank.simulation.checker.records import RankSample
 from splitrank.simulation.checker.reference_learning import Vector
 from splitrank.simulation.checker.reference_library import ReferencePool
-from splitrank.simulation.checker.reference_retrieval import compute_closeness, list_anchors, list_related_slots, retrieve_rows
+from splitrank.simulation.checker.reference_retrieval import (
+    compute_closeness,
+    list_anchors,
+    list_related_slots,
+    retrieve_rows,
+)
 
 SCORE_TOLERANCE = 1e-3  # The device computes in single precision.
 
@@ -24,7 +29,9 @@ _RATES = {"latest": 0.875, "recent": 0.25, "lasting": 0.0625}
 def _unpack_vectors(items: ItemArray) -> Vector:
     packed = items["vector"]
     levels = np.stack([packed % 16, packed // 16], axis=-1).reshape(len(items), -1) - 7.5
-    return np.asarray(levels / np.linalg.norm(levels, axis=1, keepdims=True) * packed.any(axis=1, keepdims=True))
+    return np.asarray(
+        levels / np.linalg.norm(levels, axis=1, keepdims=True) * packed.any(axis=1, keepdims=True)
+    )
 
 
 def _compute_kernels(items: ItemArray, vectors: Vector, event: np.void) -> dict[str, Vector]:
@@ -60,7 +67,10 @@ def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -
     newest = interests[-1] if len(interests) else np.zeros(1, interests.dtype)[0]  # Its strength is 0.
     offsets = items["identifier_code"].astype(np.int64) - int(newest["item"]["identifier_code"])
     similarities = _compute_kernels(items, _unpack_vectors(items), newest)["similarity"]
-    kernels = {"high_similarity": np.maximum(similarities, 0) ** 4, "latest_identifier": compute_closeness(items, newest["item"]) / 8}
+    kernels = {
+        "high_similarity": np.maximum(similarities, 0) ** 4,
+        "latest_identifier": compute_closeness(items, newest["item"]) / 8,
+    }
     for name, distances, width in (
         ("following", offsets, 4),
         ("following", offsets, 32),
@@ -70,7 +80,9 @@ def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -
     return {name: float(newest["strength"]) * kernel for name, kernel in kernels.items()}
 
 
-def _compute_anchor_features(items: ItemArray, interests: EventArray, pool: ReferencePool) -> dict[str, Vector]:
+def _compute_anchor_features(
+    items: ItemArray, interests: EventArray, pool: ReferencePool
+) -> dict[str, Vector]:
     features = {spec.name: np.zeros(len(items)) for spec in FEATURE_SPECS if spec.name.startswith("anchor_")}
     popularity = items["popularity"].astype(np.float64)
     for index, anchor in enumerate(list_anchors(interests)):
@@ -92,7 +104,11 @@ def _compute_anchor_features(items: ItemArray, interests: EventArray, pool: Refe
 
 
 def compute_scores(
-    weights: Vector, items: ItemArray, server_scores: NDArray[np.integer], history: History, pool: ReferencePool
+    weights: Vector,
+    items: ItemArray,
+    server_scores: NDArray[np.integer],
+    history: History,
+    pool: ReferencePool,
 ) -> Vector:
     skipped_categories = history.skips["item"]["category"][-12:]
     popularity = items["popularity"].astype(np.float64)
@@ -107,7 +123,8 @@ def compute_scores(
         "group_score": (server_scores - popularity) / 128,
         "position": np.zeros(len(items)),
         "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
-        "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3) & (items["category"] != 0),
+        "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3)
+        & (items["category"] != 0),
         **_compute_anchor_features(items, history.interests, pool),
         **_compute_newest_interest_features(items, history.interests),
         **_compute_attention_features(items, history.interests, "_"),
@@ -123,7 +140,12 @@ def compute_scores(
 
 
 def is_order_reproduced(
-    weights: Vector, sample: RankSample, pool: ReferencePool, items: ItemArray, is_available: NDArray[np.bool_], selected_rows: list[int]
+    weights: Vector,
+    sample: RankSample,
+    pool: ReferencePool,
+    items: ItemArray,
+    is_available: NDArray[np.bool_],
+    selected_rows: list[int],
 ) -> bool:
     """Return whether the device retrieved the specified items, and then always selected the best one."""
     history = decode_history(sample.history)
@@ -141,7 +163,11 @@ def is_order_reproduced(
             repeat_counts += categories == category
         penalized_scores = scores - repeat_counts**2 / 32
         is_reserved = (categories == sample.reserved_category) & np.isfinite(scores)
-        if reserved_count > 0 and is_reserved.any() and sample.reserved_category not in displayed_categories[-3:]:
+        if (
+            reserved_count > 0
+            and is_reserved.any()
+            and sample.reserved_category not in displayed_categories[-3:]
+        ):
             penalized_scores[~is_reserved] = -np.inf
         if penalized_scores[index] < penalized_scores.max() - SCORE_TOLERANCE:
             return False

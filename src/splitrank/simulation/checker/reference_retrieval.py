@@ -50,13 +50,19 @@ def _list_neighbours(
         + others["popularity"]
         + 96 * (others["category"] == anchor["category"]) * (anchor["category"] != 0)
         + 48 * (others["brand"] == anchor["brand"]) * (anchor["brand"] != 0)
-        + 8 * np.maximum(16 - price_distances, 0) * (np.minimum(others["price_bucket"], anchor["price_bucket"]) > 0)
+        + 8
+        * np.maximum(16 - price_distances, 0)
+        * (np.minimum(others["price_bucket"], anchor["price_bucket"]) > 0)
     )
     return list(slots[np.argsort(-affinities, kind="stable")].tolist())
 
 
 def retrieve_rows(
-    pool: ReferencePool, items: ItemArray, interests: EventArray, is_available: NDArray[np.bool_], tile_count: int
+    pool: ReferencePool,
+    items: ItemArray,
+    interests: EventArray,
+    is_available: NDArray[np.bool_],
+    tile_count: int,
 ) -> list[int]:
     limit, categories = max(256, tile_count), items["category"]
     by_popularity = np.argsort(255 - items["popularity"][: pool.slot_count], kind="stable")
@@ -64,7 +70,9 @@ def retrieve_rows(
     retrieved: dict[int, None] = {}
 
     def list_remaining(rows: Iterable[int], count: int) -> list[int]:
-        return list(itertools.islice((row for row in rows if is_available[row] and row not in retrieved), count))
+        return list(
+            itertools.islice((row for row in rows if is_available[row] and row not in retrieved), count)
+        )
 
     def append_rows(rows: Iterable[int], count: int = limit) -> None:
         retrieved.update(dict.fromkeys(list_remaining(rows, count)))

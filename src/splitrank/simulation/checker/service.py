@@ -69,7 +69,12 @@ class ServiceMeter:
                 self._summary.counts.validation_count += not has_groups
 
     def add_download(
-        self, device: DeviceState, exchange: Exchange, request: SyncRequest, response: SyncResponse, sizes: Mapping[str, int]
+        self,
+        device: DeviceState,
+        exchange: Exchange,
+        request: SyncRequest,
+        response: SyncResponse,
+        sizes: Mapping[str, int],
     ) -> None:
         if self._settings.is_measured(exchange.intended_time):
             totals = self._summary.received_bytes_by_part
@@ -79,7 +84,9 @@ class ServiceMeter:
             device.fill_start_seconds = device.scroll_seconds
         is_full = response.block_count >= min(response.total_block_count, request.max_block_count)
         if is_full and device.fill_start_seconds is not None and not exchange.is_corrupted:
-            self._summary.fill_durations.add(device.get_scroll_seconds(exchange.end_time) - device.fill_start_seconds)
+            self._summary.fill_durations.add(
+                device.get_scroll_seconds(exchange.end_time) - device.fill_start_seconds
+            )
             device.fill_start_seconds = None
 
     def abandon_fill(self, device: DeviceState) -> None:
@@ -94,7 +101,9 @@ class ServiceMeter:
         if device.active_time is None or device.registration.is_defective or not changes:
             return
         start_index = max(
-            bisect.bisect_left(changes, max(device.active_time, settings.start_time), key=lambda each: each.time),
+            bisect.bisect_left(
+                changes, max(device.active_time, settings.start_time), key=lambda each: each.time
+            ),
             bisect.bisect_right(changes, device.catalog_revision, key=lambda each: each.revision),
         )
         if next_revision:
@@ -104,7 +113,9 @@ class ServiceMeter:
             end_index = bisect.bisect_left(changes, overdue_time, key=lambda each: each.time)
         if start_index < end_index:  # One random change represents all of them.
             latency = time - changes[self._random.randrange(start_index, end_index)].time
-            self._summary.change_latencies.add(latency if next_revision else math.inf, end_index - start_index)
+            self._summary.change_latencies.add(
+                latency if next_revision else math.inf, end_index - start_index
+            )
 
     def _add_slate_latency(self, start_time: float, latency: float) -> None:
         self._get_window(start_time).slate_latencies.add(_round_up(latency))

@@ -1,17 +1,15 @@
 """One run of the app on a simulated device, from launch until it is idle or killed."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Callable
-from dataclasses import replace
+from collections.abc import Callable, Mapping
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.cache import Cache, encode_cache_changes
-from splitrank.device.client import DeviceOptions, ProtocolClient
+from splitrank.device import DeviceOptions
+from splitrank.device.cache import Cache
+from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device
 from splitrank.device.exchange import Request, Response
 from splitrank.device.observer import Ranking
@@ -19,18 +17,17 @@ from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, StorageError
 from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
-from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.model.weights import FEATURE_SCHEMA, WEIGHT_COUNT, Weights
 from splitrank.privacy.budget import PrivacyBudget
-from splitrank.protocol.framing import ProtocolError, encode_frame, split_frame
-from splitrank.protocol.messages import SYNC_PATH, SyncResponse
-from splitrank.protocol.versions import Model
+from splitrank.protocol.framing import encode_frame
+from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
 from splitrank.simulation.fleet.traits import DeviceTraits
 
-_EMPTY_CACHE = Cache()
 _NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
+_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways")
 
 
 class SimulatedStorage(MemoryStorage):
@@ -56,13 +53,12 @@ class SimulatedStorage(MemoryStorage):
         super().commit(changes)
         self.count_operation()
 
-    def set_cache(self, cache: Cache, slate_count: int) -> None:
-        """Keep only the upload state, and the model and the newest `slate_count` slates of `cache`."""
-        self.records = {
-            key: value for key, value in self.records.items() if key in (*_NEW_RECORDS, UPLOADS_KEY)
-        }
-        if slates := cache.slates[:slate_count]:
-            super().commit(encode_cache_changes(_EMPTY_CACHE, replace(cache, slates=slates)))
+    def replace_cache(self, records: Mapping[str, bytes]) -> None:
+        """Take the model, the library and the slate from `records`, and keep all else."""
+        previous, self.records = self.records, dict(records)
+        for key in _PERSONAL_KEYS:
+            self.records.pop(key, None)
+        self.records |= {key: previous[key] for key in _PERSONAL_KEYS if key in previous}
 
 
 class SampledTrainer:
@@ -84,24 +80,12 @@ class SampledTrainer:
         return 0.0
 
 
-def raise_feature_schema(model: Model | None) -> Model | None:
-    """Return `model` as an old app sees it: with a later feature schema than its SDK implements."""
-    return model and msgspec.structs.replace(model, feature_schema=model.feature_schema + 1)
-
-
-class _AppTransport(SimulatedTransport):
+class _CountingTransport(SimulatedTransport):
     storage: SimulatedStorage
-    is_old_app: bool
 
     async def send(self, request: Request) -> Response:
         self.storage.count_operation()
-        response = await super().send(request)
-        if self.is_old_app and request.path == SYNC_PATH:
-            with contextlib.suppress(ProtocolError):  # A refusal, or a corrupted download.
-                message, groups = split_frame(response.body, SyncResponse)
-                message = msgspec.structs.replace(message, model=raise_feature_schema(message.model))
-                return response._replace(body=encode_frame(message) + groups)
-        return response
+        return await super().send(request)
 
 
 class App(DeviceRecorder):
@@ -113,6 +97,7 @@ class App(DeviceRecorder):
         traits: DeviceTraits,
         token: str,
         storage: SimulatedStorage,
+        cache: Cache | None,  # The content of `storage`, if it is already decoded.
         *,
         has_consent: bool,
         is_full: bool,
@@ -124,9 +109,16 @@ class App(DeviceRecorder):
         self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
         self.last_ranking: Ranking | None = None
         self.install_interval = (0.0, 0.0)  # Start time and duration of a full client's latest install.
-        self._unrecorded_rankings: list[Ranking] = []
         link.eligible_time = time.time()
-        options = DeviceOptions(observer=self, clock=link.clock, random_source=link.rng)
+        options = DeviceOptions(
+            observer=self,
+            clock=link.clock,
+            random_source=link.rng,
+            initial_cache=cache,
+            keeps_items=is_full,
+            max_feature_schema=FEATURE_SCHEMA - traits.is_old_app,
+            max_library_item_count=BLOCK_SIZE * context.snapshots.max_block_count,
+        )
         gateways = context.plan.gateways
         self.device: Device | None = None
         if is_full:
@@ -140,11 +132,11 @@ class App(DeviceRecorder):
                 gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
             )
         if self.client.cache.model_version and not self.client.gateways.listed:
-            # `set_cache` omits the saved list of gateways, whose first entry follows the nodes' weights.
+            # `replace_cache` omits the saved list of gateways, whose first entry follows the nodes' weights.
             self.client.gateways.set_listed(link.rng.choices(gateways, context.plan.gateway_weights))
         self.record_queue(self.client.uploader.queue)
-        self.transport = _AppTransport(link)
-        self.transport.storage, self.transport.is_old_app = storage, traits.is_old_app
+        self.transport = _CountingTransport(link)
+        self.transport.storage = storage
         self.runner = ClientRunner(self.client, self.transport, has_fixed_training_time=False)
 
     def close(self) -> None:
@@ -167,20 +159,14 @@ class App(DeviceRecorder):
         self._install_pool(cache)
         self.install_interval = (start_time, time.thread_time() - start_cpu_seconds)
 
-    def record_rankings(self) -> None:
-        """Pass rankings to the checker, which would otherwise count toward the re-rank time."""
-        for ranking in self._unrecorded_rankings:
-            super().on_rank(ranking)
-        self._unrecorded_rankings.clear()
-
     def on_rank(self, ranking: Ranking) -> None:
         self.last_ranking = ranking
-        self._unrecorded_rankings.append(ranking)
+        super().on_rank(ranking)
 
     def on_install(self, cache: Cache) -> None:
         super().on_install(cache)
         self._context.observe_version(cache.model_version)
-        if self.on_slate is not None and cache.slates:
+        if self.on_slate is not None and cache.slate is not None:
             self.on_slate(cache)
 
     def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:

@@ -1,4 +1,4 @@
-"""A part's knowledge of the live catalog: which item a slate's record is, and what the operator changed."""
+"""A part's knowledge of the live catalog: which item a device's row is, and what the operator changed."""
 
 import bisect
 import math
@@ -7,9 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.cache import Cache
-from splitrank.device.pool import decode_sync_response
-from splitrank.protocol.groups import decode_display_block
+from splitrank.device.cache import EMPTY_SLATE, Cache
+from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.tables import NO_SLOT
+from splitrank.simulation.checker.records import OfferState
 from splitrank.simulation.shop.inventory import Inventory
 
 
@@ -20,6 +21,7 @@ class CatalogNotice(NamedTuple):
     revision: int
     inserted_count: int
     removed_indexes: list[int]
+    offers: tuple[OfferState, ...] = ()
 
 
 class CatalogView:
@@ -29,7 +31,7 @@ class CatalogView:
         self.listed_count = inventory.listed_count
         self._inserted_count = 0
         self._notices: list[CatalogNotice] = []
-        self._item_indexes: dict[int, int] = {}  # By item number, which the catalog never reuses.
+        self._item_indexes: dict[int, int] = {NO_ITEM_NUMBER: -1}  # By item number, which is never reused.
 
     @property
     def inserted_share(self) -> float:
@@ -58,16 +60,19 @@ class CatalogView:
         position = bisect.bisect_right(self._notices, revision, key=lambda each: each.revision)
         return self._notices[position].time if position < len(self._notices) else math.inf
 
-    def get_item_indexes(self, item_numbers: NDArray[np.uint32], cache: Cache) -> NDArray[np.intp]:
-        """Return the inventory indexes of `item_numbers`, which belong to the slates of `cache`."""
-        for slate in cache.slates:
-            numbers = slate.item_numbers.tolist()
-            if not all(map(self._item_indexes.__contains__, numbers)):
-                response, groups = decode_sync_response(slate.body)
-                indexes = (
-                    self.inventory.get_item_index(display.item_id)
-                    for block, count in zip(groups.display_blocks, groups.item_counts, strict=True)
-                    for display in decode_display_block(block, count, response.display_dictionary)
-                )
-                self._item_indexes.update(zip(numbers, indexes, strict=True))
-        return np.fromiter(map(self._item_indexes.__getitem__, item_numbers.tolist()), np.intp)
+    def get_item_index(self, cache: Cache, row: int) -> int:
+        """Return the inventory index of a slot's or an inline row's item; -1 for an empty slot."""
+        library = cache.library
+        if row >= library.slot_count:
+            library, row = (cache.slate or EMPTY_SLATE).inline_items, row - library.slot_count
+        if (number := library.columns["item_number"].item(row)) not in self._item_indexes:
+            self._item_indexes[number] = self.inventory.get_item_index(library.get_display(row).item_id)
+        return self._item_indexes[number]
+
+    def get_item_indexes(self, cache: Cache, rows: NDArray[np.integer]) -> NDArray[np.intp]:
+        return np.array([self.get_item_index(cache, row) for row in rows.tolist()], np.intp)
+
+    def get_slate_indexes(self, cache: Cache) -> NDArray[np.intp]:
+        slots = (cache.slate or EMPTY_SLATE).slots
+        inline_rows = cache.library.slot_count + np.arange(np.count_nonzero(slots == NO_SLOT))
+        return self.get_item_indexes(cache, np.append(slots[slots < cache.library.slot_count], inline_rows))

@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.cache import Cache
 from splitrank.device.transport import create_tls_context
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
@@ -19,12 +18,12 @@ from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.catalog_view import CatalogView
 from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.snapshots import LibrarySnapshots
 from splitrank.simulation.fleet.statistics import FleetStatistics
 from splitrank.simulation.sampling import create_random, draw_bernoulli
 from splitrank.simulation.shop.shoppers import Profile, create_preferences
 
 _RECENT_SAMPLE_COUNT = 32
-_MIN_COPIED_CACHE_AGE_SECONDS = 120.0
 
 
 class PartContext:
@@ -45,14 +44,13 @@ class PartContext:
         self.tls_context = create_tls_context(plan.ca_certificate_path)
         self.statistics = FleetStatistics()
         self.usage_counts: Counter[str] = Counter()  # How often each parameter took effect.
-        self.recent_caches: deque[Cache] = deque(maxlen=_RECENT_SAMPLE_COUNT)  # Copied to new devices.
+        self.snapshots = LibrarySnapshots(plan)
         self.recent_deltas: deque[NDArray[np.float64]] = deque(maxlen=_RECENT_SAMPLE_COUNT)
         self.latest_version = 0
         self.drain_started = asyncio.Event()
         self.acknowledged = asyncio.Event()
         self.tasks: set[asyncio.Task[Any]] = set()
         self._version_waiters: list[tuple[float, Callable[[], None]]] = []
-        self._next_offer_time = 0.0
         self._token_keys = load_token_keys(plan.token_keys_path)
         self._loop = asyncio.get_running_loop()
 
@@ -86,13 +84,6 @@ class PartContext:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         return task
-
-    def offer_cache(self, cache: Cache) -> None:
-        """Keep a sample of `cache` for new devices, once it is as old as an earlier session's would be."""
-        now, age_seconds = time.time(), _MIN_COPIED_CACHE_AGE_SECONDS / self.time_scale
-        if now >= self._next_offer_time:
-            self._next_offer_time = now + age_seconds / _RECENT_SAMPLE_COUNT
-            self._loop.call_later(age_seconds, self.recent_caches.append, cache)
 
     def call_at_version(self, version: int, action: Callable[[], None]) -> None:
         """Run `action` soon after a device of this part installs `version`, or in the drain."""

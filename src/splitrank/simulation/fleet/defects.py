@@ -15,7 +15,6 @@ from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import parse_endpoint
 from splitrank.model.weights import WEIGHT_COUNT
-from splitrank.protocol.framing import decode_frame, encode_frame
 from splitrank.protocol.messages import (
     MAX_REQUEST_BYTES,
     SYNC_PATH,
@@ -26,6 +25,7 @@ from splitrank.protocol.messages import (
     UploadRequest,
 )
 from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.checker.records import Exchange, Origin, Registration
 from splitrank.simulation.fleet.context import PartContext
@@ -72,7 +72,7 @@ async def run_flood(context: PartContext, device_index: int) -> None:
     """Request first slates in a loop until the drain, whatever the server answers."""
     context.checker.record(Registration(device_index, is_defective=True))
     token = context.issue_token(str(device_index), context.preferences.create_profile(device_index))
-    body = encode_frame(SyncRequest(parse_token(token), 0, b"", 0, 0, ()))
+    body = encode_message(SyncRequest(token=parse_token(token)))
     interval_seconds = _FLOOD_CONNECTION_COUNT / context.workload.misbehaviour.flood_requests_per_s
 
     async def send_requests() -> None:
@@ -120,9 +120,9 @@ class DefectInjector:
     def inject_conflicting_retry(self, request: Request, response: Response) -> None:
         is_acknowledgment = request.path == UPLOADS_PATH and response.status == HTTPStatus.OK
         if is_acknowledgment and self._draw_parameter("conflicting_retry_fraction"):
-            upload = decode_frame(request.body, UploadRequest)
+            upload = decode_request(request.body, UploadRequest)
             payload = bytes([upload.payload[0] == 0]) + upload.payload[1:]
-            self.send_later(request, encode_frame(replace(upload, payload=payload)), Origin.DEFECT)
+            self.send_later(request, encode_message(replace(upload, payload=payload)), Origin.DEFECT)
 
     def send_later(
         self, request: Request, body: bytes, origin: Origin, delay_seconds: float = 0.0, usage_name: str = ""
@@ -148,8 +148,8 @@ class DefectInjector:
 
     @staticmethod
     def _create_upload(request: Request, **changes: object) -> bytes:
-        upload = decode_frame(request.body, UploadRequest)
-        return encode_frame(replace(upload, upload_id=os.urandom(UPLOAD_ID_SIZE), **changes))
+        upload = decode_request(request.body, UploadRequest)
+        return encode_message(replace(upload, upload_id=os.urandom(UPLOAD_ID_SIZE), **changes))
 
     def _create_malformed_body(self, request: Request) -> bytes:
         match self._rng.randrange(5 if request.path == UPLOADS_PATH else 2):

@@ -6,14 +6,17 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from splitrank.device import DeviceOptions
 from splitrank.device.cache import Cache
+from splitrank.device.cache_records import load_cache, load_state_record
 from splitrank.device.uploads import QueuedUpload
-from splitrank.simulation.checker.records import Registration, StateChange, Transition
-from splitrank.simulation.fleet.app import App, SimulatedStorage, raise_feature_schema
+from splitrank.simulation.checker.records import LibraryCopy, Registration, StateChange, Transition
+from splitrank.simulation.fleet.app import App, SimulatedStorage
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.plan import compute_sync_interval
 from splitrank.simulation.fleet.scrolling import Scroller
+from splitrank.simulation.fleet.snapshots import Snapshot, remove_items
 from splitrank.simulation.fleet.traits import draw_traits
 from splitrank.simulation.sampling import create_random, draw_log_normal
 
@@ -41,13 +44,14 @@ class Installation:
         "_offline_causes",
         "_on_session_end",
         "app",
-        "has_cache",
+        "cache",
         "has_consent",
         "index",
         "is_deferring",
         "link",
         "needs_upload",
         "on_next_slate",
+        "region",
         "session",
         "session_count",
         "storage",
@@ -78,7 +82,8 @@ class Installation:
         profile = context.preferences.create_profile(trait_seed, is_late_cohort=traits.is_late)
         self.token = context.issue_token(str(index), profile)
         self.storage = SimulatedStorage()
-        self.has_cache = False
+        self.region = profile.region
+        self.cache: Cache | None = None  # As when the app last stopped; None before the first launch.
         self.is_deferring = False  # Its uploads wait for a planned background opportunity.
         self.needs_upload = False  # The queue was not empty when the app last stopped.
         self.app: App | None = None
@@ -102,10 +107,19 @@ class Installation:
     def _record(self, transition: Transition) -> None:
         self._context.checker.record(StateChange(self.index, time.time(), transition))
 
-    def _launch_app(self, *, is_full: bool) -> App:
+    def _launch_app(self, *, is_full: bool, loads_storage: bool = False) -> App:
         self._stop_app()
+        cache = None if loads_storage else self.cache
+        if cache is not None and self.traits.is_old_app:
+            cache = replace(cache, weights=None)
         self.app = app = App(
-            self.link, self.traits, self.token, self.storage, has_consent=self.has_consent, is_full=is_full
+            self.link,
+            self.traits,
+            self.token,
+            self.storage,
+            cache,
+            has_consent=self.has_consent,
+            is_full=is_full,
         )
         app.on_slate, app.on_upload_queued = self._handle_slate, self._handle_upload_queued
         if self._held_until_version:
@@ -118,8 +132,7 @@ class Installation:
         app, self.app, self._idle_task = self.app, None, None
         if app is not None:
             self.needs_upload = bool(app.client.uploader.queue.queued)
-            if app.device is None and not self.storage.is_killed:
-                self.storage.set_cache(app.client.cache, 1)  # Saves memory; a light client shows no tile.
+            self.cache = app.client.cache
             app.close()
         self.storage.is_killed = False
 
@@ -135,16 +148,45 @@ class Installation:
         if self._idle_task is None:
             self._idle_task = self._context.start_task(wait_and_stop())
 
+    def _draw_snapshot(self) -> Snapshot:
+        context, link = self._context, self.link
+        partial_snapshots = context.snapshots.list_partial_snapshots(self.region)
+        fraction = context.workload.population.partial_library_fraction * bool(partial_snapshots)
+        if link.draw_parameter("partial_library_fraction", fraction):
+            return link.rng.choice(partial_snapshots)
+        return context.snapshots.draw_full_snapshot(self.region, link.rng)
+
     def _provide_cache(self, *, is_full: bool) -> None:
-        """Give a device that is new to the run the cache of an earlier session: if full, a whole pool."""
-        if not self.has_cache:
-            caches = self._context.recent_caches
-            slate_count = max(len(cache.slates) for cache in caches) if is_full else 1
-            cache = self.link.rng.choice([cache for cache in caches if len(cache.slates) >= slate_count])
-            if self.traits.is_old_app:
-                cache = replace(cache, model=raise_feature_schema(cache.model))
-            self.storage.set_cache(cache, slate_count)
-            self.has_cache = True
+        """Copy a snapshot to a device that is new to the run, or that needs the items behind its cursor."""
+        context, cache = self._context, self.cache
+        if not is_full:
+            self.discard_items()
+        if cache is None:
+            snapshot = self._draw_snapshot()
+        elif is_full and cache.library.block_count < cache.state.block_count:
+            snapshot = context.snapshots.find_snapshot(self.region, self.link.validation_time)
+        else:
+            return
+        self.cache, records = (snapshot.cache, snapshot.records) if is_full else snapshot.light_state
+        self.storage.replace_cache(records)
+        for record in context.snapshots.take_new_records():
+            context.checker.record(record)
+        context.checker.record(LibraryCopy(self.index, time.time(), snapshot.snapshot_id))
+
+    def discard_items(self) -> None:
+        """Free the library of a stopped app, and keep its cursor."""
+        if self.app is None and self.cache is not None and self.cache.library.block_count:
+            self.cache, records = remove_items(self.cache)
+            self.storage.replace_cache(records)
+
+    @property
+    def is_filling_without_items(self) -> bool:
+        """If True, a session as a full client would start from a snapshot, and skip the rest of the fill."""
+        cache = self.cache if self.app is None else self.app.client.cache
+        max_count = self._context.snapshots.max_block_count
+        return cache is not None and cache.library.block_count < cache.state.block_count < min(
+            cache.state.total_block_count, max_count
+        )
 
     def start_session(self, end_time: float, *, is_full: bool, skipped_seconds: float | None = None) -> None:
         """`skipped_seconds` is given for a session that was in progress when the run began."""
@@ -157,8 +199,8 @@ class Installation:
         session.skipped_seconds = skipped_seconds or 0.0
         empty_cache_fraction = workload.population.empty_cache_fraction * (skipped_seconds is None)
         if link.draw_parameter("empty_cache_fraction", empty_cache_fraction):
-            self.storage.set_cache(Cache(), 0)
-            self.has_cache = True
+            self.storage.replace_cache({})
+            self.cache = Cache()
             self._record(Transition.STORAGE_REPLACED)
             session.empty_cache_time = now if link.is_online and context.is_measured(now) else None
         self._provide_cache(is_full=is_full)
@@ -243,7 +285,8 @@ class Installation:
     def restore_backup(self, backup: dict[str, bytes]) -> None:
         self._stop_app()
         self.storage.records = backup
-        self.has_cache = self.needs_upload = True
+        self.cache = load_cache(backup, load_state_record(backup), DeviceOptions())
+        self.needs_upload = True
         self._record(Transition.STORAGE_REPLACED)
 
     def _restart_app(self) -> None:
@@ -253,11 +296,10 @@ class Installation:
         is_full = self.app.device is not None
         self._stop_app()
         self._record(Transition.RESTART)
+        app = self._launch_app(is_full=is_full, loads_storage=True)
         if self.session is None:
-            self.needs_upload = True
             self.send_queued_uploads()
             return
-        app = self._launch_app(is_full=is_full)
         app.start_session()
         if self.session.scroller is not None:
             self.session.scroller.attach_app(app)

@@ -51,6 +51,7 @@ class AccessLink:
         "eligible_time",
         "ignores_backoff",
         "is_online",
+        "reconnects",
         "rng",
         "round_trip_seconds",
         "validation_time",
@@ -76,6 +77,7 @@ class AccessLink:
         )
         skew_seconds = rng.uniform(-1, 1) * misbehaviour.clock_skew_sim_s * is_skewed
         self.clock = DeviceClock(context.time_scale, skew_seconds)
+        self.reconnects = draw_bernoulli(rng, connectivity.reconnect_fraction)
 
     def draw_parameter(self, name: str, fraction: float) -> bool:
         return self.context.draw_parameter(name, fraction, self.rng)
@@ -211,6 +213,9 @@ class SimulatedTransport(Transport):
         idle_seconds = (time.time() - self._last_use_time) * context.time_scale
         if self._last_use_time and idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
             context.usage_counts["idle_timeout_sim_s"] += 1
+            self.close_idle_connection()
+        if link.reconnects and self._last_use_time:
+            context.usage_counts["reconnect_fraction"] += 1
             self.close_idle_connection()
         self._defects.inject_extra_requests(request)
         attempts = self._attempts[request] = []

@@ -14,19 +14,17 @@ from splitrank.device.cache import Cache
 from splitrank.model.weights import Weights
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
-from splitrank.simulation.checker.records import ItemRemoval, RunSettings
+from splitrank.simulation.checker.records import CatalogChange, RunSettings
 from splitrank.simulation.checker.summary import encode_summary
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import run_flood
 from splitrank.simulation.fleet.events import DeviceEvent
 from splitrank.simulation.fleet.holdout import (
-    FIRST_HELD_OUT_USER,
     evaluate_versions,
-    fetch_cache,
     fetch_held_out_caches,
 )
-from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.plan import FleetPlan, list_initial_library_ages
 from splitrank.simulation.fleet.population import Population
 from splitrank.simulation.fleet.statistics import FleetStatistics
 from splitrank.simulation.sampling import derive_uniform
@@ -34,7 +32,6 @@ from splitrank.simulation.sampling import derive_uniform
 DRAIN_STOP_FRACTION = 0.3  # Sessions end, and withheld uploads leave, over this share of the drain.
 DRAIN_TRAFFIC_FRACTION = 0.7  # Devices then have until this point to finish their uploads.
 _DRAIN_RECONNECT_SECONDS = 5.0  # The drain may itself be an overload, which postpones uploads.
-_INITIAL_CACHE_COUNT = 4
 _COLLECTION_INTERVAL_SECONDS = 0.05
 _MIN_COLLECTED_GROWTH_BYTES = 2 << 30
 
@@ -67,6 +64,7 @@ class FleetPart:
         self._population = Population(self._context)
         self._gateway_urls = [gateway.url for gateway in plan.gateways]
         self._summary = b""
+        self._initial_changes: list[CatalogChange] = []  # From before the checker exists.
         self._held_out_caches: dict[bool, dict[int, Cache]] = {}  # By membership of the late cohort.
 
     @classmethod
@@ -75,13 +73,14 @@ class FleetPart:
 
     async def fetch_initial_caches(self) -> None:
         context = self._context
-        for number in range(_INITIAL_CACHE_COUNT):
-            user_index = 2 * FIRST_HELD_OUT_USER + context.part_index * _INITIAL_CACHE_COUNT + number
-            context.recent_caches.append(await fetch_cache(context, user_index))
+        await context.snapshots.fill_libraries(list_initial_library_ages(context.workload)[0])
         for is_late_cohort in {False, context.workload.connectivity.late_upload_fraction > 0}:
             self._held_out_caches[is_late_cohort] = await fetch_held_out_caches(
                 context, is_late_cohort=is_late_cohort
             )
+
+    async def add_snapshots(self, age_seconds: float, revision: int = 0) -> None:
+        await self._context.snapshots.add_snapshots(age_seconds, revision)
 
     async def run_traffic(self, settings: RunSettings) -> None:
         """Run the warm-up, the measured interval and the devices' share of the drain."""
@@ -90,9 +89,12 @@ class FleetPart:
             plan.history_directory and plan.history_directory / f"part-{context.part_index}.history"
         )
         context.settings, context.checker = settings, PartChecker(settings, history_path)
+        for change in self._initial_changes:
+            context.checker.record(change)
         gc.freeze()
         gc.disable()
         collector = asyncio.create_task(_collect_garbage())
+        refresher = asyncio.create_task(context.snapshots.refresh_periodically())
         population.start_sessions(settings.start_time - plan.lead_seconds)
         await asyncio.sleep(settings.start_time - plan.lead_seconds - time.time())
         misbehaviour = plan.workload.misbehaviour
@@ -100,6 +102,7 @@ class FleetPart:
             for number in range(context.part_index, misbehaviour.flood_device_count, plan.part_count):
                 context.start_task(run_flood(context, population.first_flood_index + number))
         await self._monitor_load()
+        refresher.cancel()
         await self._drain()
         collector.cancel()
         gc.enable()
@@ -155,10 +158,8 @@ class FleetPart:
     async def apply_catalog_notice(self, notice: CatalogNotice) -> None:
         context = self._context
         context.catalog.apply_notice(notice)
-        if notice.removed_indexes:
-            item_ids = tuple(map(context.catalog.inventory.get_item_id, notice.removed_indexes))
-            empty_revision = 0 if context.catalog.listed_count else notice.revision
-            context.checker.record(ItemRemoval(notice.time, item_ids, empty_revision))
+        change = CatalogChange(notice.time, notice.revision, notice.offers, not context.catalog.listed_count)
+        (context.checker.record if hasattr(context, "checker") else self._initial_changes.append)(change)
 
     async def summarize(self) -> None:
         """Call it after the last publication."""

@@ -95,12 +95,14 @@ def compute_mean_absence_seconds(workload: Workload) -> float:
 
 
 def list_initial_library_ages(workload: Workload) -> list[float]:
-    """Return the wall seconds of churn that each snapshot from before the run lacks, in descending order."""
+    """Return the wall seconds of churn that each snapshot from before the run lacks, descending to 0."""
     rate, mean_seconds = sum(compute_churn_rates(workload).values()), compute_mean_absence_seconds(workload)
     if not rate * mean_seconds:
-        return []
+        return [0.0]
     max_seconds = _MAX_INITIAL_CHURN_FRACTION * workload.catalog.item_count / rate
-    return sorted({min(factor * mean_seconds, max_seconds) for factor in _QUARTILE_MEANS}, reverse=True)
+    return sorted(
+        {0.0} | {min(factor * mean_seconds, max_seconds) for factor in _QUARTILE_MEANS}, reverse=True
+    )
 
 
 def create_catalog(workload: Workload) -> SyntheticCatalog:

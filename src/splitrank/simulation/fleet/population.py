@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 
 from splitrank.simulation.fleet.context import PartContext
@@ -13,6 +14,7 @@ from splitrank.simulation.sampling import draw_bernoulli, draw_log_normal, draw_
 _MAX_DRAW_COUNT = 50
 _RESTORE_DELAY_SECONDS = 120.0
 _PAIR_GAP_SECONDS = 10.0
+_MAX_IDLE_LIBRARY_COUNT = 32  # Each takes a few megabytes.
 
 
 class Population:
@@ -33,6 +35,7 @@ class Population:
         self.steady_rate = compute_arrival_rate(context.workload) / plan.part_count
         self._registered_count = plan.get_share(config.registered_count, context.part_index)
         self._full_indexes: set[int] = set()
+        self._idle_full_clients: deque[Installation] = deque()
         # Rounded up, because a part's light clients sample the deltas of its own full clients.
         self._full_limit: float = math.ceil(config.full_client_count / plan.part_count)
         if config.full_client_count >= config.scrolling_count:
@@ -115,7 +118,11 @@ class Population:
         if self._context.drain_started.is_set() or installation.session is not None:
             return
         is_full = installation.traits.pair_member is not None
-        if not is_full and len(self._full_indexes) < self._full_limit and not installation.traits.is_inverted:
+        if (
+            not is_full
+            and len(self._full_indexes) < self._full_limit
+            and not (installation.traits.is_inverted or installation.is_filling_without_items)
+        ):
             self._full_indexes.add(installation.index)
             is_full = True
         for hook in self.session_hooks:
@@ -140,7 +147,11 @@ class Population:
     def _finish_session(self, installation: Installation) -> None:
         context, link, now = self._context, installation.link, time.time()
         del self.scrolling[installation.index]
-        self._full_indexes.discard(installation.index)
+        if installation.index in self._full_indexes:
+            self._full_indexes.remove(installation.index)
+            self._idle_full_clients.append(installation)
+            if len(self._idle_full_clients) > _MAX_IDLE_LIBRARY_COUNT:
+                self._idle_full_clients.popleft().discard_items()
         if context.drain_started.is_set():
             installation.send_queued_uploads()
             return

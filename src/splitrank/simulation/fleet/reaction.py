@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splitrank.device.feed import Tile
 from splitrank.device.observer import Ranking
+from splitrank.device.tiles import Tile
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
 from splitrank.model.ranking import compute_diversity_penalties, score_candidates
 from splitrank.simulation.shop.shoppers import LONG_DWELL_FACTOR, Reaction
@@ -40,7 +40,7 @@ def check_reaction(
     """Return whether the last strong signal of `viewport` moved its category's undisplayed tiles its way.
 
     `previous` selected `viewport`, and `ranking` followed its events. Return None if there was no strong
-    signal, or if the pool does not permit a move: the category is absent, or already first or last.
+    signal, or if the retrieved items permit no move: the category is absent, or already first or last.
     """
     weights = ranking.cache.weights
     signals = [
@@ -50,14 +50,13 @@ def check_reaction(
         return None
     signal_tile, signal = viewport[signals[-1]]
     direction = -1 if signal.kind == "skip" else 1
-    is_related = (ranking.candidates.items["category"] == signal_tile.item["category"])[ranking.is_available]
-
-    penalties = compute_diversity_penalties(ranking.candidates, ranking.displayed_categories)
+    candidates = ranking.result.candidates
+    is_related = candidates.categories == signal_tile.item["category"]
+    penalties = compute_diversity_penalties(candidates, ranking.display_state.categories)
 
     def sum_related_ranks(history: History) -> int:
-        scores = (
-            direction
-            * (score_candidates(weights, ranking.candidates, history) - penalties)[ranking.is_available]
+        scores = direction * (
+            score_candidates(weights, candidates, history, ranking.pool.library) - penalties
         )
         return int(np.flatnonzero(is_related[np.argsort(-scores, kind="stable")]).sum())
 

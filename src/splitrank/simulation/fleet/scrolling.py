@@ -1,14 +1,16 @@
 """A full client's scrolling, and the tile and quality measurements made on it."""
 
+import itertools
 import time
+from collections.abc import Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.device import Device
-from splitrank.device.feed import Tile
 from splitrank.device.observer import Ranking
+from splitrank.device.tiles import Tile
+from splitrank.protocol.items import compute_bucket
 from splitrank.simulation.fleet.app import App
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.reaction import check_reaction
@@ -60,8 +62,7 @@ class Scroller:
         self._intent = self._shopper.intent
         self._popularity_position = 0
         self._pool_ranking: Ranking | None = None
-        self._pool_indexes: NDArray[np.intp] = np.empty(0, np.intp)  # In server order.
-        self._server_order_queue: list[int] = []  # Reversed.
+        self._server_order: Iterator[int] = iter(())  # Of inventory indexes.
         self._server_order_seen: set[int] = set()
         self.attach_app(app)
         self._timer = context.call_at(start_time, self._show_viewport, start_time)
@@ -86,7 +87,7 @@ class Scroller:
     def count_new_items(self, cache: Cache) -> None:
         context, catalog = self._context, self._context.catalog
         if catalog.inserted_share and context.is_measured(time.time()):
-            indexes = catalog.get_item_indexes(cache.slates[0].item_numbers, cache)
+            indexes = catalog.get_slate_indexes(cache)
             context.statistics.add_total("new_items", int((indexes >= catalog.inventory.listed_count).sum()))
             context.statistics.add_total("expected_new_items", len(indexes) * catalog.inserted_share)
 
@@ -103,7 +104,7 @@ class Scroller:
             record_reaction(self._device, tile, reaction)
         tiles = self._device.get_next_tiles(VIEWPORT_TILE_COUNT)
         rerank_seconds = time.thread_time() - start_counter
-        app.record_rankings()
+        app.record_tiles(tiles)
         ranking = app.last_ranking if tiles else None
         if ranking is not None:
             self._follow_pool(ranking)
@@ -130,11 +131,8 @@ class Scroller:
         ):
             statistics.add_total(name, sum(reaction.tap_probability for reaction in shown))
         if self._shopper.intent != previous_intent:
-            is_related = context.catalog.inventory.categories[self._pool_indexes] == self._shopper.intent
             statistics.add_total("intent_changes")
-            statistics.add_total(
-                "covered_intents", not self._seen.issuperset(self._pool_indexes[is_related].tolist())
-            )
+            statistics.add_total("covered_intents", self._holds_unseen_item(self._shopper.intent))
         if ranking is not None and previous_ranking is not None and previous_visible:
             self._measure_rerank(intended_time, rerank_seconds)
             if self._rng.random() < _REACTION_SAMPLE_FRACTION:
@@ -145,16 +143,28 @@ class Scroller:
                     statistics.add_total("reactions", has_moved)
 
     def _follow_pool(self, ranking: Ranking) -> None:
-        if self._pool_ranking is None or ranking.candidates is not self._pool_ranking.candidates:
+        pool, cache, catalog = ranking.pool, ranking.cache, self._context.catalog
+        if self._pool_ranking is None or pool is not self._pool_ranking.pool:
             self._pool_ranking = ranking
-            item_numbers = ranking.candidates.items["item_number"]
-            self._pool_indexes = self._context.catalog.get_item_indexes(item_numbers, ranking.cache)
-            self._server_order_queue = self._pool_indexes[::-1].tolist()
+            rows = itertools.chain(pool.slate_rows.tolist(), range(cache.library.slot_count))
+            self._server_order = (catalog.get_item_index(cache, row) for row in rows if pool.is_listed[row])
+
+    def _holds_unseen_item(self, category: int) -> bool:
+        if (ranking := self._pool_ranking) is None:
+            return False
+        pool, catalog = ranking.pool, self._context.catalog
+        bucket = compute_bucket(catalog.inventory.category_names[category])  # Two categories may share it.
+        rows = np.append(
+            pool.slate_rows[pool.slate_categories == bucket], pool.library.categories.get_slots(bucket)
+        )
+        indexes = (catalog.get_item_index(ranking.cache, row) for row in rows[pool.is_listed[rows]].tolist())
+        return any(
+            catalog.inventory.categories[index] == category and index not in self._seen for index in indexes
+        )
 
     def _take_server_order(self, count: int) -> list[int]:
         indexes: list[int] = []
-        while len(indexes) < count and self._server_order_queue:
-            index = self._server_order_queue.pop()
+        while len(indexes) < count and (index := next(self._server_order, None)) is not None:
             if index not in self._server_order_seen:
                 self._server_order_seen.add(index)
                 indexes.append(index)
@@ -180,7 +190,11 @@ class Scroller:
         statistics.add_total("fallback_tiles" if can_rerank else "old_app_tiles", len(tiles) - reranked_count)
         context.usage_counts["old_app_fraction"] += bool(tiles) and not can_rerank
         if can_rerank and (not is_online or transport.is_failing):
-            unseen_count = len(set(self._pool_indexes.tolist()) - self._seen)
+            unseen_count = (
+                np.count_nonzero(self._pool_ranking.pool.is_listed) - len(self._seen)
+                if self._pool_ranking
+                else 0
+            )
             statistics.add_total("offline_tiles", max(min(unseen_count, VIEWPORT_TILE_COUNT), len(tiles)))
             statistics.add_total("offline_reranked_tiles", reranked_count)
         if not is_online:

@@ -5,8 +5,9 @@ fragment, and `merge_fragments` turns all of them into the report.
 """
 
 import asyncio
+import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import get_args
 
@@ -16,6 +17,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.summary import decode_compressed, encode_compressed
 from splitrank.simulation.fleet.part import DRAIN_TRAFFIC_FRACTION, FleetPart, PartResult
+from splitrank.simulation.fleet.plan import list_initial_library_ages
 from splitrank.simulation.harness import phases
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.report import Report, apply_bounds, build_report
@@ -25,6 +27,7 @@ from splitrank.simulation.workload import ServerFaultKind, Workload, WorkloadErr
 
 FRAGMENT_FORMAT = 2
 _PUBLICATION_FRACTION = (1 + DRAIN_TRAFFIC_FRACTION) / 2  # Of the drain.
+_AGING_STEP_SECONDS = 15.0
 
 
 class Fragment(msgspec.Struct):
@@ -68,11 +71,28 @@ def list_server_limitations(workload: Workload, config: NodeConfig) -> dict[str,
     }
 
 
+async def _follow_aging_schedule(
+    workload: Workload, start_time: float, delay_fraction: float
+) -> AsyncIterator[tuple[float, float]]:
+    """Yield the library ages before and after each step, once `delay_fraction` of the step has passed.
+
+    The steps end before the warm-up. A machine that starts late omits those that it has missed.
+    """
+    steps = list(itertools.pairwise(list_initial_library_ages(workload)))
+    for index, ages in enumerate(steps, -len(steps) - 1):
+        due_time = start_time - workload.run.warmup_s + (index + delay_fraction) * _AGING_STEP_SECONDS
+        if due_time > time.time():
+            await asyncio.sleep(due_time - time.time())
+            yield ages
+
+
 async def run_operator(workload: Workload, config: NodeConfig, start_time: float) -> Fragment:
     """Apply the catalog and release events, and publish during the drain. Run it on a server."""
     settings = phases.create_settings(workload, start_time)
     async with Worker((), Operations.create, config, workload) as operations:
         await operations.call(Operations.publish)  # Folds what an earlier run left in the buffer.
+        async for older_seconds, age_seconds in _follow_aging_schedule(workload, start_time, 0.0):
+            await operations.call(Operations.age_catalog, older_seconds - age_seconds)
         timeline = Timeline(workload, settings, operations=operations)
         await timeline.run()
         await asyncio.sleep(settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - time.time())
@@ -101,6 +121,8 @@ async def run_machine(
     first_index = machine_index * process_count
     async with phases.open_parts(plan, range(first_index, first_index + process_count)) as parts:
         await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
+        async for _, age_seconds in _follow_aging_schedule(workload, start_time, 0.8):
+            await asyncio.gather(*(part.call(FleetPart.add_snapshots, age_seconds) for part in parts))
         if (late_seconds := time.time() + plan.lead_seconds - start_time) > 0:
             raise WorkloadError(
                 f"the warm-up of {plan.lead_seconds:g} s should have begun {late_seconds:.0f} s ago; "

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import math
 import tempfile
 import time
@@ -17,7 +18,7 @@ import psutil
 from splitrank.admin.operator import ProgressCallback
 from splitrank.catalog.item import CatalogItem
 from splitrank.simulation.fleet.part import FleetPart
-from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.plan import FleetPlan, list_initial_library_ages
 from splitrank.simulation.harness import phases
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.report import Report, apply_bounds, build_report
@@ -194,6 +195,14 @@ async def open_simulation(
                     await operations.call(Operations.import_catalog, options.shop_items)
                 await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
                 await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
+                for older_seconds, age_seconds in itertools.pairwise(list_initial_library_ages(workload)):
+                    notice = await operations.call(Operations.age_catalog, older_seconds - age_seconds)
+                    await asyncio.gather(
+                        *(part.call(FleetPart.apply_catalog_notice, notice) for part in parts)
+                    )
+                    await asyncio.gather(
+                        *(part.call(FleetPart.add_snapshots, age_seconds, notice.revision) for part in parts)
+                    )
         except TimeoutError:
             raise WorkloadError(
                 f"set-up exceeded run.setup_timeout_s={workload.run.setup_timeout_s:g}"

@@ -3,22 +3,21 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Self, TypeVar
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitrank.admin.operator import Operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import open_stores
 from splitrank.model.weights import create_initial_weights
+from splitrank.simulation.checker.records import OfferState
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
-from splitrank.simulation.fleet.plan import create_catalog
-from splitrank.simulation.sampling import create_generator
+from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
+from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.simulation.workload import Target, Workload
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
@@ -39,10 +38,8 @@ class Operations:
             workload.run.duration_s + workload.run.drain_s + _MIN_RETRY_TIMEOUT_SECONDS
         )
         self._catalog = create_catalog(workload)
-        self._generator = create_generator(workload.run.seed, "operations")
-        inventory = self._catalog.inventory
-        self._next_reserve_index = inventory.listed_count
-        self._is_listed = np.arange(len(inventory.categories)) < inventory.listed_count
+        self._editor = CatalogEditor(self._catalog, workload)
+        self._churn_rates = compute_churn_rates(workload)
         self._change_lock = asyncio.Lock()
         self._version_before_defect = 0
         self._version_before_reencoding = 0
@@ -107,32 +104,26 @@ class Operations:
         self._version_before_defect = self._version_before_reencoding = 0
         return (await self._retry(lambda: self._operator.roll_back(version))).model.version
 
-    def _select_listed(self, count: int, target: Target) -> NDArray[np.intp]:
-        if target in ("hottest", "coldest"):
-            order = self._catalog.inventory.popularity_order[:: 1 if target == "hottest" else -1]
-            return order[self._is_listed[order]][:count].astype(np.intp)
-        listed = np.flatnonzero(self._is_listed)
-        return self._generator.choice(listed, min(count, len(listed)), replace=False)
-
-    async def change_catalog(
-        self,
-        *,
-        insertion_count: int = 0,
-        removal_count: int = 0,
-        repricing_count: int = 0,
-        target: Target = "random",
-    ) -> CatalogNotice:
+    async def change_catalog(self, counts: Mapping[str, int], target: Target = "random") -> CatalogNotice:
         async with self._change_lock:
-            removed = self._select_listed(removal_count, target)
-            self._is_listed[removed] = False
-            repriced = [
-                replace(item, price=f"{float(item.price) * self._generator.uniform(0.85, 1.1):.2f}")
-                for item in self._catalog.create_items(self._select_listed(repricing_count, "random"))
-            ]
-            inserted = np.arange(self._next_reserve_index, len(self._is_listed))[:insertion_count]
-            self._next_reserve_index += len(inserted)
-            self._is_listed[inserted] = True
-            upserts = repriced + self._catalog.create_items(inserted)
-            removed_ids = list(map(self._catalog.inventory.get_item_id, removed.tolist()))
+            upserts, removed_indexes, inserted_count = self._editor.create_changes(counts, target)
+            removed_ids = list(map(self._catalog.inventory.get_item_id, removed_indexes))
             result = await self._retry(lambda: self._operator.apply_catalog_changes(upserts, removed_ids))
-        return CatalogNotice(time.time(), result.revision, len(inserted), removed.tolist())
+        offers = (OfferState(item.item_id, item.available, item.price, item.sale_price) for item in upserts)
+        return CatalogNotice(
+            time.time(),
+            result.revision,
+            inserted_count,
+            removed_indexes,
+            (*offers, *map(OfferState, removed_ids)),
+        )
+
+    async def age_catalog(self, seconds: float) -> CatalogNotice:
+        """Apply `seconds` of churn before the run, which must start with the initial set of items.
+
+        Insertions and removals are replaced by the changes of the same size in an overlay.
+        """
+        counts = {kind: round(rate * seconds) for kind, rate in self._churn_rates.items()}
+        counts["image"] += counts.pop("insertion")
+        counts["stock"] += counts.pop("removal")
+        return await self.change_catalog(counts)

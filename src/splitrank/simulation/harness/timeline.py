@@ -5,14 +5,14 @@ import functools
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, get_args
+from typing import get_args
 
 import msgspec
 
 from splitrank.errors import SplitRankError
 from splitrank.simulation.checker.records import Disturbance, Release, RunSettings
 from splitrank.simulation.fleet.part import FleetPart
-from splitrank.simulation.fleet.plan import compute_churn_rate
+from splitrank.simulation.fleet.plan import compute_churn_rates
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_group
 from splitrank.simulation.sampling import create_random, draw_rounded
@@ -20,11 +20,13 @@ from splitrank.simulation.server_faults.injector import ServerFaults
 from splitrank.simulation.workload import (
     OperatorEventKind,
     ServerFaultKind,
+    Target,
     TimelineEvent,
     Workload,
 )
 
 _CHANGE_INTERVAL_SECONDS = 1.0
+_MAX_CHURN_INTERVAL_SIM_SECONDS = 30.0  # So that every sync finds a change, at any time scale.
 _RELEASE_METHODS: dict[str, Callable[[Operations], Awaitable[int]]] = {
     "release_compatible": Operations.publish,
     "release_incompatible": Operations.release_incompatible,
@@ -180,31 +182,35 @@ class Timeline:
         item_count = math.ceil(event.get_fraction() * self._workload.catalog.item_count)
         spread_seconds = min(event.duration_s or 0, self._settings.end_time - request_time)
         step_count = max(1, min(item_count, int(spread_seconds / _CHANGE_INTERVAL_SECONDS)))
-        argument = "insertion_count" if event.kind == "item_insertion" else "removal_count"
         changed_count = 0
         for step in range(step_count):
             await asyncio.sleep(request_time + step * spread_seconds / step_count - time.time())
-            changed_count += await self._change_catalog(
-                operations, target=event.target, **{argument: len(range(step, item_count, step_count))}
-            )
+            counts = {event.kind.removeprefix("item_"): len(range(step, item_count, step_count))}
+            changed_count += await self._change_catalog(operations, counts, event.target)
         if not changed_count:
             raise SplitRankError("it changed no item")
 
     async def _run_churn(self, operations: Worker[Operations]) -> None:
-        rate, rng = compute_churn_rate(self._workload) / 3, create_random(self._workload.run.seed, "churn")
+        rates, rng = compute_churn_rates(self._workload), create_random(self._workload.run.seed, "churn")
+        interval_seconds = min(
+            _CHANGE_INTERVAL_SECONDS, _MAX_CHURN_INTERVAL_SIM_SECONDS / self._settings.time_scale
+        )
         applied_until = self._settings.start_time
-        while rate and applied_until + _CHANGE_INTERVAL_SECONDS < self._settings.end_time:
-            await asyncio.sleep(applied_until + _CHANGE_INTERVAL_SECONDS - time.time())
+        while any(rates.values()) and applied_until + interval_seconds < self._settings.end_time:
+            await asyncio.sleep(applied_until + interval_seconds - time.time())
             previous_time, applied_until = applied_until, min(time.time(), self._settings.end_time)
-            if count := draw_rounded(rng, rate * (applied_until - previous_time)):
-                await self._change_catalog(
-                    operations, insertion_count=count, removal_count=count, repricing_count=count
-                )
-                self.log.churn_change_count += 3 * count
+            counts = {
+                kind: draw_rounded(rng, rate * (applied_until - previous_time))
+                for kind, rate in rates.items()
+            }
+            if any(counts.values()):
+                self.log.churn_change_count += await self._change_catalog(operations, counts)
 
-    async def _change_catalog(self, operations: Worker[Operations], **arguments: Any) -> int:
-        """Return the number of inserted and removed items."""
-        notice = await operations.call(Operations.change_catalog, **arguments)
+    async def _change_catalog(
+        self, operations: Worker[Operations], counts: dict[str, int], target: Target = "random"
+    ) -> int:
+        """Return the number of changed items."""
+        notice = await operations.call(Operations.change_catalog, counts, target)
         self.log.removed_item_count += len(notice.removed_indexes)
         await asyncio.gather(*(part.call(FleetPart.apply_catalog_notice, notice) for part in self._parts))
-        return notice.inserted_count + len(notice.removed_indexes)
+        return len(notice.offers)

@@ -48,7 +48,9 @@ class CatalogEditor:
         """Return the index of the modified item, which differs from `index` for a restock."""
         item = self._changed_items.get(index, item)
         if kind == "price":
-            item = replace(item, price=f"{float(item.price) * self._generator.uniform(0.85, 1.1):.2f}", sale_price="")
+            item = replace(
+                item, price=f"{float(item.price) * self._generator.uniform(0.85, 1.1):.2f}", sale_price=""
+            )
         elif kind == "sale":
             item = replace(item, sale_price=f"{float(item.price) * 0.8:.2f}")
         elif kind == "image":
@@ -62,14 +64,18 @@ class CatalogEditor:
         self._changed_items[index] = item
         return index
 
-    def create_changes(self, counts: Mapping[str, int], target: Target) -> tuple[list[CatalogItem], list[int], int]:
+    def create_changes(
+        self, counts: Mapping[str, int], target: Target
+    ) -> tuple[list[CatalogItem], list[int], int]:
         """Return the upserts, the removed indexes and the number of insertions.
 
         The keys of `counts` are "sale" and the fields of ChurnWeights. `target` applies to removals and sales.
         """
         removed = self._select_listed(counts.get("removal", 0), target)
         self._is_listed[removed] = False
-        selections = {kind: self._draw_by_popularity(counts.get(kind, 0)) for kind in ("price", "stock", "image")}
+        selections = {
+            kind: self._draw_by_popularity(counts.get(kind, 0)) for kind in ("price", "stock", "image")
+        }
         selections["sale"] = self._select_listed(counts.get("sale", 0), target)
         modified = dict.fromkeys(
             self._modify_item(index, item, kind)

@@ -135,7 +135,9 @@ class SyntheticCatalog:
             self._text_seeds[indexes],
         )
         items = []
-        for item_id, category, brand, price, sales_rank, style, text_seed in zip(*(column.tolist() for column in columns), strict=True):
+        for item_id, category, brand, price, sales_rank, style, text_seed in zip(
+            *(column.tolist() for column in columns), strict=True
+        ):
             title = (
                 f"{_BRAND_NAMES[brand]} {names[text_seed % len(names)]} {style_words[style][(text_seed >> 8) % 3]} "
                 f"{materials[(text_seed >> 24) % len(materials)]} {self._categories[category][1].removesuffix('s')} "
