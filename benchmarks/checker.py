@@ -12,9 +12,9 @@ import psutil
 
 from fixtures.recorded_run import InMemoryCluster
 from fixtures.scripted_gateway import VirtualClock
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.token_format import TOKEN_SIZE
+from splitrank.protocol.wire import encode_message
 from splitrank.simulation.checker import records
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.summary import decode_summary, encode_summary
@@ -35,7 +35,13 @@ def generate_history(cluster):
     for minute in range(MINUTE_COUNT):
         model = cluster.model
         tags = model.weights_digest, model.feature_space, model.feature_space
-        slate = cluster.answer(SYNC_PATH, encode_frame(SyncRequest(create_token(0), 0, b"", 0, 0, ())))
+        cursor = {
+            "feature_space": model.feature_space,
+            "library_id": b"library",
+            "block_count": 2,
+            "vector_block_count": 2,
+        }
+        slate = cluster.answer(SYNC_PATH, encode_message(SyncRequest(token=create_token(0), **cursor)))
         for index in range(SCROLLING_COUNT):
             now, device = (
                 60 * (minute + index / SCROLLING_COUNT),
@@ -45,14 +51,16 @@ def generate_history(cluster):
             if age == 0:
                 yield records.Registration(device)
                 yield records.StateChange(device, now, records.Transition.SESSION_START)
-            request = SyncRequest(token, model.version - 1, model.feature_space, 0, age, ())
+            request = SyncRequest(token=token, model_version=model.version - 1, slate_counter=age, **cursor)
             end_time = now + random.lognormvariate(-5, 1)
-            yield records.Exchange(device, SYNC_PATH, encode_frame(request), now, end_time, *slate)
+            yield records.Exchange(device, SYNC_PATH, encode_message(request), now, end_time, *slate)
             yield records.Install(device, end_time, model.version, *tags)
             if age == index % SESSION_MINUTES:
                 base_version = max(model.version - random.choice([0, 0, 0, 1, 2, 3]), 1)
                 upload_id, payload = random.randbytes(16), bytes([random.randrange(16)])
-                body = encode_frame(UploadRequest(token, upload_id, base_version, UploadKind.DELTA, payload))
+                body = encode_message(
+                    UploadRequest(token, upload_id, base_version, UploadKind.DELTA, payload)
+                )
                 yield records.Train(device, now, upload_id, UploadKind.DELTA, base_version, payload)
                 end_time = now + random.lognormvariate(-2.5, 0.5)
                 yield records.Exchange(

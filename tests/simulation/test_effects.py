@@ -31,11 +31,12 @@ from splitrank.simulation.checker.records import (
     Transition,
 )
 from splitrank.simulation.fleet import installation
-from splitrank.simulation.fleet.plan import create_catalog
+from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.timeline import Timeline
 from splitrank.simulation.shop import shoppers
+from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.versions.manifests import require_manifest
 from tests.simulation import test_server_faults, test_simulate, test_workload
 from tests.simulation.virtual_fleet import InProcessWorker, run_virtual_fleet
@@ -110,7 +111,7 @@ def compute_upload_delay(run):
 
 
 def count_unreceived_requests(run):
-    return len(run.select(Exchange)) - run.received_count + 8  # The initial caches take 8 syncs.
+    return len(run.select(Exchange)) - run.received_count
 
 
 def count_unanswered_requests(run):
@@ -177,7 +178,9 @@ FLEET_CASES = [
     ("behaviour.tiles_per_sim_s = 2.5", count_records(Rank), FULL),
     ("behaviour.tile_rate_sigma = 0.5", compute_tile_rate_spread, FULL),
     ("behaviour.deferred_upload_fraction = 0.5", compute_upload_delay, ""),
-    ("connectivity.idle_timeout_sim_s = 5", lambda run: run.connection_count - 4, LONG),
+    ("connectivity.idle_timeout_sim_s = 5", lambda run: run.connection_count, LONG),
+    ("connectivity.reconnect_fraction = 1", lambda run: run.connection_count, LONG),
+    ("population.partial_library_fraction = 0.5", get_metric("download_kib_per_scroll_minute"), ""),
     ("connectivity.rtt_median_ms = 80", summarize_delays(np.median), ""),
     ("connectivity.rtt_sigma = 0.5", summarize_delays(np.std), ""),
     ("connectivity.downlink_median_kbit_s = 200", summarize_delays(np.median), ""),
@@ -562,6 +565,34 @@ async def test_churn_inserts_and_removes_equally_many_items(operator):
     )
     assert notice.inserted_count == len(notice.removed_indexes) == pytest.approx(20, abs=1)
     assert (await operator.catalog.get_summary()).item_count == 600
+
+
+@pytest.mark.slow
+@pytest.mark.covers("sale")
+async def test_sale_lowers_the_stored_prices(operator):
+    _, (notice,) = await run_operations(operator, format_event("sale", "fraction = 0.1", 0))
+    assert len(notice.offers) == 60 and notice.revision == (await operator.catalog.get_summary()).revision > 1
+    assert all(0 < float(offer.sale_price) < float(offer.price) for offer in notice.offers)
+
+
+@pytest.mark.covers("catalog.churn_weights", "catalog.churn_zipf_exponent")
+@pytest.mark.parametrize(("kind", "field"), [("price", "price"), ("stock", "available"), ("image", "image")])
+@pytest.mark.parametrize("exponent", [0, 10])
+def test_churn_changes_the_weighted_field_of_popular_items(kind, field, exponent):
+    workload = parse_workload(
+        f"catalog.churn_weights.{kind} = 1\ncatalog.churn_zipf_exponent = {exponent}",
+        "catalog.churn_fraction_per_sim_hour = 6",
+    )
+    catalog = create_catalog(workload)
+    counts = {name: round(rate) for name, rate in compute_churn_rates(workload).items()}
+    (item,), removed_indexes, inserted_count = CatalogEditor(catalog, workload).create_changes(
+        counts, "random"
+    )
+    (original,) = catalog.create_items([catalog.inventory.get_item_index(item.item_id)])
+    assert [name for name in item.__struct_fields__ if getattr(item, name) != getattr(original, name)] == [
+        field
+    ]
+    assert (item.sales_rank == 1, removed_indexes, inserted_count) == (exponent > 0, [], 0)
 
 
 @pytest.mark.slow

@@ -1,25 +1,27 @@
 """The state that simulated devices start with, and the baselines that they are compared with."""
 
-import pytest
-
-from fixtures.scripted_gateway import VirtualPhone
-from splitrank.device.cache import load_cache
-from splitrank.device.pool import MAX_SLATE_COUNT
+from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_token
+from splitrank.device import DeviceOptions
+from splitrank.device.client import ProtocolClient
 from splitrank.simulation.fleet.app import SimulatedStorage
 from splitrank.simulation.fleet.catalog_view import CatalogNotice, CatalogView
+from splitrank.simulation.fleet.snapshots import remove_items
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
 
 
-@pytest.mark.parametrize("slate_count", [0, 1, MAX_SLATE_COUNT])
-def test_copied_cache_holds_the_newest_slates(slate_count):
-    phone = VirtualPhone()
-    phone.device.start_session()
-    phone.run_for(600)
-    cache, storage = phone.device.client.cache, SimulatedStorage()
-    storage.set_cache(cache, slate_count)
-    bodies = [slate.body for slate in load_cache(storage.load()).slates]
-    assert len(bodies) == slate_count and bodies == [slate.body for slate in cache.slates[:slate_count]]
+def test_storage_of_a_light_client_keeps_the_cursor_the_model_and_the_queue():
+    phone = VirtualPhone(SimulatedStorage())
+    phone.run_session()
+    previous = phone.device.client
+    phone.storage.replace_cache(remove_items(previous.cache)[1])
+    options = DeviceOptions(keeps_items=False)
+    client = ProtocolClient(
+        gateways=GATEWAYS, token=create_token(), storage=phone.storage, has_consent=True, options=options
+    )
+    assert (client.cache.state, client.cache.model) == (previous.cache.state, previous.cache.model)
+    assert client.cache.library.block_count == 0 < client.cache.state.block_count
+    assert client.uploader.queue.queued == previous.uploader.queue.queued != ()
 
 
 def test_popularity_baseline_skips_removed_items_and_wraps():

@@ -216,8 +216,8 @@ async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path)
         skipped, dwelled = choose_groups(create_catalog(workload).create_items())
         phone = DemoPhone(create_plan(workload, cluster.config, 1), skipped, dwelled)
         for scene in (await phone.play_online(), await phone.play_offline()):
-            jackets, sneakers = scene.compute_mean_positions(dwelled), scene.compute_mean_positions(skipped)
-            assert jackets[1] < jackets[0] and sneakers[1] > sneakers[0]
+            jackets, sneakers = scene.count_tiles(dwelled), scene.count_tiles(skipped)
+            assert jackets[1] >= max(jackets[0], 3) and sneakers[1] <= sneakers[0]
 
     status, output = await run_simulate(workload_path, "--merge", tmp_path, "--json")
     report = json.loads(output)

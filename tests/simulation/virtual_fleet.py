@@ -10,15 +10,16 @@ from pathlib import Path
 from unittest import mock
 
 from fixtures.recorded_run import InMemoryCluster
-from fixtures.scripted_gateway import CATEGORY_COUNT, GROUP_SIZE, create_refusal
+from fixtures.scripted_gateway import CATEGORY_COUNT, FIRST_INLINE_NUMBER, GROUP_SIZE, create_refusal
 from splitrank.catalog.item import CatalogItem
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.messages import BLOCK_SIZE, GatewayAddress
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.simulation.checker.history_file import read_history
 from splitrank.simulation.fleet import part as part_module
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan
+from splitrank.simulation.fleet.sockets import HarnessConnection
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.report import Report, build_report
 from splitrank.simulation.harness.timeline import Timeline
@@ -27,7 +28,7 @@ from splitrank.simulation.shop import shoppers
 GATEWAYS = tuple(GatewayAddress(f"http://{name}.test", f"http://{name}.test:81") for name in "ab")
 ITEMS = [
     CatalogItem(f"item-{number}", category=f"Category {number // GROUP_SIZE % CATEGORY_COUNT + 1}")
-    for number in range(6000)
+    for number in (*range(5 * BLOCK_SIZE), *range(FIRST_INLINE_NUMBER, FIRST_INLINE_NUMBER + 500))
 ]
 
 
@@ -56,6 +57,7 @@ class _MemoryTransport(asyncio.Transport):
             self._run.partial_write_count += 1
             return
         status, response = self._run.answer_request(head.split()[1].decode(), body)
+        self._run.received_count += isinstance(self._protocol, HarnessConnection)
         self._received = b""
         self._unread = b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(response), response)
         asyncio.get_running_loop().call_soon(self._deliver_response)
@@ -89,8 +91,8 @@ class _VirtualLoop(asyncio.SelectorEventLoop):
         return self._run.clock.now
 
     async def create_connection(self, create_protocol, host, port, **options):
-        self._run.connection_count += 1
         protocol = create_protocol()
+        self._run.connection_count += isinstance(protocol, HarnessConnection)
         protocol.connection_made(_MemoryTransport(protocol, self._run))
 
 
@@ -118,7 +120,6 @@ class VirtualRun:
     report: Report | None = None
 
     def answer_request(self, path, body):
-        self.received_count += 1
         if self.is_overloaded(self.clock.now - self.start_time):
             return create_refusal(RefusalCode.OVERLOADED, 1000)
         return self.cluster.answer(path, body)
@@ -143,6 +144,7 @@ class VirtualRun:
         errors = []
         asyncio.get_running_loop().set_exception_handler(lambda loop, context: errors.append(context))
         self.cluster = InMemoryCluster(self.clock, gateways=GATEWAYS)
+        self.cluster.total_block_count = 5
         part = FleetPart(plan, 0)
         await part.fetch_initial_caches()
         self.start_time = time.time() + plan.lead_seconds

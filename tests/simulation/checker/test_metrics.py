@@ -6,17 +6,17 @@ from msgspec.structs import replace
 
 from fixtures.recorded_run import InMemoryCluster
 from fixtures.scripted_gateway import VirtualClock, create_refusal, create_token
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.versions import VersionKind
+from splitrank.protocol.wire import encode_message
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.records import (
+    CatalogChange,
     Disturbance,
     Exchange,
     Install,
-    ItemRemoval,
     Origin,
     Registration,
     Release,
@@ -42,7 +42,7 @@ class Scenario:
         self.cluster = InMemoryCluster(VirtualClock())
         self.checker = PartChecker(RunSettings(start_time=0.0, end_time=100.0, **settings))
         self.record = self.checker.record
-        self.sync_request = encode_frame(SyncRequest(parse_token(create_token()), 0, b"", 0, 0, ()))
+        self.sync_request = encode_message(SyncRequest(token=parse_token(create_token())))
         self.slate = self.cluster.answer(SYNC_PATH, self.sync_request)
 
     def add_device(self, **fields):
@@ -61,7 +61,7 @@ class Scenario:
     def train(self, device, time):
         upload_id = Random(f"{device} {time}").randbytes(16)
         self.record(Train(device, time, upload_id, 0, 1, b"\1"))
-        return encode_frame(
+        return encode_message(
             UploadRequest(parse_token(create_token(device)), upload_id, 1, UploadKind.DELTA, b"\1")
         )
 
@@ -73,10 +73,18 @@ class Scenario:
         self.cluster.clock.now = time
         self.cluster.fold()
 
-    def install(self, device, time, version):
+    def install(self, device, time, version, **cursor):
         model = self.cluster.models[version]
         self.record(
-            Install(device, time, version, model.weights_digest, model.feature_space, model.feature_space)
+            Install(
+                device,
+                time,
+                version,
+                model.weights_digest,
+                model.feature_space,
+                model.feature_space,
+                **cursor,
+            )
         )
 
     def get_metrics(self, **arguments):
@@ -130,12 +138,37 @@ def test_warm_up_and_defective_traffic_are_not_measured():
     assert "slate_p99_ms" not in scenario.get_metrics()
 
 
-def test_candidate_count_leaves_out_items_removed_before_the_request():
+def test_candidate_count_leaves_out_unavailable_items():
     scenario = Scenario()
-    scenario.record(ItemRemoval(0.5, ("item-3", "item-4")))
-    scenario.record(ItemRemoval(1.05, ("item-5",)))
-    scenario.sync(scenario.add_device(), 1.0, 1.1)
+    scenario.cluster.set_availability([3, 4], 0)
+    device = scenario.add_device()
+    scenario.sync(device, 1.0, 1.1, scenario.cluster.answer(SYNC_PATH, scenario.sync_request))
+    scenario.install(device, 1.1, 1, slate_counter=1, block_count=2)
     assert scenario.get_metrics()["candidate_count_p1"] == 38
+
+
+@pytest.mark.parametrize(("revision", "expected_seconds"), [(1, 58), (0, math.inf)])
+def test_change_delay_ends_with_the_install_of_its_revision(revision, expected_seconds):
+    scenario = Scenario(time_scale=2.0)
+    device = scenario.add_device()
+    scenario.record(CatalogChange(1.0, 1, ()))
+    scenario.sync(device, 29.0, 30.0)
+    scenario.install(device, 30.0, 1, slate_counter=1, catalog_revision=revision, block_count=2)
+    assert scenario.get_metrics()["change_p99_sim_s"] == pytest.approx(expected_seconds, rel=0.02)
+
+
+@pytest.mark.parametrize(("total_block_count", "expected_seconds"), [(2, 1500), (3, math.inf)])
+def test_fill_time_counts_only_scrolling(total_block_count, expected_seconds):
+    scenario = Scenario(time_scale=100.0)
+    scenario.cluster.blocks_per_sync, scenario.cluster.total_block_count = 1, total_block_count
+    device = scenario.add_device()
+    scenario.sync(device, 1.0, 2.0, scenario.cluster.answer(SYNC_PATH, scenario.sync_request))
+    scenario.record(StateChange(device, 10.0, Transition.SESSION_END))
+    scenario.record(StateChange(device, 50.0, Transition.SESSION_START))
+    request = SyncRequest(token=parse_token(create_token()), slate_counter=1, block_count=1)
+    scenario.sync_request = encode_message(request)
+    scenario.sync(device, 54.0, 55.0, scenario.cluster.answer(SYNC_PATH, scenario.sync_request))
+    assert scenario.get_metrics()["library_fill_p99_sim_s"] == pytest.approx(expected_seconds, rel=0.02)
 
 
 def test_download_size_is_per_simulated_minute_of_scrolling():
@@ -182,7 +215,7 @@ def test_inclusion_counts_only_uploads_that_devices_delivered():
 def test_versions_that_precede_the_run_are_not_held_against_it():
     scenario = Scenario()
     earlier_upload = UploadRequest(parse_token(create_token(9)), bytes(16), 1, UploadKind.DELTA, b"\1")
-    scenario.cluster.answer(UPLOADS_PATH, encode_frame(earlier_upload))
+    scenario.cluster.answer(UPLOADS_PATH, encode_message(earlier_upload))
     scenario.fold(-50.0)
     scenario.sync(scenario.add_device(), 1.0, 1.1, scenario.cluster.answer(SYNC_PATH, scenario.sync_request))
     assert scenario.get_metrics()["safety_violation_count"] == 0

@@ -8,9 +8,9 @@ import aiohttp
 import pytest
 
 from fixtures.cluster import run_cluster
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import CONTENT_TYPE, UPLOADS_PATH, UploadKind, UploadRequest
 from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import fetch_manifests, replay_indeterminate_uploads, summarize_part
 from splitrank.simulation.checker.records import Exchange, Registration, RunSettings, Train
@@ -26,6 +26,7 @@ def closed_url():
         yield f"http://127.0.0.1:{reservation.getsockname()[1]}"
 
 
+@pytest.mark.slow
 async def test_drain_settles_lost_requests_and_lost_responses_with_one_gateway_down(tmp_path, closed_url):
     checker = PartChecker(RunSettings(start_time=time.time(), end_time=time.time() + 600))
     async with run_cluster(tmp_path) as (cluster, operator), aiohttp.ClientSession() as session:
@@ -37,10 +38,10 @@ async def test_drain_settles_lost_requests_and_lost_responses_with_one_gateway_d
             checker.record(Train(device, start_time, upload.upload_id, kind, 1, upload.payload))
             if device % 2:  # The response is lost; for the others, the request.
                 url, headers = cluster.gateway_urls[0] + UPLOADS_PATH, {"Content-Type": CONTENT_TYPE}
-                async with session.post(url, data=encode_frame(upload), headers=headers) as response:
+                async with session.post(url, data=encode_message(upload), headers=headers) as response:
                     await response.read()
             checker.record(
-                Exchange(device, UPLOADS_PATH, encode_frame(upload), start_time, time.time(), 0, b"")
+                Exchange(device, UPLOADS_PATH, encode_message(upload), start_time, time.time(), 0, b"")
             )
         await operator.publish()
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fixtures.scripted_gateway import create_refusal
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
+from splitrank.protocol.framing import read_frame
 from splitrank.protocol.messages import (
     SYNC_PATH,
     UPLOADS_PATH,
@@ -21,11 +21,13 @@ from splitrank.protocol.messages import (
 )
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import VersionKind
+from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.records import (
+    CatalogChange,
     Exchange,
     Install,
-    ItemRemoval,
+    OfferState,
     Origin,
     QueueSnapshot,
     Rank,
@@ -62,7 +64,7 @@ def is_slate(exchange):
 
 
 def has_counted_outcome(exchange):
-    outcomes = split_frame(exchange.response, SyncResponse)[0].outcomes if is_slate(exchange) else ()
+    outcomes = decode_response(exchange.response, SyncResponse).outcomes if is_slate(exchange) else ()
     return [outcome.status for outcome in outcomes] == [OutcomeStatus.COUNTED]
 
 
@@ -71,13 +73,14 @@ def get_last_acknowledgment(run):
 
 
 def change_request(exchange, **changes):
-    request = decode_frame(exchange.request, SyncRequest if exchange.path == SYNC_PATH else UploadRequest)
-    return replace(exchange, request=encode_frame(replace(request, **changes)))
+    request = decode_response(exchange.request, SyncRequest if exchange.path == SYNC_PATH else UploadRequest)
+    return replace(exchange, request=encode_message(replace(request, **changes)))
 
 
 def change_response(exchange, **changes):
-    response, groups = split_frame(exchange.response, SyncResponse if is_slate(exchange) else UploadResponse)
-    return replace(exchange, response=encode_frame(replace(response, **changes)) + groups)
+    groups = exchange.response[read_frame(exchange.response)[1] :]
+    response = decode_response(exchange.response, SyncResponse if is_slate(exchange) else UploadResponse)
+    return replace(exchange, response=encode_message(replace(response, **changes)) + groups)
 
 
 def refuse(exchange, code):
@@ -123,7 +126,9 @@ def add_rollback(run, **changes):
 def test_correct_history_passes_and_exercises_the_checks(run):
     verdict = run.evaluate()
     statuses = {name: result.status for name, result in verdict.checks.items()}
-    assert statuses == {check.name: CheckStatus.PASSED for check in Check} | {"D2": CheckStatus.NOT_EXERCISED}
+    assert statuses == {check.name: CheckStatus.PASSED for check in Check} | dict.fromkeys(
+        ("D2", "S5"), CheckStatus.NOT_EXERCISED
+    )
     assert "D2" in verdict.not_exercised
     assert verdict.details["recomputed_version_count"] == 5
     assert verdict.details["stale_upload_count"] == 3
@@ -175,7 +180,7 @@ def test_u3_retry_counted_twice(run):
 
 
 def test_u3_replay_appended_again(run):
-    other_receipt = decode_frame(
+    other_receipt = decode_response(
         run.records[find_index(run, Exchange, is_acknowledgment)].response, UploadResponse
     )
     replay = change_response(get_last_acknowledgment(run), receipt=other_receipt.receipt)
@@ -357,8 +362,7 @@ def test_d1_tags_differ(run, field):
 
 def test_d1_order_does_not_follow_from_the_model(run):
     sample = run.records[find_index(run, Rank, is_last=True)].sample
-    unselected = [index for index in range(8) if index not in sample.selected_indexes]
-    change_record(run, Rank, is_last=True, sample=replace(sample, selected_indexes=tuple(unselected)))
+    change_record(run, Rank, is_last=True, sample=replace(sample, tiles=sample.tiles[::-1]))
     assert list_failed_checks(run) == {"D1"}
 
 
@@ -367,12 +371,31 @@ def test_d1_training_examples_of_another_space(run):
     assert list_failed_checks(run) == {"D1"}
 
 
-@pytest.mark.parametrize(("indexes", "expected"), [((0, 1, 2), set()), ((0, 2, 1), {"D2"})])
-def test_d2_fallback_order(run, indexes, expected):
-    sample = replace(run.records[find_index(run, Rank)].sample, selected_indexes=indexes)
-    change_record(run, Rank, is_reranked=False, sample=sample)
+def test_d1_retrieval_omits_an_item(run):
+    sample = run.records[find_index(run, Rank, is_last=True)].sample
+    sample = replace(sample, retrieved_item_numbers=sample.retrieved_item_numbers[:-1])
+    change_record(run, Rank, is_last=True, sample=sample)
+    assert list_failed_checks(run) == {"D1"}
+
+
+def test_d2_fallback_keeps_the_order_of_the_model(run):
+    change_record(run, Rank, is_last=True, is_reranked=False)
+    assert list_failed_checks(run) == {"D2"}
+
+
+@pytest.mark.parametrize("changes", [{"price": "0.01"}, {"item_id": "other"}, {"item_number": 99_999}])
+def test_d6_tile_differs_from_the_responses(run, changes):
+    sample = run.records[find_index(run, Rank)].sample
+    change_record(run, Rank, sample=replace(sample, tiles=(sample.tiles[0]._replace(**changes),)))
+    assert list_failed_checks(run) == {"D6"}
+
+
+@pytest.mark.parametrize(
+    ("offer", "expected"), [((True, "12.00"), set()), ((True, "11.00"), {"S5"}), ((False,), {"S5"})]
+)
+def test_s5_library_differs_from_the_catalog(run, offer, expected):
+    run.records.append(CatalogChange(0.0, 0, (OfferState("item-1", *offer),)))
     assert list_failed_checks(run) == expected
-    assert run.evaluate().checks["D2"].checked_count == 1
 
 
 def test_d2_old_app_reranks(run):
@@ -401,7 +424,16 @@ def test_p1_event_in_a_request(run, inject_event):
 
 
 @pytest.mark.parametrize(
-    "changes", [{"slate_counter": 37}, {"catalog_revision": 37}, {"receipts": (b"item-7",)}]
+    "changes",
+    [
+        {"slate_counter": 37},
+        {"catalog_revision": 37},
+        {"block_count": 1},
+        {"vector_block_count": 1},
+        {"library_id": b"item-7"},
+        {"max_block_count": 37},
+        {"receipts": (b"item-7",)},
+    ],
 )
 def test_p2_behaviour_encoded_in_a_sync_field(run, changes):
     exchange = run.records[find_index(run, Exchange, is_slate, is_last=True)]
@@ -417,7 +449,7 @@ def test_p3_delta_not_clipped(run):
 
 def test_p3_fresh_noise_in_a_retry(run):
     exchange = get_last_acknowledgment(run)
-    payload = bytes([decode_frame(exchange.request, UploadRequest).payload[0] ^ 2])
+    payload = bytes([decode_response(exchange.request, UploadRequest).payload[0] ^ 2])
     run.records.append(refuse(change_request(exchange, payload=payload), RefusalCode.CONFLICT))
     assert list_failed_checks(run) == {"P3"}
 
@@ -465,14 +497,16 @@ def test_l3_one_device_exceeds_its_share_of_a_version(run):
     assert list_failed_checks(run) == {"L3"}
 
 
-@pytest.mark.parametrize("changes", [{"group_scores": b""}, {"model": None}, {"feature_space": b"C" * 16}])
+@pytest.mark.parametrize(
+    "changes", [{"group_scores": b""}, {"model": None}, {"kept_block_count": 1}, {"update_count": 99}]
+)
 def test_s4_success_without_a_usable_slate(run, changes):
     replay_sync(run, is_slate, **changes)
     assert list_failed_checks(run) == {"S4"}
 
 
-@pytest.mark.parametrize(("empty_revision", "expected_checks"), [(7, set()), (6, {"S4"}), (0, {"S4"})])
+@pytest.mark.parametrize(("empty_revision", "expected_checks"), [(7, set()), (8, {"S4"})])
 def test_s4_empty_slate_is_correct_only_for_an_empty_catalog(run, empty_revision, expected_checks):
     replay_sync(run, is_slate, group_scores=b"", catalog_revision=7)
-    run.records.append(ItemRemoval(0.0, ("item-1",), empty_revision))
+    run.records.append(CatalogChange(0.0, empty_revision, (), is_catalog_empty=True))
     assert list_failed_checks(run) == expected_checks

@@ -174,7 +174,7 @@ class LibraryChecker:
         return library
 
     def _check_offers(self, pool: ReferencePool, install: records.Install, region: str) -> None:
-        """Check every held item that the operator has changed against the catalog at the device's revision."""
+        """Check every held item that has ever changed against the catalog at the device's revision."""
         revision = install.catalog_revision
         change_count = bisect.bisect_right(self._changes, revision, key=lambda change: change.revision)
         if not change_count:

@@ -62,7 +62,10 @@ class DeviceRecorder(Observer):
                 self._device,
                 self._get_time(),
                 *_describe_model(cache),
-                *(cache.feature_space, state.slate_counter, state.catalog_revision, state.block_count),
+                cache.feature_space,
+                state.slate_counter,
+                state.catalog_revision,
+                state.block_count,
                 has_items=cache.library.block_count == state.block_count,
             )
         )

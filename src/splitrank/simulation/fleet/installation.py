@@ -96,7 +96,13 @@ class Installation:
         is_defective = link.ignores_backoff or traits.is_inverted
         context.checker.record(
             Registration(
-                index, self.has_consent, traits.is_late, is_defective, pair_member, traits.is_old_app
+                index,
+                self.has_consent,
+                traits.is_late,
+                is_defective,
+                pair_member,
+                traits.is_old_app,
+                self.region,
             )
         )
 
@@ -317,8 +323,6 @@ class Installation:
             session.skipped_seconds = 0.0
         if session.scroller is not None:
             session.scroller.count_new_items(cache)
-        if self.traits.pair_member is None and not self.traits.is_old_app:
-            context.offer_cache(cache)
         if self.on_next_slate is not None:
             action, self.on_next_slate = self.on_next_slate, None
             action()

@@ -155,9 +155,10 @@ class Scroller:
         pool, catalog = ranking.pool, self._context.catalog
         bucket = compute_bucket(catalog.inventory.category_names[category])  # Two categories may share it.
         rows = np.append(
-            pool.slate_rows[pool.slate_categories == bucket], pool.library.categories.get_slots(bucket)
+            pool.slate_rows[pool.get_items(pool.slate_rows)["category"] == bucket],
+            pool.library.categories.get_slots(bucket),
         )
-        indexes = (catalog.get_item_index(ranking.cache, row) for row in rows[pool.is_listed[rows]].tolist())
+        indexes = (catalog.get_item_index(ranking.cache, row) for row in rows.tolist() if pool.is_listed[row])
         return any(
             catalog.inventory.categories[index] == category and index not in self._seen for index in indexes
         )
@@ -191,9 +192,7 @@ class Scroller:
         context.usage_counts["old_app_fraction"] += bool(tiles) and not can_rerank
         if can_rerank and (not is_online or transport.is_failing):
             unseen_count = (
-                np.count_nonzero(self._pool_ranking.pool.is_listed) - len(self._seen)
-                if self._pool_ranking
-                else 0
+                int(self._pool_ranking.pool.is_listed.sum()) - len(self._seen) if self._pool_ranking else 0
             )
             statistics.add_total("offline_tiles", max(min(unseen_count, VIEWPORT_TILE_COUNT), len(tiles)))
             statistics.add_total("offline_reranked_tiles", reranked_count)
@@ -201,7 +200,9 @@ class Scroller:
             return
         is_fresh = True
         if tiles and transport.sync_attempt_count:  # Otherwise the session's first request is in flight.
-            superseded_time = context.catalog.get_superseded_time(self._app.client.cache.catalog_revision)
+            superseded_time = context.catalog.get_superseded_time(
+                self._app.client.cache.state.catalog_revision
+            )
             validation_time = min(self._link.validation_time, superseded_time)
             age_seconds = (now - validation_time) * context.time_scale
             statistics.add_sample("slate_age_sim_seconds", age_seconds)

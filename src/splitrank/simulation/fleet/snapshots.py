@@ -57,9 +57,9 @@ class LibraryDownloader(ProtocolClient):
         self._token_keys = load_token_keys(plan.token_keys_path)
         self._tls_context = create_tls_context(plan.ca_certificate_path)
         self.region = region
-        self.storage = MemoryStorage(initial and initial.records)
+        self.storage = MemoryStorage(initial.records if initial else None)
         self.installed_responses: list[bytes] = []
-        options = DeviceOptions(initial_cache=initial and initial.cache)
+        options = DeviceOptions(initial_cache=initial.cache if initial else None)
         super().__init__(
             gateways=plan.gateways, token=self._issue_token(), storage=self.storage, options=options
         )
@@ -77,7 +77,7 @@ class LibraryDownloader(ProtocolClient):
             self.installed_responses.append(response.body)
 
     async def sync_once(self, token: str = "") -> None:
-        """The default is a new identity, because a fill has more syncs than one device's rate limit allows."""
+        """The default is a new identity, because a fill would exceed one device's rate limit."""
         self.set_token(token or self._issue_token())
         cache = self.cache
         try:

@@ -69,7 +69,7 @@ class CatalogEditor:
     ) -> tuple[list[CatalogItem], list[int], int]:
         """Return the upserts, the removed indexes and the number of insertions.
 
-        The keys of `counts` are "sale" and the fields of ChurnWeights. `target` applies to removals and sales.
+        The keys of `counts` are "sale" and the fields of ChurnWeights. `target` selects removals and sales.
         """
         removed = self._select_listed(counts.get("removal", 0), target)
         self._is_listed[removed] = False

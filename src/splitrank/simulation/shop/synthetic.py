@@ -139,8 +139,9 @@ class SyntheticCatalog:
             *(column.tolist() for column in columns), strict=True
         ):
             title = (
-                f"{_BRAND_NAMES[brand]} {names[text_seed % len(names)]} {style_words[style][(text_seed >> 8) % 3]} "
-                f"{materials[(text_seed >> 24) % len(materials)]} {self._categories[category][1].removesuffix('s')} "
+                f"{_BRAND_NAMES[brand]} {names[text_seed % len(names)]} "
+                f"{style_words[style][(text_seed >> 8) % 3]} {materials[(text_seed >> 24) % len(materials)]} "
+                f"{self._categories[category][1].removesuffix('s')} "
                 f"{colours[(text_seed >> 16) % len(colours)]}"
             )
             slug = title.lower().replace("& ", "").replace("'", "").replace(" ", "-")

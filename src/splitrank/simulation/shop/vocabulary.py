@@ -57,7 +57,7 @@ COLOURS = _split_words(
 )
 MATERIALS = _split_words(
     "Alloy Bamboo Canvas Carbon Ceramic Copper Cork Cotton Denim Felt Glass Hemp Jersey Knit Leather Linen "
-    "Marble Merino Mesh Nylon Oak Organic Recycled Ripstop Satin Silicone Steel Suede Twill Velvet Walnut Wool"
+    "Marble Merino Mesh Nylon Oak Organic Recycled Ripstop Satin Silk Steel Suede Twill Velvet Walnut Wool"
 )
 BRAND_PREFIXES = _split_words(
     "Al Bel Cor Dan El Fen Gal Hal Is Jor Kel Lum Mar Nor Ol Pel Quin Ros Sol Tor Ul Ver Wyn Zen"
