@@ -1,4 +1,5 @@
 import ast
+import graphlib
 import subprocess
 import sys
 from pathlib import Path
@@ -36,14 +37,35 @@ ALLOWED_IMPORTS = {
 IO_MODULES = {"asyncio", "socket", "ssl", "sqlite3", "pathlib", "subprocess", "aiohttp"}
 
 
+def list_file_imports(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"relative import in {path}"
+            yield from ([*node.module.split("."), alias.name] for alias in node.names)
+
+
 def list_imports(package):
     for path in (SOURCE_DIRECTORY / package).rglob("*.py"):
-        for node in ast.walk(ast.parse(path.read_text())):
-            if isinstance(node, ast.Import):
-                yield from (alias.name.split(".") for alias in node.names)
-            elif isinstance(node, ast.ImportFrom):
-                assert node.level == 0, f"relative import in {path}"
-                yield from ([*node.module.split("."), alias.name] for alias in node.names)
+        yield from list_file_imports(path)
+
+
+def test_no_modules_import_each_other():
+    """Imports under TYPE_CHECKING and within functions count too."""
+    paths = {
+        ".".join(path.relative_to(SOURCE_DIRECTORY.parent).with_suffix("").parts).removesuffix(
+            ".__init__"
+        ): path
+        for path in SOURCE_DIRECTORY.rglob("*.py")
+    }
+    imports = {
+        module: {
+            ".".join(parts if ".".join(parts) in paths else parts[:-1]) for parts in list_file_imports(path)
+        }
+        for module, path in paths.items()
+    }
+    assert set(graphlib.TopologicalSorter(imports).static_order()) >= set(paths)  # CycleError names a cycle.
 
 
 def test_every_package_has_a_rule():

@@ -12,7 +12,7 @@ from splitrank.protocol.items import ItemArray
 from splitrank.simulation.checker.reference_library import ReferencePool
 
 _MIN_STRONG_STRENGTH = 0.1875
-_NEIGHBOUR_COUNTS = (64, 32, 16, 16)
+_NEIGHBOUR_COUNTS = (48, 24, 12, 12)
 
 
 def list_anchors(interests: EventArray) -> list[np.void]:
@@ -64,7 +64,7 @@ def retrieve_rows(
     is_available: NDArray[np.bool_],
     tile_count: int,
 ) -> list[int]:
-    limit, categories = max(256, tile_count), items["category"]
+    limit, categories = max(192, tile_count), items["category"]
     by_popularity = np.argsort(255 - items["popularity"][: pool.slot_count], kind="stable")
     by_identifier = np.argsort(items["identifier_code"][: pool.slot_count], kind="stable")
     retrieved: dict[int, None] = {}
@@ -85,7 +85,7 @@ def retrieve_rows(
         append_rows((row for row in pool.slate_scores if categories[row] == category), 4)
         append_rows(by_popularity[categories[by_popularity] == category], 4)
     other_slots = (slot for slot in by_popularity if slot not in pool.slate_scores)
-    remaining_rows = list_remaining(itertools.chain(pool.slate_scores, other_slots), max(512, limit))
+    remaining_rows = list_remaining(itertools.chain(pool.slate_scores, other_slots), max(320, limit))
     category_counts: Counter[int] = Counter()
     for row in remaining_rows:
         category_counts[categories[row]] += 1
