@@ -90,11 +90,10 @@ class Operator:
     async def roll_back(self, version: int) -> Manifest:
         feature_space = (await require_manifest(self.stores.control, version)).model.feature_space
         latest = await require_manifest(self.stores.control, await self.get_latest_version())
-        if feature_space != latest.model.feature_space:
-            if await self._has_feature_space(feature_space):
-                await wait_for_preloading(
-                    self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
-                )
+        if feature_space != latest.model.feature_space and await self._has_feature_space(feature_space):
+            await wait_for_preloading(
+                self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
+            )
         if not await self._has_feature_space(feature_space):
             raise SplitRankError(
                 f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "
