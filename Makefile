@@ -9,6 +9,7 @@ demo: .venv/installed
 	.venv/bin/splitrank demo $(ARGS)
 
 test: .venv/installed-dev etcd
+	-@scripts/install-program promtool prometheus prometheus
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
 
 test-typescript:

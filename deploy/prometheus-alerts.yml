@@ -8,8 +8,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down. Restart or replace it before a second node fails."
+      - alert: SplitRankNotScraped
+        expr: absent(up{job="splitrank"})
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The job has no target, so no other SplitRank alert can fire."
       - alert: SplitRankGatewayNotReady
-        expr: splitrank_gateway_model_version == 0
+        # A node whose workers keep exiting has no such series.
+        expr: up{job="splitrank"} == 1 unless on (instance) splitrank_gateway_model_version > 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -38,11 +45,33 @@ groups:
         annotations:
           summary: "Request p99 on {{ $labels.instance }} is above 100 ms."
       - alert: SplitRankTokensRefused
-        expr: sum(rate(splitrank_gateway_refusals_total{code="invalid_token"}[5m])) > 0.01 * sum(rate(splitrank_gateway_syncs_total[5m]))
+        expr: sum(rate(splitrank_gateway_refusals_total{code="invalid_token"}[5m])) > 0.01 * (sum(rate(splitrank_gateway_syncs_total[5m])) or vector(0))
         for: 10m
         labels: { severity: critical }
         annotations:
           summary: "Over 1% of requests carry an invalid token. Compare token-keys.json on the nodes and the backend, and check the clocks."
+      - alert: SplitRankCertificateExpiring
+        expr: splitrank_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.file }} on {{ $labels.instance }} expires within 14 days, or has expired. Renew it."
+      - alert: SplitRankHandshakesFailing
+        # The constant ignores scanners on an idle node.
+        expr: >-
+          sum by (instance) (rate(splitrank_gateway_handshakes_total{result!="completed"}[5m]))
+          > 0.1 + 0.1 * sum by (instance) (rate(splitrank_gateway_handshakes_total[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 10% of TLS handshakes on {{ $labels.instance }} fail. Check that devices trust gateway.crt."
+      - alert: SplitRankUploadsRefused
+        expr: >-
+          sum(rate(splitrank_gateway_uploads_total{result="refused"}[10m]))
+          > (sum(rate(splitrank_gateway_uploads_total{result="acknowledged"}[10m])) or vector(0))
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Most uploads are refused. Run `splitrank status`."
       - alert: SplitRankPublicationStalled
         expr: (time() - max(splitrank_last_publication_time_seconds) > 3600) and (max(splitrank_pending_uploads) > 0)
         for: 35m

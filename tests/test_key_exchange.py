@@ -2,21 +2,14 @@ import asyncio
 import ssl
 
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.device.transport import create_tls_context
-from splitrank.gateway.tls import create_gateway_tls_context
 from splitrank.runtime.tls import create_mutual_tls_context
 
 
 async def test_python_that_cannot_select_x25519_connects_to_one_that_can(tmp_path, monkeypatch):
     secret_files = LocalCluster.create(tmp_path).secret_files
 
-    def create_context_pairs():
-        return [
-            (create_gateway_tls_context(secret_files), create_tls_context(str(secret_files.ca_certificate))),
-            tuple(
-                create_mutual_tls_context(secret_files, is_server=is_server) for is_server in (True, False)
-            ),
-        ]
+    def create_contexts():
+        return [create_mutual_tls_context(secret_files, is_server=is_server) for is_server in (True, False)]
 
     def reject_curve(_context, _name):
         raise ssl.SSLError("[EC: UNKNOWN_GROUP] unknown group")
@@ -25,14 +18,12 @@ async def test_python_that_cannot_select_x25519_connects_to_one_that_can(tmp_pat
         writer.write(b"hello\n")
         writer.close()
 
-    restricted_pairs = create_context_pairs()
+    restricted = create_contexts()
     monkeypatch.setattr(ssl.SSLContext, "set_ecdh_curve", reject_curve)
-    for restricted, default in zip(restricted_pairs, create_context_pairs(), strict=True):
-        for server_context, client_context in ((restricted[0], default[1]), (default[0], restricted[1])):
-            async with await asyncio.start_server(
-                send_greeting, "127.0.0.1", 0, ssl=server_context
-            ) as server:
-                address = server.sockets[0].getsockname()
-                reader, writer = await asyncio.open_connection(*address, ssl=client_context)
-                assert await reader.readline() == b"hello\n"
-                writer.close()
+    default = create_contexts()
+    for server_context, client_context in ((restricted[0], default[1]), (default[0], restricted[1])):
+        async with await asyncio.start_server(send_greeting, "127.0.0.1", 0, ssl=server_context) as server:
+            address = server.sockets[0].getsockname()
+            reader, writer = await asyncio.open_connection(*address, ssl=client_context)
+            assert await reader.readline() == b"hello\n"
+            writer.close()

@@ -17,8 +17,9 @@ import uvloop
 from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
+from splitrank.gateway.connection_table import ServerLimits
 from splitrank.gateway.http import RequestHandler, RequestHead, Response, encode_response
-from splitrank.gateway.server import HttpServer, ServerLimits
+from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.connections import open_stores
@@ -57,7 +58,7 @@ class HttptoolsProtocol(asyncio.Protocol):
         method, is_persistent = self._parser.get_method().decode(), self._parser.should_keep_alive()
         response = answer_request(self._handle_request, method, self._path.decode(), self._body)
         self._path = self._body = b""
-        self._transport.write(encode_response(response, is_persistent=is_persistent))
+        self._transport.write(encode_response(response, method, is_persistent=is_persistent))
         if not is_persistent:
             self._transport.close()
 
@@ -66,7 +67,7 @@ async def serve_shipped(worker: GatewayWorker, port: int, files: SecretFiles | N
     limits = ServerLimits(max_connections=raise_open_file_limit() - 200, idle_timeout_seconds=150)
     tls = TlsTerminator(create_gateway_tls_context(files)) if files else None
     server = HttpServer(worker.api.handle_request, worker.load_monitor, limits, tls)
-    server.listen("127.0.0.1", port, is_first_slate=False)
+    server.listen("127.0.0.1", port, Port.MAIN)
     await server.run()
 
 

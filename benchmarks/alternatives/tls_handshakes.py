@@ -1,9 +1,10 @@
-"""Server CPU time of a TLS connection with one exchange, in memory, for each protocol option.
+"""Server CPU time and memory of a TLS connection, without sockets, for each library and protocol option.
 
-Usage: python -m benchmarks.alternatives.tls_handshakes. The results are in journal/tls.md.
+Usage: pip install rtls; python -m benchmarks.alternatives.tls_handshakes. The results are in journal/tls.md.
 """
 
 import contextlib
+import importlib
 import ssl
 import statistics
 import tempfile
@@ -13,80 +14,87 @@ from typing import NamedTuple
 
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
-from splitrank.gateway.tls import TlsTerminator
 from splitrank.runtime.secrets import SecretFiles
 
-_CONNECTION_COUNT = 400
+_CONNECTION_COUNT = 300
 _ROUND_COUNT = 5
-_REQUEST, _RESPONSE = bytes(300), bytes(16_000)
+_REQUEST, _RESPONSE = bytes(300), bytes(3000)
 
 
 class Variant(NamedTuple):
+    library: str
     version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_3
     group: str = "X25519"
-    has_tickets: bool = False
     is_resumed: bool = False
 
 
 VARIANTS = {
-    "TLS 1.3, X25519, no ticket (shipped)": Variant(),
-    "TLS 1.3, X25519, one ticket": Variant(has_tickets=True),
-    "TLS 1.3, X25519, resumed": Variant(has_tickets=True, is_resumed=True),
-    "TLS 1.3, P-256, no ticket": Variant(group="prime256v1"),
-    "TLS 1.3, P-384, no ticket": Variant(group="secp384r1"),
-    "TLS 1.2, X25519, no ticket": Variant(ssl.TLSVersion.TLSv1_2),
-    "TLS 1.2, resumed (no key exchange)": Variant(ssl.TLSVersion.TLSv1_2, has_tickets=True, is_resumed=True),
+    "BoringSSL, TLS 1.3, X25519 (shipped)": Variant("utls"),
+    "BoringSSL, TLS 1.3, X25519, resumed": Variant("utls", is_resumed=True),
+    "BoringSSL, TLS 1.3, P-256": Variant("utls", group="prime256v1"),
+    "BoringSSL, TLS 1.3, P-384": Variant("utls", group="secp384r1"),
+    "BoringSSL, TLS 1.2, X25519": Variant("utls", ssl.TLSVersion.TLSv1_2),
+    "BoringSSL, TLS 1.2, resumed": Variant("utls", ssl.TLSVersion.TLSv1_2, is_resumed=True),
+    "OpenSSL, TLS 1.3, X25519": Variant("ssl"),
+    "OpenSSL, TLS 1.3, X25519, resumed": Variant("ssl", is_resumed=True),
+    "OpenSSL, TLS 1.2, resumed": Variant("ssl", ssl.TLSVersion.TLSv1_2, is_resumed=True),
+    "rustls, TLS 1.3, X25519": Variant("rtls"),
 }
 
 
-def measure_variant(variant: Variant, secret_files: SecretFiles) -> float:
-    """Return the server's microseconds for each connection."""
-    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    server_context.load_cert_chain(secret_files.gateway_certificate, secret_files.gateway_key)
+def measure_variant(variant: Variant, secret_files: SecretFiles) -> tuple[float, float]:
+    """Return the server's microseconds for a connection with one exchange, and for a second exchange."""
+    library = importlib.import_module(variant.library)
+    server_context = library.SSLContext(library.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(str(secret_files.gateway_certificate), str(secret_files.gateway_key))
     server_context.set_ecdh_curve(variant.group)
-    server_context.num_tickets = int(variant.has_tickets)
-    if not variant.has_tickets:
-        server_context.options |= ssl.OP_NO_TICKET
+    if variant.library != "rtls":
+        server_context.num_tickets = int(variant.is_resumed)
     client_context = ssl.create_default_context(cafile=secret_files.ca_certificate)
     client_context.maximum_version = variant.version
     if variant.version is ssl.TLSVersion.TLSv1_3:  # In TLS 1.2 the list also restricts the certificate.
         client_context.set_ecdh_curve(variant.group)
-    terminator, resumable_session, server_seconds = TlsTerminator(server_context), None, 0.0
+    server_incoming, server_outgoing = library.MemoryBIO(), library.MemoryBIO()
+    resumable_session, exchange_seconds = None, [0.0, 0.0]
     for _ in range(_CONNECTION_COUNT):
         incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         client = client_context.wrap_bio(incoming, outgoing, False, "localhost", resumable_session)
-        session, request = None, b""
-        while not request:
-            with contextlib.suppress(ssl.SSLWantReadError):
-                client.write(_REQUEST)
-            started_at = time.thread_time()
-            session = session or terminator.create_session()
-            request, reply = terminator.decrypt(session, outgoing.read())
-            if request:
-                reply += terminator.encrypt(session, _RESPONSE)
-                session = None
-            server_seconds += time.thread_time() - started_at
-            incoming.write(reply)
-        assert client.read(len(_RESPONSE)) == _RESPONSE
-        assert client.session_reused == (resumable_session is not None)
+        session = None
+        for exchange_index in range(2):
+            request = b""
+            while not request:
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    client.write(_REQUEST)
+                started_at = time.thread_time()
+                session = session or server_context.wrap_bio(server_incoming, server_outgoing, True)
+                server_incoming.write(outgoing.read())
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    if not exchange_index:
+                        session.do_handshake()
+                    request = session.read(len(_REQUEST))
+                    session.write(_RESPONSE)
+                reply = server_outgoing.read()
+                exchange_seconds[exchange_index] += time.thread_time() - started_at
+                incoming.write(reply)
+            assert client.read(len(_RESPONSE)) == _RESPONSE
+        assert client.session_reused == (resumable_session is not None), variant
         resumable_session = client.session if variant.is_resumed else None
-    return 1e6 * server_seconds / _CONNECTION_COUNT
+    return 1e6 * exchange_seconds[0] / _CONNECTION_COUNT, 1e6 * exchange_seconds[1] / _CONNECTION_COUNT
 
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         write_node_secrets(generate_cluster_secrets(), NodeAddress(name="node"), Path(directory))
+        secret_files = SecretFiles(Path(directory))
         rounds = [
-            {
-                name: measure_variant(variant, SecretFiles(Path(directory)))
-                for name, variant in VARIANTS.items()
-            }
+            {name: measure_variant(variant, secret_files) for name, variant in VARIANTS.items()}
             for _ in range(_ROUND_COUNT)
         ]
-    print(f"{ssl.OPENSSL_VERSION}; server microseconds a connection, median (range) of {_ROUND_COUNT} rounds")
+    print(f"{ssl.OPENSSL_VERSION}; microseconds for a new and a kept connection, median (range)")
     for name in VARIANTS:
-        values = [each[name] for each in rounds]
-        print(f"{name:40} {statistics.median(values):6.0f} ({min(values):.0f}-{max(values):.0f})")
+        columns = zip(*(each[name] for each in rounds), strict=True)
+        cells = [f"{statistics.median(each):7.1f} ({min(each):.1f}-{max(each):.1f})" for each in columns]
+        print(f"{name:40}", *cells)
 
 
 if __name__ == "__main__":

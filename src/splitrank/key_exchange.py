@@ -1,4 +1,4 @@
-"""The TLS key exchange group of devices and nodes."""
+"""The TLS key exchange group between nodes."""
 
 import contextlib
 import ssl

@@ -1,6 +1,6 @@
 import pytest
 
-from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
+from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel, SourceReputation
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
 
@@ -41,3 +41,25 @@ def test_request_limit_applies_to_one_device_for_one_window():
     assert raised.value.refusal.code is RefusalCode.RATE_LIMITED
     limiter.end_window()
     limiter.admit_request(b"flooding")
+
+
+def test_queue_of_new_connections_raises_the_level_although_established_ones_have_no_delay():
+    monitor = LoadMonitor()
+    monitor.record_shedding()
+    assert record_window(monitor, [0.0] * 10) is ShedLevel.UPLOADS
+    for _ in range(10):
+        monitor.record_accept_delay(0.5)
+    assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
+
+
+def test_address_is_suspect_only_while_most_of_its_connections_lack_a_token():
+    reputation = SourceReputation()
+    for index in range(1000):
+        reputation.record_connection("flood")
+        reputation.record_connection("carrier")
+        if index % 3:
+            reputation.record_authentication("carrier")
+    assert reputation.is_suspect("flood") and not reputation.is_suspect("carrier")
+    for _ in range(4):
+        reputation.end_window()
+    assert not reputation.is_suspect("flood")

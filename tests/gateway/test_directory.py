@@ -1,3 +1,4 @@
+import itertools
 from collections import Counter
 from pathlib import Path
 
@@ -57,10 +58,16 @@ def test_devices_are_divided_by_weight(lost_count):
         assert device_counts[f"https://{node.host}:7400"] == pytest.approx(expected_count, rel=0.1)
 
 
-def test_equal_weights_keep_the_home_nodes_of_earlier_releases():
-    buckets = [int.from_bytes(device_id[4:6], "little") % 4096 for device_id in DEVICE_IDS]
-    expected_urls = [f"https://host{bucket % 7}:7400" for bucket in buckets]
-    assert list_first_choices(NODES[:7], nodes=NODES[:7]) == expected_urls
+def test_devices_move_only_to_a_node_whose_weight_rises():
+    joining_nodes = [(*NODES, NodeAddress("new", "new", weight=weight)) for weight in (0.1, 0.5)]
+    for before, after in itertools.pairwise(map(list_first_choices, [NODES, *joining_nodes])):
+        assert {new for old, new in zip(before, after, strict=True) if old != new} == {"https://new:7400"}
+
+
+@pytest.mark.parametrize("node_count", [1, 2, 3, 4])
+def test_small_cluster_is_listed_whole(node_count):
+    expected_urls = [f"https://host{index}:7400" for index in range(node_count)]
+    assert all(sorted(urls) == expected_urls for urls in list_urls(NODES[:node_count]))
 
 
 def test_every_gateway_lists_itself_after_the_same_preferred_nodes():

@@ -7,6 +7,7 @@ from splitrank.gateway.http import MAX_HEAD_BYTES, RequestHead, split_request
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
+CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n"
 HTTP_FRAGMENTS = [
     *(b"POST ", b"GET ", b"CONNECT ", b"/v1/sync", b"*", b"?", b" HTTP/1.1", b" HTTP/1.0", b" HTTP/2.0"),
     *(b"\r\n", b"\r\n\r\n", b"\n", b"\r", b" ", b"\t", b":", b"\x00", b"\xff", b"0", b"5", b"-1", b"9" * 30),
@@ -24,7 +25,9 @@ def test_request_is_returned_exactly_when_complete(body, remainder, data):
 
 @settings(max_examples=2000)
 @given(
-    prefix=st.sampled_from([b"", b"POST /v1/sync HTTP/1.1\r\n", b"POST / HTTP/1.1\r\nContent-Length: "]),
+    prefix=st.sampled_from(
+        [b"", CHUNKED_HEAD, b"POST /v1/sync HTTP/1.1\r\n", b"POST / HTTP/1.1\r\nContent-Length: "]
+    ),
     fragments=st.lists(st.sampled_from(HTTP_FRAGMENTS) | st.binary(max_size=8), max_size=12),
 )
 def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
@@ -36,8 +39,21 @@ def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
     else:
         if request is not None:
             head, body, remainder = request
-            assert len(body) == head.content_length
-            assert received.endswith(b"\r\n\r\n" + body + remainder)
+            assert head.is_chunked or len(body) == head.content_length
+            assert received.endswith(b"\r\n\r\n" + body * (not head.is_chunked) + remainder)
+
+
+@given(
+    chunks=st.lists(st.sampled_from([b"\r\n", b"\r\n\r\n", b"0\r\n"]) | st.binary(min_size=1), max_size=6),
+    trailer=st.sampled_from([b"", b"Digest: x\r\n"]),
+    remainder=st.sampled_from([b"", b"\r\n", format_request("/next")]),
+    data=st.data(),
+)
+def test_chunked_request_is_returned_exactly_when_complete(chunks, trailer, remainder, data):
+    encoded_chunks = b"".join(b"%X\r\n%b\r\n" % (len(chunk), chunk) for chunk in chunks)
+    request = CHUNKED_HEAD + encoded_chunks + b"0\r\n" + trailer + b"\r\n"
+    assert split_request(request[: data.draw(st.integers(0, len(request) - 1))]) is None
+    assert split_request(request + remainder)[1:] == (b"".join(chunks), remainder)
 
 
 @pytest.mark.parametrize(
@@ -45,11 +61,11 @@ def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
     [
         b"Content-Length: 1\r\nContent-Length: 2",
         b"Content-Length: 1\r\nTransfer-Encoding: chunked",
-        b"Transfer-Encoding: chunked",
+        b"Transfer-Encoding: gzip, chunked",
+        b"Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
         b"Content-Length: +1",
         b"Content-Length : 1",
         b"Host: a\nContent-Length: 1",
-        b"Connection: upgrade\r\nUpgrade: websocket",
     ],
 )
 def test_ambiguous_framing_is_refused(header_lines):
@@ -60,14 +76,18 @@ def test_ambiguous_framing_is_refused(header_lines):
 
 def test_size_limits_apply_before_the_request_is_complete():
     assert split_request(format_request("/", bytes(MAX_REQUEST_BYTES))) is not None
-    for received in (format_request("/", bytes(MAX_REQUEST_BYTES + 1))[:100], b"G" * MAX_HEAD_BYTES):
+    for received in (
+        format_request("/", bytes(MAX_REQUEST_BYTES + 1))[:100],
+        b"G" * MAX_HEAD_BYTES,
+        CHUNKED_HEAD + b"1\r\nx\r\n" * MAX_REQUEST_BYTES,
+    ):
         with pytest.raises(RefusalError) as raised:
             split_request(received)
         assert raised.value.refusal.code is RefusalCode.TOO_LARGE
 
 
 @pytest.mark.parametrize(
-    "head", [b"GET / HTTP/1.0", b"GET / HTTP/1.1\r\nConnection: close", b"HEAD / HTTP/1.1"]
+    "head", [b"GET / HTTP/1.0", b"GET / HTTP/1.1\r\nConnection: close", b"CONNECT host:1 HTTP/1.1"]
 )
 def test_connection_is_not_reused_when_the_client_cannot(head):
     assert not split_request(head + b"\r\n\r\n")[0].is_persistent

@@ -1,93 +1,84 @@
 import contextlib
+import math
 import select
 import socket
-import time
 
 import pytest
 
+from splitrank.gateway.admission import SourceReputation
 from splitrank.gateway.listener import Listener
-
-CONNECTION_COUNT = 100
 
 
 @pytest.fixture
 def queue_connections():
-    """Return a listener with CONNECTION_COUNT queued connections, each of which has sent its index."""
+    """Return a listener that accepted connections at time 0, each of which has sent its index."""
     with contextlib.ExitStack() as stack:
 
-        def queue(*, is_first_slate, max_burst_seconds=0.25):
-            listener = Listener(
-                "127.0.0.1", 0, is_first_slate=is_first_slate, max_burst_seconds=max_burst_seconds
-            )
-            address = stack.enter_context(listener.socket).getsockname()
-            clients = [
-                stack.enter_context(socket.create_connection(address)) for _ in range(CONNECTION_COUNT)
-            ]
-            for index, client in enumerate(clients):
-                client.sendall(bytes([index]))
-            select.select([listener.socket], [], [])
+        def queue(connection_count, max_burst_seconds=1.0, reputation=None):
+            listener = Listener("127.0.0.1", 0, reputation or SourceReputation(), max_burst_seconds)
+            address, clients = stack.enter_context(listener.socket).getsockname(), []
+            for index in range(connection_count):
+                clients.append(stack.enter_context(socket.create_connection(address)))
+                clients[-1].sendall(index.to_bytes(2))
+                select.select([listener.socket], [], [])
+                listener.accept_sockets(1, 0.0)
             return listener, clients
 
         yield queue
 
 
-def accept_indexes(listener):
+def serve_indexes(listener, now):
+    listener.shed_late_connections(now)
     indexes = []
-    for accepted in listener.accept_sockets():
-        with accepted:
-            indexes.append(accepted.recv(1)[0])
+    while listener.queue:
+        with listener.take_socket(listener.queue, now).socket as accepted:
+            indexes.append(int.from_bytes(accepted.recv(2)))
     return indexes
 
 
-def test_standing_backlog_is_served_newest_first_and_the_rest_is_reset(queue_connections):
-    listener, clients = queue_connections(is_first_slate=False)
-    assert accept_indexes(listener) == list(range(8))
-    time.sleep(0.3)
-    assert accept_indexes(listener) == list(range(CONNECTION_COUNT - 8, CONNECTION_COUNT))
-    for client in clients[8:-8]:
+@pytest.mark.parametrize(
+    ("max_burst_seconds", "now", "expected_indexes"),
+    [
+        (1.0, 0.02, range(50)),  # On time.
+        (1.0, 0.9, range(49, -1, -1)),  # A burst.
+        (1.0, 1.1, range(49, 41, -1)),  # Overload.
+        (math.inf, 3.0, range(50)),  # Behind a load balancer.
+    ],
+)
+def test_order_and_resets_follow_the_delay(queue_connections, max_burst_seconds, now, expected_indexes):
+    listener, clients = queue_connections(50, max_burst_seconds)
+    assert serve_indexes(listener, now) == list(expected_indexes)
+    for client in clients[: min(expected_indexes)]:
         with pytest.raises(ConnectionResetError):
             client.recv(1)
-    assert accept_indexes(listener) == []
 
 
-def test_first_slate_port_gets_the_larger_share_and_sheds_nothing_that_fits(queue_connections):
-    listener, _ = queue_connections(is_first_slate=True)
-    assert accept_indexes(listener) == list(range(64))
-    time.sleep(0.3)
-    assert accept_indexes(listener) == list(range(64, CONNECTION_COUNT))
-
-
-def test_burst_is_served_in_order_however_late(queue_connections):
-    listener, _ = queue_connections(is_first_slate=False, max_burst_seconds=120)
-    indexes = accept_indexes(listener)
-    time.sleep(0.3)
-    while batch := accept_indexes(listener):
-        indexes += batch
-    assert indexes == list(range(CONNECTION_COUNT))
-
-
-def count_queued_connections(listener):
-    """Start CONNECTION_COUNT connections, and return how many the kernel completes without a retry."""
+def count_completed_connects(listener):
+    """Start 100 connections, and return how many the kernel completes without a retry."""
     with contextlib.ExitStack() as stack:
         completed_count = 0
-        for _ in range(CONNECTION_COUNT):
+        for _ in range(100):
             client = stack.enter_context(socket.socket())
-            client.setblocking(False)
-            client.connect_ex(listener.socket.getsockname())
-            if select.select([], [client], [], 0.005)[1]:
-                client.sendall(b"\0")
-                completed_count += 1
+            client.settimeout(0.005)
+            if client.connect_ex(listener.socket.getsockname()) == 0:
+                completed_count += client.send(b"\0")
     return completed_count
 
 
-def test_kernel_drops_a_flood_until_it_has_ended(queue_connections):
-    listener, _ = queue_connections(is_first_slate=False)
-    accept_indexes(listener)
-    time.sleep(0.3)
-    accept_indexes(listener)
-    assert count_queued_connections(listener) < CONNECTION_COUNT / 2
-    while accept_indexes(listener):
-        pass
-    time.sleep(1.1)
-    accept_indexes(listener)
-    assert count_queued_connections(listener) > CONNECTION_COUNT / 2
+def test_kernel_drops_a_flood_until_the_port_has_run_empty(queue_connections):
+    listener, _ = queue_connections(300)
+    serve_indexes(listener, 2.0)
+    assert count_completed_connects(listener) < 50
+    while listener.is_flooded:
+        listener.accept_sockets(1000, 2.0)
+        serve_indexes(listener, 2.0)
+    assert count_completed_connects(listener) > 50
+
+
+def test_flood_from_a_suspect_is_reset_and_leaves_the_port_open(queue_connections):
+    reputation = SourceReputation()
+    for _ in range(100):
+        reputation.record_connection("127.0.0.1")
+    listener, _ = queue_connections(300, reputation=reputation)
+    assert serve_indexes(listener, 2.0) == [] and len(listener.suspect_queue) == 8
+    assert count_completed_connects(listener) > 50

@@ -15,8 +15,10 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
 from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.connection_table import ServerLimits
 from splitrank.gateway.http import MAX_HEAD_BYTES, Response, format_head
-from splitrank.gateway.server import HttpServer, ServerLimits
+from splitrank.gateway.poller import Poller, SelectorPoller
+from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
@@ -37,8 +39,9 @@ class EchoServer:
             ServerLimits(**{"max_connections": 1000, "idle_timeout_seconds": 600} | limits),
             secret_files and TlsTerminator(create_gateway_tls_context(secret_files)),
         )
-        self.port = self.server.listen("127.0.0.1", 0, is_first_slate=False)
-        self.first_slate_port = self.server.listen("127.0.0.1", 0, is_first_slate=True)
+        self.port = self.server.listen("127.0.0.1", 0, Port.MAIN)
+        self.first_slate_port = self.server.listen("127.0.0.1", 0, Port.FIRST_SLATE)
+        self.background_port = self.server.listen("127.0.0.1", 0, Port.BACKGROUND)
         self.task = asyncio.create_task(self.server.run())
 
     def handle_request(self, head, body):
@@ -64,8 +67,9 @@ def secret_files(tmp_path_factory):
     return SecretFiles(directory)
 
 
-@pytest.fixture
-async def start_server(secret_files):
+@pytest.fixture(params=[Poller, SelectorPoller], ids=["native", "selector"])
+async def start_server(secret_files, request, monkeypatch):
+    monkeypatch.setattr("splitrank.gateway.connection_table.Poller", request.param)
     servers = []
 
     async def start(*, tls_enabled=False, **limits):
@@ -78,7 +82,7 @@ async def start_server(secret_files):
         for connection in echo.connections:
             connection.close()
         await echo.stop()
-        assert not echo.server.connections and not echo.server.transfer_deadlines
+        assert not echo.server.table.connections and not echo.server.table.evictable_count
 
 
 with_and_without_tls = pytest.mark.parametrize("tls_enabled", [False, True])
@@ -167,7 +171,7 @@ async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server
     echo = await start_server(transfer_timeout_seconds=0.1)
     with socket.create_connection(("127.0.0.1", echo.port)) as stalled:
         stalled.sendall(format_request("/large") * 100)
-        await wait_until(lambda: echo.bodies and not echo.server.connections)
+        await wait_until(lambda: echo.bodies and not echo.server.table.connections)
     assert len(echo.bodies) == 1
 
 
@@ -179,12 +183,12 @@ async def test_idle_connection_times_out(start_server):
 
 
 async def test_oldest_partial_requests_are_evicted_for_new_ones(start_server):
-    echo = await start_server(max_transfers=4, transfer_timeout_seconds=600)
+    echo = await start_server(max_evictable_connections=4, transfer_timeout_seconds=600)
     for _ in range(20):
         (await echo.connect()).writer.write(b"POST /echo")
     assert (await (await echo.connect()).send_request("/echo", b"body")).body == b"body"
     assert await echo.connections[0].read_until_closed() == b""
-    assert len(echo.server.connections) <= 5
+    assert len(echo.server.table.connections) <= 5
 
 
 async def test_at_the_connection_limit_new_devices_are_served_without_keep_alive(start_server):
@@ -202,7 +206,7 @@ async def test_requests_that_queued_past_their_expiry_are_not_processed(start_se
         connection.writer.write(format_request("/echo", b"expired"))
     time.sleep(0.7)  # Blocks the server's event loop.
     for connection in echo.connections:
-        with contextlib.suppress(asyncio.IncompleteReadError):
+        with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             await connection.read_response()
     assert echo.bodies.count(b"expired") < 16  # The delay is sampled on one read in 16.
 
@@ -215,7 +219,7 @@ async def test_drain_finishes_requests_in_progress_and_refuses_new_connections(s
     uploading.writer.write(format_request("/deferred"))
     await wait_until(lambda: echo.deferred_responses)
     stopped = asyncio.create_task(echo.stop())
-    await wait_until(lambda: not echo.server.can_keep_connection())
+    await wait_until(lambda: echo.server.table.is_draining)
     with pytest.raises(ConnectionRefusedError):
         await echo.connect()
     echo.deferred_responses[0].set_result(Response(OK_HEAD, b"receipt"))
@@ -223,3 +227,48 @@ async def test_drain_finishes_requests_in_progress_and_refuses_new_connections(s
     assert (response.body, response.headers["connection"]) == (b"receipt", "close")
     await stopped
     assert await idle.read_until_closed() == b""
+
+
+async def test_client_that_shuts_down_its_side_still_gets_a_deferred_response(start_server):
+    echo = await start_server()
+    connection = await echo.connect()
+    connection.writer.write(format_request("/deferred"))
+    connection.writer.write_eof()
+    (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, b"receipt"))
+    assert (await connection.read_response()).body == b"receipt"
+    assert await connection.read_until_closed() == b""
+
+
+@pytest.mark.parametrize(("connection_count", "depth"), [(5, 60), (300, 1)])
+async def test_device_is_served_before_queued_requests_without_a_token(start_server, connection_count, depth):
+    echo = await start_server()
+    device, *others = [await echo.connect() for _ in range(1 + connection_count)]
+    await device.send_request("/echo")
+    for connection in others * 3:
+        await connection.send_request("/echo", method="GET")
+    echo.bodies.clear()
+    for connection in others:
+        connection.writer.write(format_request("/echo", method="GET") * depth)
+    await device.send_request("/echo", b"device")
+    await wait_until(lambda: len(echo.bodies) == 1 + connection_count * depth)
+    assert echo.bodies.index(b"device") < 50
+
+
+async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkeypatch):
+    echo = await start_server(tls_enabled=True)
+    first_bytes = []
+    monkeypatch.setattr(
+        TlsTerminator, "continue_handshake", lambda _, __, received: (b"", first_bytes.append(received), "")
+    )
+    with contextlib.ExitStack() as stack:
+        for port, marker in [(echo.background_port, b"b"), (echo.port, b"m"), (echo.first_slate_port, b"f")]:
+            for _ in range(20):
+                stack.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(marker)
+        await wait_until(lambda: len(first_bytes) == 60)
+    assert first_bytes[0] == b"f" and first_bytes[40:] == [b"b"] * 20
+
+
+async def test_burst_of_handshakes_is_served_whole(start_server):
+    echo = await start_server(tls_enabled=True, max_burst_seconds=60, request_expiry_seconds=60)
+    connections = await asyncio.gather(*(echo.connect() for _ in range(200)))
+    assert {(await connection.send_request("/echo")).status for connection in connections} == {200}

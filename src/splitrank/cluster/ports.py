@@ -1,6 +1,5 @@
 """Reservation of free port blocks."""
 
-import contextlib
 import random
 import socket
 
@@ -13,13 +12,13 @@ _RESERVABLE_BASE_PORTS = range(10000, 32000, PORTS_PER_NODE)  # Below Linux's ep
 def reserve_port_block() -> tuple[int, socket.socket]:
     """Return a free `base_port`, and a socket that keeps other launchers off the block while it is open."""
     for base_port in random.SystemRandom().sample(_RESERVABLE_BASE_PORTS, len(_RESERVABLE_BASE_PORTS)):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            # The reservation comes first: probing another launcher's block could make its node fail to bind.
-            reservation = stack.enter_context(
-                socket.create_server(("127.0.0.1", base_port + PORTS_PER_NODE - 1))
-            )
-            for port in range(base_port, base_port + PORTS_PER_NODE - 1):
+        reservation = socket.socket(type=socket.SOCK_DGRAM)  # The node needs every TCP port of the block.
+        try:
+            # Reserve first: probing the ports of another launcher's block could make its node fail to listen.
+            reservation.bind(("127.0.0.1", base_port))
+            for port in range(base_port, base_port + PORTS_PER_NODE):
                 socket.create_server(("127.0.0.1", port)).close()
-            stack.pop_all()
             return base_port, reservation
+        except OSError:
+            reservation.close()
     raise SplitRankError(f"no block of {PORTS_PER_NODE} free ports in {_RESERVABLE_BASE_PORTS}")

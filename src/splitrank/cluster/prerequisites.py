@@ -14,7 +14,7 @@ def check_prerequisites(config: NodeConfig) -> None:
     if get_supervised_groups(config):
         find_etcd()
     address = config.address
-    for port in range(address.base_port, address.base_port + PORTS_PER_NODE - 1):
+    for port in range(address.base_port, address.base_port + PORTS_PER_NODE):
         host = config.admin_listen_host if port == address.admin_port else config.listen_host
         try:
             socket.create_server((host, port)).close()

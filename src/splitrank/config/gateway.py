@@ -9,6 +9,10 @@ from splitrank.config.section import PositiveFloat, PositiveInt, Section
 
 _CONNECTIONS_PER_CORE = 60_000
 _MAX_WORKERS_PER_CORE = 3
+_DEVICE_IDLE_TIMEOUT_SECONDS = 150.0
+_PROXY_IDLE_TIMEOUT_SECONDS = (
+    4200.0  # Google's balancer idles for 600 s, Envoy for 3,600, AWS's for up to 4,000.
+)
 
 
 class GatewayConfig(Section, frozen=True):
@@ -21,9 +25,15 @@ class GatewayConfig(Section, frozen=True):
     # If set, responses list this URL instead of the live nodes.
     load_balancer_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""
     sync_interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 60.0
-    idle_timeout_seconds: PositiveFloat = 150.0  # Wall time. Above the sync interval, it saves handshakes.
+    idle_timeout_seconds: PositiveFloat | None = None  # Wall time. Default: see `get_idle_timeout_seconds`.
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.
     device_request_limit: PositiveInt = 100  # For each device and worker, in 10 s of wall time.
+
+    def get_idle_timeout_seconds(self) -> float:
+        """Outlast the sync interval, or a load balancer's own timeout: closing first would cause 502s."""
+        is_behind_proxy = self.load_balancer_url or not self.tls_enabled
+        default_seconds = _PROXY_IDLE_TIMEOUT_SECONDS if is_behind_proxy else _DEVICE_IDLE_TIMEOUT_SECONDS
+        return self.idle_timeout_seconds or default_seconds
 
     def get_worker_count(self, core_count: int, open_file_limit: int) -> int:
         """Default to one worker a core, or to several if one cannot hold a core's connections."""

@@ -44,6 +44,10 @@ class NodeAddress(Section, frozen=True):
         return self.base_port + 1
 
     @property
+    def background_port(self) -> int:
+        return self.base_port + PORTS_PER_NODE - 1
+
+    @property
     def admin_port(self) -> int:
         return self.base_port + 2
 

@@ -12,7 +12,6 @@ from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
-from splitrank.key_exchange import restrict_key_exchange
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
 _MAX_ATTEMPT_COUNT = 3
@@ -65,7 +64,8 @@ class _Attempt:
 def create_tls_context(ca_certificate: Path | str | None = None) -> ssl.SSLContext:
     """Return the shared context that trusts the file `ca_certificate`, or by default the system's roots."""
     context = ssl.create_default_context(cafile=ca_certificate)
-    restrict_key_exchange(context)  # The gateways' only group; another key share costs a round trip.
+    # Every gateway and load balancer accepts this group. A default that they refuse costs a round trip.
+    context.set_ecdh_curve("prime256v1")
     return context
 
 

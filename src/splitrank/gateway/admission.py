@@ -1,4 +1,4 @@
-"""Admission control: what to shed at a given queueing delay, and the request limit of one device."""
+"""Admission control: what to shed at a given queueing delay, and the limits of one device or address."""
 
 import socket
 import struct
@@ -10,6 +10,7 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 LOAD_WINDOW_SECONDS = 0.25
 RATE_WINDOW_SECONDS = 10.0
 
+_MAX_ANONYMOUS_CONNECTION_COUNT = 64
 _TCP_ESTABLISHED = 1
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
 
@@ -42,6 +43,7 @@ class ShedLevel(IntEnum):
 
 
 _MIN_DELAY_SECONDS = {ShedLevel.UPLOADS: 0.05, ShedLevel.PERSONALIZATION: 0.1, ShedLevel.SLATE_REFRESHES: 0.4}
+_MIN_SHEDDING_WINDOW_COUNT = 6
 _MIN_SAMPLE_COUNT = 4  # A worker with fewer samples in a window was idle or paused, not overloaded.
 
 
@@ -54,16 +56,58 @@ class LoadMonitor:
     def __init__(self) -> None:
         self.shed_level = ShedLevel.NONE
         self._delays: list[float] = []
+        self._accept_delays: list[float] = []
+        self._is_shedding = False
+        self._shedding_window_count = 0  # Consecutive.
 
     def record_delay(self, queue_delay: float) -> None:
         self._delays.append(queue_delay)
 
+    def record_accept_delay(self, queue_delay: float) -> None:
+        """Record the wait of a request on a new connection, where a load balancer's excess queues."""
+        self._accept_delays.append(queue_delay)
+
+    def record_shedding(self) -> None:
+        """Record that connections are shed before TLS, although established ones may have no delay."""
+        self._is_shedding = True
+
     def end_window(self) -> None:
         """Set the level for the next window. It falls one step at a time, which damps oscillation."""
-        standing_delay = min(self._delays) if len(self._delays) >= _MIN_SAMPLE_COUNT else 0.0
+        standing_delay = max(
+            min(delays) if len(delays) >= _MIN_SAMPLE_COUNT else 0.0
+            for delays in (self._delays, self._accept_delays)
+        )
         reached_levels = [level for level, delay in _MIN_DELAY_SECONDS.items() if standing_delay >= delay]
-        self.shed_level = ShedLevel(max(ShedLevel.NONE, self.shed_level - 1, *reached_levels))
-        self._delays.clear()
+        self._shedding_window_count = self._shedding_window_count + 1 if self._is_shedding else 0
+        is_overloaded = self._shedding_window_count >= _MIN_SHEDDING_WINDOW_COUNT
+        min_level = ShedLevel.UPLOADS if is_overloaded else ShedLevel.NONE
+        self.shed_level = ShedLevel(max(min_level, self.shed_level - 1, *reached_levels))
+        self._delays, self._accept_delays, self._is_shedding = [], [], False
+
+
+class SourceReputation:
+    """An address is suspect while it opens many connections, and most of them present no valid token.
+
+    Suspects are served last, not refused, since devices may share an address with such a client.
+    """
+
+    def __init__(self) -> None:
+        self._anonymous_counts: dict[str, int] = {}
+
+    def is_suspect(self, host: str) -> bool:
+        return self._anonymous_counts.get(host, 0) > _MAX_ANONYMOUS_CONNECTION_COUNT
+
+    def record_connection(self, host: str) -> None:
+        self._anonymous_counts[host] = self._anonymous_counts.get(host, 0) + 1
+
+    def record_authentication(self, host: str) -> None:
+        """Cancel the count of this connection, and of one other."""
+        if (count := self._anonymous_counts.pop(host, 0)) > 2:
+            self._anonymous_counts[host] = count - 2
+
+    def end_window(self) -> None:
+        counts = self._anonymous_counts
+        self._anonymous_counts = {host: count // 2 for host, count in counts.items() if count > 1}
 
 
 class DeviceRateLimiter:

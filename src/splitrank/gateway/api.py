@@ -73,6 +73,7 @@ class DeviceApi:
         rate_limiter: DeviceRateLimiter,
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
+        self.unready_reason = ""  # If set, /readyz fails although requests are answered.
         self._sync_service = sync_service
         self._upload_client = upload_client
         self._versions = versions
@@ -134,7 +135,7 @@ class DeviceApi:
     def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
         if head.method == "OPTIONS":
             return _PREFLIGHT
-        if head.method == "GET":
+        if head.method in ("GET", "HEAD"):
             if head.path == "/healthz":
                 return _OK
             if head.path == "/readyz":
@@ -155,6 +156,8 @@ class DeviceApi:
 
     def _report_readiness(self) -> Response:
         """A failed probe is not a refused device, so it is not counted in `metrics.REFUSALS`."""
+        if self.unready_reason:
+            return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, self.unready_reason))
         try:
             self._sync_service.get_release()
         except RefusalError as error:

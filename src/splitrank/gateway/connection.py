@@ -1,179 +1,266 @@
-"""One device connection: a non-blocking socket, optional TLS, and one HTTP request at a time."""
+"""One device connection: a socket, optional TLS, and one HTTP request at a time."""
 
 import asyncio
+import math
 import socket
-from typing import TYPE_CHECKING
+import ssl
+from dataclasses import dataclass
 
 from splitrank.gateway import metrics
-from splitrank.gateway.http import MAX_HEAD_BYTES, Response, encode_response, format_refusal, split_request
-from splitrank.protocol.messages import MAX_REQUEST_BYTES
+from splitrank.gateway.admission import SourceReputation, get_queue_delay
+from splitrank.gateway.connection_table import ConnectionTable, EvictionPool
+from splitrank.gateway.http import (
+    CONTINUE_RESPONSE,
+    OK_STATUS_LINE,
+    RequestHandler,
+    RequestHead,
+    Response,
+    encode_response,
+    format_refusal,
+    is_awaiting_continue,
+    split_request,
+)
+from splitrank.gateway.poller import READABLE, WRITABLE
+from splitrank.gateway.tls import TlsTerminator
 from splitrank.protocol.refusals import RefusalError
 
-if TYPE_CHECKING:
-    from splitrank.gateway.server import HttpServer
+# Between two requests with a valid token, each read costs 1 and each other response costs more.
+# A handshake, a CORS preflight and a request in several segments stay within the maximum.
+MAX_ANONYMOUS_COST = 12
+_ANONYMOUS_RESPONSE_COST = 5
+_RECEIVE_BYTES = 4096
+_NON_BLOCKING = int(socket.MSG_DONTWAIT)  # As a flag, it saves a system call for each connection.
+_UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
 
-_RECEIVE_BYTES = 1 << 14
-_MAX_BUFFERED_BYTES = MAX_HEAD_BYTES + MAX_REQUEST_BYTES + 2 * _RECEIVE_BYTES
+
+@dataclass(frozen=True, slots=True, eq=False)
+class ConnectionContext:
+    """What the connections of one admission queue share. They have their own eviction pools."""
+
+    table: ConnectionTable
+    tls: TlsTerminator | None
+    handle_request: RequestHandler
+    reputation: SourceReputation
 
 
 class Connection:
-    """Holds no buffer while idle, and reads nothing while a response is unsent.
-
-    Until its first response, and whenever a request or response is partly transferred, it is listed in
-    the server's `transfer_deadlines`, which bounds both the time and the number of such connections.
-    """
+    """Holds no buffer while idle, and reads nothing while a response is pending or unsent."""
 
     __slots__ = (
+        "_context",
+        "_has_buffered_request",
         "_is_closing",
         "_is_discarding",
+        "_is_handshaking",
+        "_polled_events",
+        "_progress",
         "_received",
-        "_server",
+        "_socket",
+        "_source_host",
         "_tls_session",
         "_unsent",
+        "anonymous_cost",
         "descriptor",
         "is_awaiting_handler",
         "last_response_time",
-        "socket",
+        "pool",
     )
 
-    def __init__(self, server: "HttpServer", client_socket: socket.socket) -> None:
-        self.socket = client_socket
+    def __init__(self, context: ConnectionContext, client_socket: socket.socket, source_host: str) -> None:
         self.descriptor = client_socket.fileno()  # -1 once closed.
-        self.last_response_time = server.coarse_time
+        self.last_response_time = context.table.coarse_time
         self.is_awaiting_handler = False
-        self._server = server
-        self._tls_session = server.tls and server.tls.create_session()
-        self._received = b""
-        self._unsent = b""
+        self.anonymous_cost = 0
+        self.pool: EvictionPool | None = None
+        self._context = context
+        self._socket = client_socket
+        self._source_host = source_host
+        self._tls_session = context.tls and context.tls.create_session()
+        self._is_handshaking = context.tls is not None
+        self._progress = "accepted"  # Then "greeted" (by TLS), "answered" and "authenticated".
+        self._polled_events = 0
+        self._received = self._unsent = b""
+        self._has_buffered_request = False  # `_received` holds bytes that followed the last request.
         self._is_closing = False  # The last response has been encoded.
         self._is_discarding = False  # The peer may still be sending a refused request.
+        context.table.connections[self.descriptor] = self
 
-    def receive_requests(self, *, is_expired: bool = False) -> bool:
-        """Read once, and answer the complete requests, or with `is_expired` close without processing them.
-
-        Return whether any bytes were read. The socket need not be readable.
-        """
-        if self._unsent:
-            return False
+    def serve(self) -> bool:
+        """Do one step, with at most one read and one request. Return whether it read any bytes."""
+        self.anonymous_cost += 1
+        received = b""
         try:
-            received = self.socket.recv(_RECEIVE_BYTES)
-            if not received or len(self._received) > _MAX_BUFFERED_BYTES:
-                self.close()
-            elif is_expired:
-                metrics.CONNECTION_EVENTS.counts["expired"] += 1
-                self.close()
-            elif not self._is_closing:
-                self._received += self._decrypt(received) if self._tls_session else received
-                self._answer_requests()
+            if self._unsent:
+                unsent, self._unsent = self._unsent, b""
+                self._send(unsent)
+            elif self.is_awaiting_handler:
+                self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
+                return False
+            elif self._has_buffered_request:
+                self._answer_request()
+            else:
+                received = plaintext = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING)
+                if not received:
+                    self.close()
+                    return False
+                if self._is_closing:
+                    plaintext = b""
+                elif self._tls_session:
+                    plaintext = self._decrypt(received)
+                if not plaintext:
+                    self._wait_for_transfer(WRITABLE if self._unsent else READABLE)
+                    return True
+                self._received += plaintext
+                self._answer_request()
+            self._wait_for_next_step()
         except BlockingIOError:
-            return False
+            if not self._polled_events:
+                self._wait_for_transfer(READABLE)
         except OSError:
             self.close()
-            return False
         return bool(received)
+
+    def get_queue_delay(self) -> float:
+        return get_queue_delay(self._socket)
+
+    def has_unread_bytes(self) -> bool:
+        try:
+            return bool(self._socket.recv(1, socket.MSG_PEEK | _NON_BLOCKING))
+        except OSError:
+            return False
+
+    def defer(self) -> None:
+        self._poll_events(0)
+        self._context.table.defer_connection(self)
 
     def close(self) -> None:
         if self.descriptor >= 0:
-            self._server.remove_connection(self)
-            if self._unsent:
-                self._server.loop.remove_writer(self.descriptor)
+            if self._is_handshaking and self._progress == "greeted":
+                metrics.HANDSHAKES.counts["abandoned"] += 1
+            table = self._context.table
+            table.leave_pool(self)
+            del table.connections[self.descriptor]
             self.descriptor = -1
-            self._received = self._unsent = b""
-            self.socket.close()
+            self._socket.close()  # This also removes it from the poller.
 
     def _decrypt(self, received: bytes) -> bytes:
-        assert self._server.tls and self._tls_session
-        plaintext, handshake_reply = self._server.tls.decrypt(self._tls_session, received)
-        if handshake_reply:
-            self._send(handshake_reply)
-        if not plaintext:
-            self._server.begin_transfer(self)
-        return plaintext
+        tls, session = self._context.tls, self._tls_session
+        assert tls and session
+        if not self._is_handshaking:
+            return tls.decrypt(session, received)
+        reply, remainder, error = tls.continue_handshake(session, received)
+        if error or remainder is not None:
+            self._is_handshaking = False
+            metrics.HANDSHAKES.counts["failed" if error else "completed"] += 1
+        if reply:
+            self._progress = "greeted"
+            self._send(reply)
+        if error:
+            raise ssl.SSLError(error)
+        return tls.decrypt(session, remainder) if remainder else b""
 
-    def _answer_requests(self) -> None:
-        while self._received and not (self._unsent or self.is_awaiting_handler or self._is_closing):
-            try:
-                request = split_request(self._received)
-            except RefusalError as error:
-                metrics.REFUSALS.counts[error.refusal.code] += 1
-                self._received, self._is_discarding = b"", True
-                self._send_response(format_refusal(error.refusal), is_persistent=False)
-                return
-            if request is None:
-                self._server.begin_transfer(self)
-                return
-            head, body, self._received = request
-            response = self._server.handle_request(head, body)
-            if isinstance(response, Response):
-                self._send_response(response, is_persistent=head.is_persistent)
-            else:
-                self._await_response(response, is_persistent=head.is_persistent)
+    def _answer_request(self) -> None:
+        self._has_buffered_request = False
+        try:
+            request = split_request(self._received)
+        except RefusalError as error:
+            metrics.REFUSALS.counts[error.refusal.code] += 1
+            self._received, self._is_discarding = b"", True
+            self._send_response(_UNREADABLE_HEAD, format_refusal(error.refusal))
+            return
+        if request is None:
+            if is_awaiting_continue(self._received):
+                self._encrypt_and_send(CONTINUE_RESPONSE)
+            return
+        head, body, self._received = request
+        response = self._context.handle_request(head, body)
+        if isinstance(response, Response):
+            self._send_response(head, response)
+        else:
+            self._await_response(head, response)
 
-    def _await_response(self, future: asyncio.Future[Response], *, is_persistent: bool) -> None:
+    def _await_response(self, head: RequestHead, future: asyncio.Future[Response]) -> None:
         def send_result(_: object) -> None:
             self.is_awaiting_handler = False
             if future.cancelled() or self.descriptor < 0:
                 self.close()
                 return
             try:
-                self._send_response(future.result(), is_persistent=is_persistent)
-                self._answer_requests()
+                self._send_response(head, future.result())
+                self._wait_for_next_step()
             except OSError:
                 self.close()
 
         self.is_awaiting_handler = True
-        self._server.end_transfer(self)
+        self._context.table.leave_pool(self)
         future.add_done_callback(send_result)
 
-    def _send_response(self, response: Response, *, is_persistent: bool) -> None:
-        server = self._server
-        self._is_closing = not (is_persistent and server.can_keep_connection())
-        encoded = encode_response(response, is_persistent=not self._is_closing)
-        if self._tls_session and server.tls:
-            encoded = server.tls.encrypt(self._tls_session, encoded)
-        self.last_response_time = server.coarse_time
-        server.end_transfer(self)
-        self._send(encoded)
-        if self._is_closing and not self._unsent:
-            self._shut_down()
+    def _send_response(self, head: RequestHead, response: Response) -> None:
+        table = self._context.table
+        if head.method == "POST" and response.head.startswith(OK_STATUS_LINE):  # Each POST needs a token.
+            self.anonymous_cost = 0
+            if self._progress != "authenticated":
+                self._progress = "authenticated"
+                self._context.reputation.record_authentication(self._source_host)
+        else:
+            self.anonymous_cost += _ANONYMOUS_RESPONSE_COST
+            if self._progress != "authenticated":
+                self._progress = "answered"
+        if self.pool is not None:
+            table.leave_pool(self)
+        self.last_response_time = table.coarse_time
+        self._is_closing = not (head.is_persistent and table.can_keep_connection())
+        if self._received:
+            self._has_buffered_request, self._is_discarding = not self._is_closing, self._is_closing
+        self._encrypt_and_send(encode_response(response, head.method, is_persistent=not self._is_closing))
+
+    def _encrypt_and_send(self, plaintext: bytes) -> None:
+        tls, session = self._context.tls, self._tls_session
+        self._send(tls.encrypt(session, plaintext) if tls and session else plaintext)
 
     def _send(self, data: bytes) -> None:
-        if self._unsent:
-            self._unsent += data
-            self._server.begin_transfer(self)
-            return
         try:
-            sent_count = self.socket.send(data)
+            sent_count = 0 if self._unsent else self._socket.send(data, _NON_BLOCKING)
         except BlockingIOError:
             sent_count = 0
         if sent_count < len(data):
-            self._unsent = data[sent_count:]
-            self._server.loop.remove_reader(self.descriptor)
-            self._server.loop.add_writer(self.descriptor, self._resume_sending)
-            self._server.begin_transfer(self)
+            self._unsent += data[sent_count:]
 
-    def _resume_sending(self) -> None:
-        server = self._server
-        try:
-            self._unsent = self._unsent[self.socket.send(self._unsent) :]
-            if self._unsent:
-                return
-            server.loop.remove_writer(self.descriptor)
-            server.loop.add_reader(self.descriptor, server.read_connection, self)
-            server.end_transfer(self)
-            if self._is_closing:
-                self._shut_down()
+    def _wait_for_next_step(self) -> None:
+        if self._unsent:
+            self._wait_for_transfer(WRITABLE)
+        elif self._is_discarding:
+            # Closing with unread input would reset the connection, and could destroy the response in transit.
+            self._socket.shutdown(socket.SHUT_WR)
+            self._wait_for_transfer(READABLE)
+        elif self._is_closing:
+            self.close()
+        elif self.is_awaiting_handler:
+            self._poll_events(READABLE)
+        elif self._has_buffered_request:
+            self._wait_for_transfer(0)
+            self.defer()
+        elif self._received:
+            self._wait_for_transfer(READABLE)
+        elif self._progress != "authenticated":
+            self._poll_events(READABLE)
+            self._context.table.enter_pool(self, (self._context, "idle"), math.inf)
+        elif self._polled_events != READABLE:
+            self._poll_events(READABLE)
+            self._context.table.leave_pool(self)
+
+    def _wait_for_transfer(self, events: int) -> None:
+        table = self._context.table
+        self._poll_events(events)
+        table.enter_pool(self, (self._context, self._progress), table.limits.transfer_timeout_seconds)
+
+    def _poll_events(self, events: int) -> None:
+        if events != self._polled_events:
+            poller = self._context.table.poller
+            if not self._polled_events:
+                poller.register(self.descriptor, events)
+            elif events:
+                poller.modify(self.descriptor, events)
             else:
-                self._answer_requests()
-        except BlockingIOError:
-            pass
-        except OSError:
-            self.close()
-
-    def _shut_down(self) -> None:
-        if self._is_discarding:
-            # Closing with unread input would reset the connection, and could destroy the refusal in transit.
-            self.socket.shutdown(socket.SHUT_WR)
-            self._server.begin_transfer(self)
-        else:
-            self.close()
+                poller.unregister(self.descriptor)
+            self._polled_events = events

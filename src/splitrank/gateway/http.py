@@ -1,6 +1,8 @@
-"""The subset of HTTP/1.1 that the device API uses: requests with Content-Length in, whole responses out."""
+"""The subset of HTTP/1.1 that the device API uses: whole requests in, whole responses out."""
 
 import asyncio
+import contextlib
+import re
 from collections.abc import Callable
 from functools import lru_cache
 from http import HTTPStatus
@@ -11,8 +13,14 @@ import msgspec
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal, RefusalCode, RefusalError
 
-MAX_HEAD_BYTES = 8192
+MAX_HEAD_BYTES = 16384
+OK_STATUS_LINE = b"HTTP/1.1 200 OK"
+CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
+_MAX_LINE_COUNT = 200  # Of a head. Each line costs a callback.
+_MAX_CHUNKED_BYTES = MAX_REQUEST_BYTES + 2048
 _HEAD_TERMINATOR = b"\r\n\r\n"
+_CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+_ORIGIN_PATTERN = re.compile(rb"(?i)^https?://[^/]*")  # A forward proxy may send the absolute form.
 
 
 class RequestHead(msgspec.Struct, frozen=True, gc=False):
@@ -20,6 +28,8 @@ class RequestHead(msgspec.Struct, frozen=True, gc=False):
     path: str
     content_length: int
     is_persistent: bool
+    is_chunked: bool = False
+    expects_continue: bool = False
 
 
 class Response(msgspec.Struct, frozen=True, gc=False):
@@ -50,10 +60,12 @@ def format_refusal(refusal: Refusal) -> Response:
     return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal))
 
 
-def encode_response(response: Response, *, is_persistent: bool) -> bytes:
-    head, body = response.head, response.body
+def encode_response(response: Response, method: str, *, is_persistent: bool) -> bytes:
     connection_header = b"" if is_persistent else b"Connection: close\r\n"
-    return b"".join((head, connection_header, b"Content-Length: %d\r\n\r\n" % len(body), body))
+    length_header = b"Content-Length: %d\r\n\r\n" % len(response.body)
+    return b"".join(
+        (response.head, connection_header, length_header, b"" if method == "HEAD" else response.body)
+    )
 
 
 class _HeadCollector:
@@ -63,7 +75,8 @@ class _HeadCollector:
         self.parser = httptools.HttpRequestParser(self)
         self.url = b""
         self.content_length = 0
-        self.has_transfer_encoding = False
+        self.transfer_encoding = b""
+        self.expects_continue = False
         self.is_persistent: bool | None = None
 
     def on_url(self, url: bytes) -> None:
@@ -72,39 +85,83 @@ class _HeadCollector:
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()
         if name == b"content-length":
-            self.content_length = int(value)
+            self.content_length = int(value.strip().lstrip(b"0") or 0)
         elif name == b"transfer-encoding":
-            self.has_transfer_encoding = True
+            self.transfer_encoding += value.strip().lower()
+        elif name == b"expect":
+            self.expects_continue = value.strip().lower() == b"100-continue"
 
     def on_headers_complete(self) -> None:
-        self.is_persistent = self.parser.should_keep_alive() and self.parser.get_http_version() == "1.1"
+        is_version_1_1 = self.parser.get_http_version() == "1.1"
+        self.is_persistent = is_version_1_1 and self.parser.should_keep_alive()
+        self.expects_continue &= is_version_1_1
+
+
+class _ChunkCollector:
+    def __init__(self) -> None:
+        self.chunks: list[bytes] = []
+        self.on_body = self.chunks.append
+        self.is_complete = False
+
+    def on_message_complete(self) -> None:
+        self.is_complete = True
+
+
+def _check_body_length(byte_count: int) -> None:
+    if byte_count > MAX_REQUEST_BYTES:
+        raise RefusalError(
+            RefusalCode.TOO_LARGE, f"the body must have at most {MAX_REQUEST_BYTES} bytes, got {byte_count}"
+        )
 
 
 # Devices send a few distinct heads, so nearly every request skips the parser. See journal/http-server.md.
 @lru_cache(maxsize=512)
 def _parse_head(head: bytes) -> RequestHead:
+    if head.count(b"\n") > _MAX_LINE_COUNT:
+        raise RefusalError(RefusalCode.TOO_LARGE, f"request head exceeds {_MAX_LINE_COUNT} lines")
     collector = _HeadCollector()
     try:
-        collector.parser.feed_data(head)
+        with contextlib.suppress(httptools.HttpParserUpgrade):  # A server may ignore `Upgrade`.
+            collector.parser.feed_data(head)
         method = collector.parser.get_method().decode()
-    except httptools.HttpParserUpgrade:
-        raise RefusalError(RefusalCode.MALFORMED, "protocol upgrades are not supported") from None
     except httptools.HttpParserError as error:
         raise RefusalError(RefusalCode.MALFORMED, f"invalid HTTP/1.1 request: {error}") from None
     finally:
         del collector.parser  # Breaks the reference cycle.
     if collector.is_persistent is None:
         raise RefusalError(RefusalCode.MALFORMED, "invalid HTTP/1.1 request: no request line")
-    if collector.has_transfer_encoding:
-        raise RefusalError(RefusalCode.MALFORMED, "Transfer-Encoding is not supported; send Content-Length")
-    if collector.content_length > MAX_REQUEST_BYTES:
-        raise RefusalError(
-            RefusalCode.TOO_LARGE,
-            f"Content-Length must be at most {MAX_REQUEST_BYTES}, got {collector.content_length}",
-        )
-    path = collector.url.partition(b"?")[0].decode("latin-1")
-    # A response to HEAD carries a body like any other, so the connection cannot be reused after it.
-    return RequestHead(method, path, collector.content_length, collector.is_persistent and method != "HEAD")
+    if collector.transfer_encoding not in (b"", b"chunked"):
+        raise RefusalError(RefusalCode.MALFORMED, "Transfer-Encoding must be absent or `chunked`")
+    _check_body_length(collector.content_length)
+    return RequestHead(
+        method=method,
+        path=_ORIGIN_PATTERN.sub(b"", collector.url.partition(b"?")[0]).decode("latin-1"),
+        content_length=collector.content_length,
+        is_persistent=collector.is_persistent and method != "CONNECT",
+        is_chunked=bool(collector.transfer_encoding),
+        expects_continue=collector.expects_continue,
+    )
+
+
+def _split_chunked_body(head: RequestHead, received: bytes) -> tuple[RequestHead, bytes, bytes] | None:
+    """Feed the parser up to each empty line in turn, because it does not report where a message ended."""
+    collector = _ChunkCollector()
+    parser = httptools.HttpRequestParser(collector)
+    parsed_count = 0
+    try:
+        parser.feed_data(_CHUNKED_HEAD)
+        while (index := received.find(_HEAD_TERMINATOR, max(parsed_count - 2, 0), _MAX_CHUNKED_BYTES)) >= 0:
+            parser.feed_data(received[parsed_count : index + len(_HEAD_TERMINATOR)])
+            parsed_count = index + len(_HEAD_TERMINATOR)
+            if collector.is_complete:
+                body = b"".join(collector.chunks)
+                _check_body_length(len(body))
+                return head, body, received[parsed_count:]
+    except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+        raise RefusalError(RefusalCode.MALFORMED, f"invalid chunked body: {error}") from None
+    if len(received) >= _MAX_CHUNKED_BYTES:
+        raise RefusalError(RefusalCode.TOO_LARGE, f"chunked body exceeds {_MAX_CHUNKED_BYTES} bytes")
+    return None
 
 
 def split_request(received: bytes) -> tuple[RequestHead, bytes, bytes] | None:
@@ -119,7 +176,15 @@ def split_request(received: bytes) -> tuple[RequestHead, bytes, bytes] | None:
         return None
     body_start = terminator_index + len(_HEAD_TERMINATOR)
     head = _parse_head(received[:body_start])
+    if head.is_chunked:
+        return _split_chunked_body(head, received[body_start:])
     body_end = body_start + head.content_length
     if len(received) < body_end:
         return None
     return head, received[body_start:body_end], received[body_end:]
+
+
+def is_awaiting_continue(received: bytes) -> bool:
+    """Return whether an incomplete request is only a head, whose sender waits for `100 Continue`."""
+    _, terminator, body = received.partition(_HEAD_TERMINATOR)
+    return bool(terminator) and not body and _parse_head(received).expects_continue

@@ -3,35 +3,69 @@
 import math
 import socket
 import sys
-import time
 from collections import deque
+from typing import NamedTuple
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import get_queue_delay
+from splitrank.gateway.admission import SourceReputation
 
-_MAX_BACKLOG = 4096
-_SEND_BUFFER_BYTES = 1 << 16  # Holds a whole slate, and bounds the kernel memory of a slow reader.
-_OVERLOAD_QUEUE_DELAY_SECONDS = 0.024  # A device hedges after 40 ms.
-_MAX_SHED_BATCH = 512
-_MAX_RESETS_PER_HANDSHAKE = 0.5
-_WINDOW_SECONDS = 0.05
-_OVERLOAD_END_SECONDS = 1.0  # This long without a reset ends an overload.
+_MAX_BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
+_FLOOD_BACKLOG = 16
+_SEND_BUFFER_BYTES = 1 << 16  # Holds a whole response, and bounds the kernel memory of a slow reader.
+_HANDSHAKE_DEADLINE_SECONDS = 0.03  # A device hedges after 40 ms.
+_MIN_QUEUE_LENGTH = (
+    8  # A connection is reset only in favour of a newer one, so these are served however late.
+)
+_MAX_ACCEPT_COUNT = 256
+_RESETS_PER_HANDSHAKE = 0.2
+_MAX_RESET_BUDGET = 256.0
+_OVERLOAD_END_SECONDS = 1.0  # This long without shedding ends an overload.
 
 
-def shed_connection(client_socket: socket.socket) -> None:
+class QueuedSocket(NamedTuple):
+    socket: socket.socket
+    source_host: str
+    accept_time: float
+
+
+def shed_connection(queued: QueuedSocket) -> None:
     """Close with the first bytes unread. That resets the connection, and leaves no state in the kernel."""
     metrics.CONNECTION_EVENTS.counts["shed"] += 1
-    client_socket.close()
+    queued.socket.close()
+
+
+class AdmissionQueue(deque[QueuedSocket]):
+    """Accepted sockets, oldest first. Lateness that lasts `max_burst_seconds` is overload."""
+
+    def __init__(self, max_burst_seconds: float) -> None:
+        self.last_shed_time = -math.inf
+        self._max_burst_seconds = max_burst_seconds
+
+    def take_socket(self, now: float) -> QueuedSocket:
+        """Return the oldest, or the newest if the oldest is late: in order, every device would be late."""
+        is_late = now - self[0].accept_time > _HANDSHAKE_DEADLINE_SECONDS
+        return self.pop() if is_late and self._max_burst_seconds < math.inf else self.popleft()
+
+    def remove_late_sockets(self, now: float) -> list[QueuedSocket]:
+        """Under overload, remove and return the sockets that have missed the deadline."""
+        late_sockets = []
+        is_overloaded = now - self.last_shed_time < _OVERLOAD_END_SECONDS
+        if self and (is_overloaded or now - self[0].accept_time > self._max_burst_seconds):
+            while len(self) > _MIN_QUEUE_LENGTH and now - self[0].accept_time > _HANDSHAKE_DEADLINE_SECONDS:
+                late_sockets.append(self.popleft())
+        return late_sockets
 
 
 class Listener:
     """Shares its port with the other workers of the node.
 
-    A queue that has not been empty for `max_burst_seconds` is overload; until then it is served in order.
+    A reset costs a tenth of a handshake. Once resets exceed their budget the port is flooded: until it has
+    run empty, the kernel's queue is short, and drops the excess SYNs at no cost to this process.
+    With an infinite `max_burst_seconds`, connections are served in order and never reset for lateness.
     """
 
-    def __init__(self, host: str, port: int, *, is_first_slate: bool, max_burst_seconds: float) -> None:
+    def __init__(self, host: str, port: int, reputation: SourceReputation, max_burst_seconds: float) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
             self.socket = socket.create_server(
@@ -46,65 +80,54 @@ class Listener:
         if sys.platform == "linux":
             # A connection is accepted with its first bytes, so an unused hedged connection costs nothing.
             self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)
-        self.is_first_slate = is_first_slate
-        # Under overload, the two ports share the capacity for handshakes in this ratio.
-        self._batch_size = 64 if is_first_slate else 8
-        self._max_burst_seconds = max_burst_seconds
-        self._queue_start_time = math.inf  # Since when the queue has not been empty.
-        self._last_shed_time = -math.inf
-        self._backlog = _MAX_BACKLOG
-        self._window_start_time = time.monotonic()
-        self._served_count = self._shed_count = 0
+        self.queue = AdmissionQueue(max_burst_seconds)
+        self.suspect_queue = AdmissionQueue(max_burst_seconds)  # From sources that present no token.
+        self.is_flooded = False
+        self._reputation = reputation
+        self._reset_budget = _MAX_RESET_BUDGET
 
-    def accept_sockets(self) -> deque[socket.socket]:
-        """Return the next batch of connections. Under overload, first reset those that are late.
-
-        With a long queue, every device would wait long enough to hedge, and so double the load. A connection
-        is reset only to make room for a newer one, so a full batch is served however late.
-        """
-        now = time.monotonic()
-        was_shedding = now - self._last_shed_time < _OVERLOAD_END_SECONDS
-        batch: deque[socket.socket] = deque()
-        is_full, shed_count = self._fill_batch(batch, self._batch_size), 0
-        if was_shedding or now - self._queue_start_time > self._max_burst_seconds:
-            while (
-                is_full
-                and shed_count < _MAX_SHED_BATCH
-                and get_queue_delay(batch[0]) > _OVERLOAD_QUEUE_DELAY_SECONDS
-            ):
-                is_full = self._fill_batch(batch, 2 * self._batch_size)
-                while len(batch) > self._batch_size:
-                    shed_connection(batch.popleft())
-                    shed_count += 1
-        self._queue_start_time = min(self._queue_start_time, now) if is_full else math.inf
-        if shed_count:
-            self._last_shed_time = now
-        self._served_count += len(batch)
-        self._shed_count += shed_count
-        if now - self._window_start_time >= _WINDOW_SECONDS:
-            self._adjust_backlog(is_shedding=was_shedding or shed_count > 0)
-            self._window_start_time, self._served_count, self._shed_count = now, 0, 0
-        return batch
-
-    def _fill_batch(self, batch: deque[socket.socket], size: int) -> bool:
+    def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
+        max_count = _MIN_QUEUE_LENGTH - len(self.queue) if self.is_flooded else _MAX_ACCEPT_COUNT
         try:
-            while len(batch) < size:
-                batch.append(self.socket.accept()[0])
-        except OSError:  # The queue is empty, or the peer has already reset the connection.
-            return False
-        return True
+            for _ in range(min(max_count, free_descriptor_count)):
+                client_socket, address = self.socket.accept()
+                if sys.platform != "linux":
+                    client_socket.setblocking(False)  # macOS ignores MSG_DONTWAIT in `send`.
+                queue = self.suspect_queue if self._reputation.is_suspect(address[0]) else self.queue
+                queue.append(QueuedSocket(client_socket, address[0], now))
+        except OSError:  # The kernel's queue is empty, or the peer has already reset the connection.
+            if self.is_flooded and not self.queue:
+                self._set_flooded(False)
 
-    def _adjust_backlog(self, *, is_shedding: bool) -> None:
-        """Size the kernel's queue so that it drops the SYNs beyond _MAX_RESETS_PER_HANDSHAKE.
+    def take_socket(self, queue: AdmissionQueue, now: float) -> QueuedSocket:
+        if self._reset_budget < _MAX_RESET_BUDGET:
+            self._reset_budget += _RESETS_PER_HANDSHAKE
+        if self.is_flooded:
+            self.queue.last_shed_time = now
+        return queue.take_socket(now)
 
-        A reset costs a twentieth of a handshake, and sends the device away. A dropped SYN costs this process
-        nothing, but the device keeps trying. The queue's throughput is proportional to its length.
-        """
-        backlog, total_count = _MAX_BACKLOG, self._served_count + self._shed_count
-        if is_shedding and total_count:
-            factor = (1 + _MAX_RESETS_PER_HANDSHAKE) * self._served_count / total_count
-            length = min(self._backlog, total_count) if factor < 1 else self._backlog
-            backlog = min(max(int(length * factor), 2 * self._batch_size), _MAX_BACKLOG)
-        if backlog != self._backlog:
-            self._backlog = backlog
-            self.socket.listen(backlog)
+    def shed_late_connections(self, now: float) -> None:
+        for queue in (self.queue, self.suspect_queue):
+            for queued in queue.remove_late_sockets(now):
+                self.shed_connection(queued, now)
+
+    def shed_connection(self, queued: QueuedSocket, now: float) -> None:
+        """Resets of suspects have no budget, because the kernel would drop the SYNs of all sources alike."""
+        shed_connection(queued)
+        if self._reputation.is_suspect(queued.source_host):
+            self.suspect_queue.last_shed_time = now
+            return
+        self.queue.last_shed_time = now
+        if self._reset_budget >= 1:
+            self._reset_budget -= 1
+        elif not self.is_flooded:
+            self._set_flooded(True)
+
+    def close(self) -> None:
+        """Stop listening. Queued sockets can still be taken."""
+        self.is_flooded, self._reset_budget = False, math.inf
+        self.socket.close()
+
+    def _set_flooded(self, is_flooded: bool) -> None:
+        self.is_flooded = is_flooded
+        self.socket.listen(_FLOOD_BACKLOG if is_flooded else _MAX_BACKLOG)

@@ -1,15 +1,23 @@
 """Gateway metrics. A request increments dictionary entries, which are exported once a second."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from prometheus_client import Counter, Gauge, Histogram
 
+from splitrank.protocol.refusals import RefusalCode
+
 
 class BufferedCounter:
-    """A counter with one label. Increment `counts[label_value]`, which takes no lock."""
+    """A counter with one label. Increment `counts[label_value]`, which takes no lock.
 
-    def __init__(self, name: str, description: str, label_name: str) -> None:
-        self.counts: defaultdict[str | int, int] = defaultdict(int)
+    The series of `label_values` start at 0, because Prometheus computes no rate from a series' first sample.
+    """
+
+    def __init__(
+        self, name: str, description: str, label_name: str, label_values: Iterable[str] = ()
+    ) -> None:
+        self.counts: defaultdict[str | int, int] = defaultdict(int, dict.fromkeys(label_values, 0))
         self._counter = Counter(name, description, [label_name])
         _BUFFERED_COUNTERS.append(self)
 
@@ -37,12 +45,31 @@ SYNC_LAGS = BufferedCounter(
 UPLOADS = BufferedCounter(
     "splitrank_gateway_uploads", "Forwarded uploads: acknowledged or refused.", "result"
 )
-REFUSALS = BufferedCounter("splitrank_gateway_refusals", "Refused requests, by refusal code.", "code")
+REFUSALS = BufferedCounter(
+    "splitrank_gateway_refusals", "Refused requests, by refusal code.", "code", RefusalCode
+)
 OUTCOMES = BufferedCounter("splitrank_gateway_outcomes", "Outcomes reported for receipts.", "status")
 CONNECTION_EVENTS = BufferedCounter(
     "splitrank_gateway_connection_events",
     "Connections accepted, shed before TLS, or closed as expired, timed_out or evicted.",
     "event",
+)
+HANDSHAKES = BufferedCounter(
+    "splitrank_gateway_handshakes",
+    "TLS handshakes: completed, failed with an alert, or abandoned by the client after the certificate.",
+    "result",
+    ("completed", "failed", "abandoned"),
+)
+CERTIFICATE_EXPIRY_TIME = Gauge(
+    "splitrank_certificate_expiry_time_seconds",
+    "Unix time of the first expiry in a certificate file; for gateway.crt, in the chain that is in use.",
+    ["file"],
+    multiprocess_mode="livemin",
+)
+UTILIZATION = Gauge(
+    "splitrank_gateway_utilization",
+    "The share of the node's serving capacity that is in use, from 0 to 1.",
+    multiprocess_mode="livesum",
 )
 REQUEST_SECONDS = Histogram(
     "splitrank_gateway_request_seconds",

@@ -1,47 +1,53 @@
-"""The HTTP server of one worker: listeners, admission before TLS, connection limits, timeouts and draining.
+"""The HTTP server of one worker: the order in which it serves connections, and draining.
 
-Requests queue in the kernel, at most one for each connection, and the kernel reports how long each has
-waited. So there is no queue in the process to bound. Measurements are in journal/overload.md.
+Requests on established connections queue in the kernel, which reports how long each has waited.
+New connections queue in the process, by port. Measurements are in journal/overload.md.
 """
 
 import asyncio
 import contextlib
 import math
-import selectors
-import socket
 import time
-from collections import OrderedDict
-from dataclasses import dataclass
-from functools import partial
+from enum import IntEnum
+from typing import NamedTuple
 
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import LoadMonitor, get_queue_delay, has_peer_closed
-from splitrank.gateway.connection import Connection
+from splitrank.gateway.admission import LoadMonitor, SourceReputation, has_peer_closed
+from splitrank.gateway.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
+from splitrank.gateway.connection_table import ConnectionTable, ServerLimits, TableEntry
 from splitrank.gateway.http import RequestHandler
-from splitrank.gateway.listener import Listener, shed_connection
+from splitrank.gateway.listener import AdmissionQueue, Listener, shed_connection
+from splitrank.gateway.poller import READABLE
 from splitrank.gateway.tls import TlsTerminator
 
+_EVENTS_PER_ROUND = 64
+_HANDSHAKES_PER_ROUND = 8  # For each port.
+_DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
-_PRIORITY_INTERVAL_SECONDS = 0.02
 _SWEEP_INTERVAL_SECONDS = 1.0
-_IDLE_SWEEPS_PER_TIMEOUT = 15  # Each reads every connection.
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
-class ServerLimits:
-    max_connections: int
-    idle_timeout_seconds: float
-    max_transfers: int = 2048  # Connections in a handshake, or with a partial request or response.
-    transfer_timeout_seconds: float = 15.0
-    request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
-    drain_timeout_seconds: float = 5.0
-    # How long an accept queue may stand before connections are reset. A reset on the main port postpones a
-    # sync by about a minute, which a burst that drains within seconds does not justify.
-    max_burst_seconds: float = 3.0
-    max_first_slate_burst_seconds: float = 0.25
+class Port(IntEnum):
+    FIRST_SLATE = 0
+    MAIN = 1
+    BACKGROUND = 2
+
+
+class _TrafficClass(NamedTuple):
+    """An admission queue, and how many of its connections start in one round."""
+
+    port: Port
+    listener: Listener
+    queue: AdmissionQueue
+    context: ConnectionContext
+    is_low_priority: bool  # Served only in a round that leaves no other work.
+    batch_size: int
+    busy_batch_size: int  # While established connections have a backlog.
 
 
 class HttpServer:
+    """Works in rounds of a few milliseconds: established connections first, then new ones by priority."""
+
     def __init__(
         self,
         handle_request: RequestHandler,
@@ -49,41 +55,39 @@ class HttpServer:
         limits: ServerLimits,
         tls: TlsTerminator | None,
     ) -> None:
-        self.handle_request = handle_request
-        self.tls = tls
-        self.loop = asyncio.get_running_loop()
-        self.coarse_time = self.loop.time()  # Advances once per sweep.
-        self.connections: set[Connection] = set()
-        self.transfer_deadlines: OrderedDict[Connection, float] = OrderedDict()  # Earliest first.
+        self.table = ConnectionTable(limits, self._schedule_round)
+        self._handle_request = handle_request
+        self._tls = tls
+        self._loop = asyncio.get_running_loop()
         self._load_monitor = load_monitor
         self._limits = limits
-        # The remaining descriptors serve connections that are closed after one response.
-        self._max_persistent_connections = limits.max_connections - limits.max_connections // 16
-        self._listeners: list[Listener] = []
-        # The first-slate listener, and its connections before their first response. The event loop serves
-        # sockets in order of arrival; while it has a backlog, these are also polled out of order. The main
-        # port is not: its new connections are then mostly hedges of the requests in that backlog.
-        self._priority_selector = selectors.DefaultSelector()
-        self._priority_connections: set[Connection] = set()
-        self._last_priority_time = 0.0
-        self._next_idle_sweep_time = 0.0
+        self._reputation = SourceReputation()
+        self._listeners: dict[int, Listener] = {}  # By descriptor.
+        self._traffic_classes: list[_TrafficClass] = []  # Highest priority first.
+        self._queues: list[AdmissionQueue] = []
+        self._next_round: asyncio.Handle | None = None  # Set while work is queued in the process.
         self._reads_until_sample = 1
         self._is_backlog_expiring = False
+        self._loop.add_reader(self.table.poller.fileno(), self._serve_round)
 
-    def listen(self, host: str, port: int, *, is_first_slate: bool) -> int:
-        """Start accepting connections, and return the bound port."""
-        limits = self._limits
-        max_burst_seconds = (
-            limits.max_first_slate_burst_seconds if is_first_slate else limits.max_burst_seconds
-        )
-        if not self.tls:
-            max_burst_seconds = math.inf  # A reset would save no handshake, and break a load balancer's pool.
-        listener = Listener(host, port, is_first_slate=is_first_slate, max_burst_seconds=max_burst_seconds)
-        self._listeners.append(listener)
-        accept_connections = partial(self._accept_connections, listener)
-        self.loop.add_reader(listener.socket.fileno(), accept_connections)
-        if is_first_slate:
-            self._priority_selector.register(listener.socket, selectors.EVENT_READ, accept_connections)
+    def listen(self, host: str, port_number: int, port: Port) -> int:
+        """Start accepting connections, and return the bound port number."""
+        if self._tls:
+            max_burst_seconds = self._limits.max_burst_seconds
+            batch_sizes = _HANDSHAKES_PER_ROUND, 2 if port is Port.FIRST_SLATE else 1
+        else:  # A new connection is then as cheap as a request, and a load balancer opens them at will.
+            max_burst_seconds, batch_sizes = math.inf, (_EVENTS_PER_ROUND, _EVENTS_PER_ROUND)
+        listener = Listener(host, port_number, self._reputation, max_burst_seconds)
+        self._listeners[listener.socket.fileno()] = listener
+        self.table.poller.register(listener.socket.fileno(), READABLE)
+        for queue in (listener.queue, listener.suspect_queue):
+            context = ConnectionContext(self.table, self._tls, self._handle_request, self._reputation)
+            is_low_priority = port is Port.BACKGROUND or queue is listener.suspect_queue
+            self._traffic_classes.append(
+                _TrafficClass(port, listener, queue, context, is_low_priority, *batch_sizes)
+            )
+            self._queues.append(queue)
+        self._traffic_classes.sort(key=lambda each: (each.is_low_priority, each.port))
         return int(listener.socket.getsockname()[1])
 
     async def run(self) -> None:
@@ -91,112 +95,135 @@ class HttpServer:
         try:
             while True:
                 await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
-                self._close_overdue_connections()
-                metrics.OPEN_CONNECTIONS.set(len(self.connections))
+                self.table.close_overdue_connections()
+                self._reputation.end_window()
+                metrics.OPEN_CONNECTIONS.set(len(self.table.connections))
         finally:
-            await self._drain()
+            await self._stop()
 
-    def can_keep_connection(self) -> bool:
-        """Near the limit, established connections stay and new ones are closed after their response.
-
-        Devices return in a cycle, so evicting the least recently used would close each just before its use.
-        """
-        return len(self.connections) <= self._max_persistent_connections
-
-    def begin_transfer(self, connection: Connection) -> None:
-        """Start the transfer timeout, unless it is running: sending a byte at a time does not extend it."""
-        if connection not in self.transfer_deadlines:
-            if len(self.transfer_deadlines) >= self._limits.max_transfers:
-                self._close_connection(next(iter(self.transfer_deadlines)), "evicted")
-            self.transfer_deadlines[connection] = self.coarse_time + self._limits.transfer_timeout_seconds
-
-    def end_transfer(self, connection: Connection) -> None:
-        if self.transfer_deadlines.pop(connection, None) and connection in self._priority_connections:
-            self._priority_connections.remove(connection)
-            self._priority_selector.unregister(connection.descriptor)
-
-    def remove_connection(self, connection: Connection) -> None:
-        self.end_transfer(connection)
-        self.connections.remove(connection)
-        self.loop.remove_reader(connection.descriptor)
-
-    def read_connection(self, connection: Connection) -> None:
-        """Serve a readable connection. The queueing delay costs a system call, so it is sampled."""
-        self._reads_until_sample -= 1
-        if self._reads_until_sample and not self._is_backlog_expiring:
-            connection.receive_requests()
+    def _serve_round(self) -> None:
+        connections, deferred_connections = self.table.connections, self.table.deferred_connections
+        events = self.table.poller.poll(0, _EVENTS_PER_ROUND)
+        ready_listeners = []
+        for descriptor, _ in events:
+            connection = connections.get(descriptor)
+            if connection is None:
+                if descriptor in self._listeners:
+                    ready_listeners.append(self._listeners[descriptor])
+            elif connection.anonymous_cost > MAX_ANONYMOUS_COST and not connection.is_awaiting_handler:
+                connection.defer()
+            elif self._reads_until_sample > 1 and not self._is_backlog_expiring:
+                self._reads_until_sample -= 1
+                connection.serve()
+            else:
+                self._serve_and_sample(connection)
+        is_busy = len(events) >= _EVENTS_PER_ROUND
+        if not (ready_listeners or is_busy or self._next_round or deferred_connections):
             return
-        queue_delay = get_queue_delay(connection.socket)
+        if self._next_round:
+            self._next_round.cancel()
+            self._next_round = None
+        has_queued_sockets = self._admit_connections(ready_listeners, is_busy=is_busy)
+        for _ in range(min(len(deferred_connections), _DEFERRED_STEPS_PER_ROUND)):
+            if (connection := deferred_connections.popleft()).descriptor >= 0:
+                connection.serve()
+        if has_queued_sockets or deferred_connections:
+            self._schedule_round()
+
+    def _schedule_round(self) -> None:
+        self._next_round = self._next_round or self._loop.call_soon(self._serve_round)
+
+    def _serve_and_sample(self, connection: TableEntry) -> None:
+        """The queueing delay costs a system call, so it is sampled unless requests are about to expire."""
+        queue_delay = connection.get_queue_delay()
         started_at = time.perf_counter()
-        is_expired = queue_delay > self._limits.request_expiry_seconds
-        if not connection.receive_requests(is_expired=is_expired):
-            # The peer closed the connection: `queue_delay` is the time since its last request.
-            self._reads_until_sample = 1
-            return
+        if queue_delay > self._limits.request_expiry_seconds and connection.has_unread_bytes():
+            metrics.CONNECTION_EVENTS.counts["expired"] += 1
+            connection.close()
+        elif not connection.serve():
+            return  # The peer closed the connection: `queue_delay` is the time since its last request.
         self._is_backlog_expiring = queue_delay > self._limits.request_expiry_seconds / 2
+        self._reads_until_sample -= 1
         if not self._reads_until_sample:
             self._reads_until_sample = _READS_PER_SAMPLE
             self._load_monitor.record_delay(queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + time.perf_counter() - started_at)
-            if min(queue_delay, started_at - self._last_priority_time) > _PRIORITY_INTERVAL_SECONDS:
-                for key, _ in self._priority_selector.select(0):
-                    key.data()
-                self._last_priority_time = time.perf_counter()
 
-    def _accept_connections(self, listener: Listener) -> None:
-        for client_socket in listener.accept_sockets():
+    def _admit_connections(self, ready_listeners: list[Listener], *, is_busy: bool) -> bool:
+        """Accept, shed and start new connections, and return whether any remain."""
+        now = time.monotonic()
+        for listener in self._listeners.values():
+            # In a busy round, a listener's event may be behind thousands of others.
+            if is_busy or listener.is_flooded or listener in ready_listeners:
+                listener.accept_sockets(self._free_descriptors(now), now)
+        has_spare_time, has_queued_sockets = not is_busy, False
+        for traffic in self._traffic_classes:
+            if traffic.queue:
+                traffic.listener.shed_late_connections(now)
+                if not traffic.is_low_priority:
+                    self._start_connections(
+                        traffic, traffic.busy_batch_size if is_busy else traffic.batch_size, now
+                    )
+                    has_spare_time &= not (traffic.queue or traffic.listener.is_flooded)
+                    if traffic.queue.last_shed_time == now:
+                        self._load_monitor.record_shedding()
+                elif has_spare_time:
+                    self._start_connections(traffic, traffic.batch_size // 4, now)
+                has_queued_sockets |= bool(traffic.queue) or traffic.listener.is_flooded
+        return has_queued_sockets
+
+    def _start_connections(self, traffic: _TrafficClass, max_count: int, now: float) -> None:
+        while traffic.queue and max_count:
+            queued = traffic.listener.take_socket(traffic.queue, now)
+            queue_delay = now - queued.accept_time
             # A device closes the slower of two hedged connections; its handshake would be wasted.
-            if (self.tls and has_peer_closed(client_socket)) or not self._reserve_descriptor():
-                shed_connection(client_socket)
-            else:
-                self._add_connection(client_socket, is_first_slate=listener.is_first_slate)
+            if queue_delay > self._limits.request_expiry_seconds or (
+                self._tls and has_peer_closed(queued.socket)
+            ):
+                shed_connection(queued)
+                continue
+            max_count -= 1
+            metrics.CONNECTION_EVENTS.counts["accepted"] += 1
+            self._reputation.record_connection(queued.source_host)
+            Connection(traffic.context, queued.socket, queued.source_host).serve()
+            if not (self._tls or traffic.is_low_priority):
+                self._load_monitor.record_accept_delay(queue_delay)
 
-    def _reserve_descriptor(self) -> bool:
-        if len(self.connections) >= self._limits.max_connections and self.transfer_deadlines:
-            self._close_connection(next(iter(self.transfer_deadlines)), "evicted")
-        return len(self.connections) < self._limits.max_connections
+    def _free_descriptors(self, now: float) -> int:
+        """Return how many sockets may be accepted. At the limit, shorten the largest queue or pool first."""
+        table = self.table
+        free_count = self._limits.max_connections - len(table.connections) - sum(map(len, self._queues))
+        if free_count > 0:
+            return free_count
+        traffic = max(self._traffic_classes, key=lambda each: len(each.queue))
+        if traffic.queue and len(traffic.queue) >= table.evictable_count // 8:
+            count = math.ceil(len(traffic.queue) / 8)
+            for _ in range(count):
+                traffic.listener.shed_connection(traffic.queue.popleft(), now)
+            return count
+        count = math.ceil(table.evictable_count / 64)
+        for _ in range(count):
+            table.evict_connection()
+        return count
 
-    def _add_connection(self, client_socket: socket.socket, *, is_first_slate: bool) -> None:
-        metrics.CONNECTION_EVENTS.counts["accepted"] += 1
-        client_socket.setblocking(False)
-        connection = Connection(self, client_socket)
-        self.connections.add(connection)
-        self.begin_transfer(connection)
-        self.loop.add_reader(connection.descriptor, self.read_connection, connection)
-        connection.receive_requests()
-        if is_first_slate and connection in self.transfer_deadlines:
-            self._priority_connections.add(connection)
-            self._priority_selector.register(
-                connection.descriptor, selectors.EVENT_READ, connection.receive_requests
-            )
-
-    def _close_connection(self, connection: Connection, event: str) -> None:
-        metrics.CONNECTION_EVENTS.counts[event] += 1
-        connection.close()
-
-    def _close_overdue_connections(self) -> None:
-        now = self.coarse_time = self.loop.time()
-        overdue = {connection for connection, deadline in self.transfer_deadlines.items() if deadline < now}
-        if now >= self._next_idle_sweep_time:
-            self._next_idle_sweep_time = now + self._limits.idle_timeout_seconds / _IDLE_SWEEPS_PER_TIMEOUT
-            idle_threshold = now - self._limits.idle_timeout_seconds
-            overdue.update([each for each in self.connections if each.last_response_time < idle_threshold])
-        for connection in overdue:
-            self._close_connection(connection, "timed_out")
-
-    async def _drain(self) -> None:
-        self._max_persistent_connections = 0
-        for listener in self._listeners:
-            self._accept_connections(listener)
-            self.loop.remove_reader(listener.socket.fileno())
-            if listener.is_first_slate:
-                self._priority_selector.unregister(listener.socket)
-            listener.socket.close()
+    async def _stop(self) -> None:
+        table = self.table
+        table.is_draining = True
+        self._admit_connections([], is_busy=True)
+        while self._listeners:
+            self._listeners.popitem()[1].close()
+        self._schedule_round()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._limits.drain_timeout_seconds):
                 await asyncio.sleep(0.01)  # Reads the requests that have already arrived.
-                while self.transfer_deadlines or any(each.is_awaiting_handler for each in self.connections):
+                while self._next_round or table.has_request_in_progress():
                     await asyncio.sleep(0.05)
-        for connection in list(self.connections):
+        self._loop.remove_reader(table.poller.fileno())
+        if self._next_round:
+            self._next_round.cancel()
+        for traffic in self._traffic_classes:
+            while traffic.queue:
+                shed_connection(traffic.queue.pop())
+        for connection in list(table.connections.values()):
             connection.close()
-        self._priority_selector.close()
+        table.poller.close()

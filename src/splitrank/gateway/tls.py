@@ -1,28 +1,29 @@
-"""TLS termination in memory, with no per-connection buffers. Measurements are in journal/tls.md."""
+"""TLS termination by BoringSSL, with no per-connection buffers. Measurements are in journal/tls.md."""
 
 import ssl
 
+import utls
+
 from splitrank.errors import SplitRankError
-from splitrank.key_exchange import restrict_key_exchange
 from splitrank.runtime.secrets import SecretFiles
 
-_MAX_RECORD_BYTES = 1 << 14
+_MIN_READ_BYTES = 1024
 
 
-def create_gateway_tls_context(secret_files: SecretFiles) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.minimum_version = ssl.TLSVersion.TLSv1_2
+def create_gateway_tls_context(secret_files: SecretFiles) -> utls.SSLContext:
+    context = utls.SSLContext(utls.PROTOCOL_TLS_SERVER)
     context.set_ciphers("ECDHE+AESGCM:ECDHE+CHACHA20")
-    restrict_key_exchange(context)
+    # Android 7.0 offers only P-256. A client that could select P-384 would cost five times as much.
+    context.set_ecdh_curve("X25519:P-256")
+    context.set_alpn_protocols(["http/1.1"])
     # A resumed TLS 1.3 handshake repeats the key exchange, and costs as much as a full one without tickets.
     context.num_tickets = 0
-    context.options |= ssl.OP_NO_TICKET | ssl.OP_NO_RENEGOTIATION
     try:
         context.load_cert_chain(secret_files.gateway_certificate, secret_files.gateway_key, password="")
-    except OSError as error:
+    except (OSError, ValueError) as error:
         raise SplitRankError(
             f"cannot load {secret_files.gateway_certificate} with {secret_files.gateway_key}: "
-            f"{error.strerror}; they must be a PEM certificate chain and its unencrypted key"
+            f"{error}; they must be a PEM certificate chain and its unencrypted key"
         ) from error
     return context
 
@@ -31,43 +32,62 @@ class TlsTerminator:
     """Encrypts and decrypts for all connections of one thread through one pair of memory buffers.
 
     Invariant: both buffers are empty between calls, so no byte passes from one connection to another.
-    OpenSSL keeps an incomplete record in the connection's own state.
+    BoringSSL keeps an incomplete record in the connection's own state.
     """
 
-    def __init__(self, context: ssl.SSLContext) -> None:
+    def __init__(self, context: utls.SSLContext) -> None:
         self.context = context  # May be replaced; existing sessions keep theirs.
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
+        self._incoming = utls.MemoryBIO()
+        self._outgoing = utls.MemoryBIO()
 
-    def create_session(self) -> ssl.SSLObject:
+    def create_session(self) -> utls.SSLObject:
         return self.context.wrap_bio(self._incoming, self._outgoing, server_side=True)
 
-    def decrypt(self, session: ssl.SSLObject, received: bytes) -> tuple[bytes, bytes]:
-        """Return the plaintext in `received`, and the handshake messages to send in reply.
+    def continue_handshake(self, session: utls.SSLObject, received: bytes) -> tuple[bytes, bytes | None, str]:
+        """Return the reply, the bytes that follow the handshake (None until it is complete) and any error."""
+        self._incoming.write(received)
+        is_complete, error_message = False, ""
+        try:
+            session.do_handshake()
+            is_complete = True
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            error_message = repr(error)
+        finally:
+            remainder = self._incoming.read() if self._incoming.pending else b""
+            reply = self._outgoing.read() if self._outgoing.pending else b""
+        return reply, remainder if is_complete else None, error_message
+
+    def decrypt(self, session: utls.SSLObject, received: bytes) -> bytes:
+        """Return the plaintext of the records that `received` completes.
 
         Raises OSError if the peer violated the protocol, or closed the session without sending plaintext.
         """
         incoming = self._incoming
         incoming.write(received)
+        read_bytes = len(received) + _MIN_READ_BYTES
         plaintext = b""
         try:
-            while incoming.pending:
-                record = session.read(_MAX_RECORD_BYTES)
-                if not record:
-                    if plaintext:
-                        break
-                    raise ConnectionAbortedError("the peer closed the TLS session")
+            while record := session.read(read_bytes):
                 plaintext += record
+                if len(record) < read_bytes and not incoming.pending:
+                    break
+            if not plaintext:
+                raise ConnectionAbortedError("the peer closed the TLS session")
         except ssl.SSLWantReadError:
             pass
         finally:
-            incoming.read()
-            reply = self._outgoing.read()
-        return plaintext, reply
+            if incoming.pending:
+                incoming.read()
+            if self._outgoing.pending:  # After the handshake, a read can only produce a fatal alert.
+                self._outgoing.read()
+        return plaintext
 
-    def encrypt(self, session: ssl.SSLObject, plaintext: bytes) -> bytes:
+    def encrypt(self, session: utls.SSLObject, plaintext: bytes) -> bytes:
         try:
-            session.write(plaintext)
+            while (written_count := session.write(plaintext)) < len(plaintext):
+                plaintext = plaintext[written_count:]
         finally:
             ciphertext = self._outgoing.read()
         return ciphertext

@@ -1,8 +1,10 @@
 """One gateway process: connects the HTTP server and the device API to the followers of the store."""
 
 import asyncio
+import contextlib
 import gc
 import logging
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,12 +21,14 @@ from splitrank.gateway.admission import (
     LoadMonitor,
 )
 from splitrank.gateway.api import DeviceApi
-from splitrank.gateway.server import HttpServer, ServerLimits
+from splitrank.gateway.certificate import GatewayCertificate, get_expiry_time, read_certificates
+from splitrank.gateway.connection_table import ServerLimits
+from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.sync import Release, SyncService
-from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.gateway.utilization import UtilizationMeter
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.tokens import TokenVerifier
-from splitrank.runtime.resources import raise_open_file_limit
+from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
@@ -32,6 +36,7 @@ from splitrank.versions.follower import VersionFollower
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
 _RELEASE_POLL_SECONDS = 0.05
 _EXPORT_INTERVAL_SECONDS = 1.0
+_EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
@@ -75,6 +80,11 @@ class GatewayWorker:
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
         self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
+        self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
+        core_count = len(get_available_cores())
+        self._worker_count = config.gateway.get_worker_count(core_count, raise_open_file_limit())
+        self._utilization_meter = UtilizationMeter(self._worker_count / core_count)
+        self._is_draining = False
         self.load_monitor = LoadMonitor()
         self.api = DeviceApi(
             token_verifier=TokenVerifier(load_token_keys(self._secret_files.token_keys)),
@@ -96,6 +106,7 @@ class GatewayWorker:
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
                 _call_periodically(self._export_metrics, _EXPORT_INTERVAL_SECONDS),
+                _call_periodically(self._export_expiry_times, _EXPIRY_EXPORT_INTERVAL_SECONDS),
                 _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
             ):
                 group.create_task(service)
@@ -103,36 +114,55 @@ class GatewayWorker:
     async def run(self) -> None:
         """Serve devices until cancelled, then finish the requests in progress."""
         config, files = self._config, self._secret_files
-        tls = TlsTerminator(create_gateway_tls_context(files)) if config.gateway.tls_enabled else None
+        certificate = self._certificate
         limits = ServerLimits(
             max_connections=min(
                 config.gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS
             ),
-            idle_timeout_seconds=config.gateway.idle_timeout_seconds,
+            idle_timeout_seconds=config.gateway.get_idle_timeout_seconds(),
         )
-        server = HttpServer(self.api.handle_request, self.load_monitor, limits, tls)
-        server.listen(config.listen_host, config.address.gateway_port, is_first_slate=False)
-        server.listen(config.listen_host, config.address.first_slate_port, is_first_slate=True)
-
-        def reload_certificate() -> None:
-            assert tls
-            tls.context = create_gateway_tls_context(files)
-
+        server = HttpServer(
+            self.api.handle_request,
+            self.load_monitor,
+            limits,
+            certificate.terminator if certificate else None,
+        )
+        server.listen(config.listen_host, config.address.gateway_port, Port.MAIN)
+        server.listen(config.listen_host, config.address.first_slate_port, Port.FIRST_SLATE)
+        server.listen(config.listen_host, config.address.background_port, Port.BACKGROUND)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._start_draining, server)
+        self._update_readiness()
+        self._export_expiry_times()
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.run_services())
                 group.create_task(server.run())
-                if tls:
+                if certificate:
                     paths = [files.gateway_certificate, files.gateway_key]
-                    group.create_task(_reload_on_change(paths, reload_certificate))
+                    group.create_task(_reload_on_change(paths, certificate.reload_files))
         finally:
             await self._upload_client.close()
+
+    def _start_draining(self, server: HttpServer) -> None:
+        """Keep serving, but send every device and load balancer elsewhere."""
+        self._is_draining = server.table.is_draining = True
+        self._update_readiness()
+        self._update_release()
+
+    def _update_readiness(self) -> None:
+        error = self._certificate.find_error() if self._certificate else ""
+        if error and error != self.api.unready_reason:
+            logger.error("%s", error)
+        self.api.unready_reason = error or ("this gateway is draining" if self._is_draining else "")
 
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
         service.controls = self._membership.controls
-        service.directory.set_live_nodes(self._membership.live_nodes)
+        live_nodes = self._membership.live_nodes
+        if self._is_draining:
+            live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
+        service.directory.set_live_nodes(live_nodes)
         if manifest is None or not self._membership.has_polled:
             return
         model = manifest.model
@@ -146,9 +176,19 @@ class GatewayWorker:
 
     def _export_metrics(self) -> None:
         release = self._sync_service.release
+        self._update_readiness()
         metrics.export_counters()
+        metrics.UTILIZATION.set(self._utilization_meter.measure_utilization() / self._worker_count)
         metrics.SHED_LEVEL.set(self.load_monitor.shed_level)
         metrics.SERVED_VERSION.set(release.model.version if release else 0)
+
+    def _export_expiry_times(self) -> None:
+        files, gauge = self._secret_files, metrics.CERTIFICATE_EXPIRY_TIME
+        if self._certificate:
+            gauge.labels(files.gateway_certificate.name).set(get_expiry_time(self._certificate.chain))
+        for path in (files.node_certificate, files.ca_certificate):
+            with contextlib.suppress(SplitRankError):  # The previous value stays.
+                gauge.labels(path.name).set(get_expiry_time(read_certificates(path)))
 
 
 async def run_gateway_worker(config: NodeConfig, stores: Stores) -> None:

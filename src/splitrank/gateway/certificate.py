@@ -1,0 +1,87 @@
+"""Whether devices will accept the gateway's certificate."""
+
+import datetime
+import ipaddress
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.x509.oid import ExtendedKeyUsageOID
+
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.runtime.secrets import SecretFiles, read_secret
+
+
+def read_certificates(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(read_secret(path))
+    except ValueError as error:
+        raise SplitRankError(f"{path} is not a PEM certificate chain: {error}") from error
+
+
+def get_expiry_time(chain: list[x509.Certificate]) -> float:
+    return min(certificate.not_valid_after_utc for certificate in chain).timestamp()
+
+
+def _find_validity_error(certificate: x509.Certificate) -> str:
+    now = datetime.datetime.now(datetime.UTC)
+    if now > certificate.not_valid_after_utc:
+        return f"{certificate.subject.rfc4514_string()!r} expired at {certificate.not_valid_after_utc}"
+    if now < certificate.not_valid_before_utc:
+        return (
+            f"{certificate.subject.rfc4514_string()!r} is not valid until {certificate.not_valid_before_utc}"
+        )
+    return ""
+
+
+def _is_host_named(names: x509.GeneralNames, host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host) in names.get_values_for_type(x509.IPAddress)
+    except ValueError:
+        host = host.lower().removesuffix(".")
+        patterns = {host, "*." + host.partition(".")[2]}
+        return any(name.lower() in patterns for name in names.get_values_for_type(x509.DNSName))
+
+
+def _find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
+    names = x509.GeneralNames([])
+    for value in (extension.value for extension in certificate.extensions):
+        if isinstance(value, x509.ExtendedKeyUsage) and ExtendedKeyUsageOID.SERVER_AUTH not in value:
+            return "its extended key usage lacks serverAuth"
+        if isinstance(value, x509.SubjectAlternativeName):
+            names = x509.GeneralNames(value)
+    if host and not _is_host_named(names, host):
+        return f"it names {[str(name.value) for name in names]}, but this node's public_host is {host!r}"
+    return ""
+
+
+class GatewayCertificate:
+    """At start-up any certificate that loads is used; later only an acceptable one replaces it."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._files = SecretFiles(config.secrets_directory)
+        # Which name a load balancer expects of its backends, if any, is its own setting.
+        address = config.address
+        self._host = None if config.gateway.load_balancer_url else address.public_host or address.host
+        self.terminator = TlsTerminator(create_gateway_tls_context(self._files))
+        self.chain = read_certificates(self._files.gateway_certificate)
+        self._identity_error = _find_identity_error(self.chain[0], self._host)
+
+    def find_error(self) -> str:
+        """Return why devices refuse the certificate now, or an empty string.
+
+        Only the leaf counts: a device may know another path around an expired intermediate.
+        """
+        return self._format_error(_find_validity_error(self.chain[0]) or self._identity_error)
+
+    def reload_files(self) -> None:
+        chain = read_certificates(self._files.gateway_certificate)
+        errors = [*map(_find_validity_error, chain), _find_identity_error(chain[0], self._host)]
+        if any(errors):
+            raise SplitRankError(self._format_error("; ".join(filter(None, errors))))
+        self.terminator.context = create_gateway_tls_context(self._files)
+        self.chain, self._identity_error = chain, ""
+
+    def _format_error(self, cause: str) -> str:
+        return cause and f"devices refuse {self._files.gateway_certificate.name}: {cause}"
