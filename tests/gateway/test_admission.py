@@ -45,8 +45,9 @@ def test_request_limit_applies_to_one_device_for_one_window():
 
 def test_queue_of_new_connections_raises_the_level_although_established_ones_have_no_delay():
     monitor = LoadMonitor()
-    monitor.record_shedding()
-    assert record_window(monitor, [0.0] * 10) is ShedLevel.UPLOADS
+    for expected_level in [ShedLevel.NONE] * 5 + [ShedLevel.UPLOADS]:
+        monitor.record_shedding()
+        assert record_window(monitor, [0.0] * 10) is expected_level
     for _ in range(10):
         monitor.record_accept_delay(0.5)
     assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
