@@ -6,12 +6,10 @@ python -m benchmarks.feed.quality --seeds 1 2 3
 import argparse
 import itertools
 import json
-import tempfile
 from collections import Counter
-from pathlib import Path
 from random import SystemRandom
 
-from benchmarks.feed.sessions import Experiment, SlateSource
+from benchmarks.feed.sessions import Experiment
 from benchmarks.feed.shop import Shop
 from splitrank.evaluation.federation import Federation
 from splitrank.model.weights import Weights, create_initial_weights
@@ -28,16 +26,19 @@ def train_weights(shop: Shop, version_count: int) -> Weights:
     user_indexes = itertools.count(FIRST_TRAINING_USER)
     for version in range(1, version_count + 1):
         weights = federation.weights
-        experiment = Experiment(shop, shop.open_index(weights), weights)
+        shop.publish_weights(weights)
+        experiment = Experiment(shop, weights)
         sessions = (examples for index in user_indexes for examples in experiment.run_user(index, Counter()))
         for examples in itertools.islice(sessions, BUFFER_SIZE):
             federation.upload_delta(examples.compute_delta(weights, shop.feature_space), version)
     return federation.weights
 
 
-def measure_source(shop: Shop, source: SlateSource, weights: Weights, user_count: int) -> dict[str, float]:
-    figures = Experiment(shop, source, weights).measure_feed(user_count)
-    server_order = Experiment(shop, source, weights, is_reranking_enabled=False).measure_feed(user_count)
+def measure_weights(
+    shop: Shop, weights: Weights, user_count: int, *, is_new_installation: bool
+) -> dict[str, float]:
+    figures = Experiment(shop, weights, is_new_installation).measure_feed(user_count)
+    server_order = Experiment(shop, None, is_new_installation).measure_feed(user_count)
     figures["server_order_lift"] = server_order["feed_lift"]
     figures["server_order_categories_in_8_tiles"] = server_order["categories_in_8_tiles"]
     figures["rerank_lift"] = figures["tap_rate"] / server_order["tap_rate"]
@@ -52,35 +53,33 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--users", type=int, default=300, help="measured users, with 3 sessions each")
     parser.add_argument("--versions", type=int, default=8, help="versions to train, of 1,000 uploads each")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
-    parser.add_argument("--directory", type=Path, help="keeps imported catalogs between runs")
     return parser
 
 
-def open_shop(arguments: argparse.Namespace, temporary_directory: str, seed: int) -> Shop:
+def open_shop(arguments: argparse.Namespace, seed: int) -> Shop:
     config = CatalogConfig(
         item_count=arguments.items,
         category_count=arguments.categories,
         category_zipf_exponent=arguments.category_skew,
     )
-    return Shop(arguments.directory or Path(temporary_directory), config, seed)
+    return Shop(config, seed)
 
 
 def main() -> None:
     arguments = create_parser(__doc__).parse_args()
     for seed in arguments.seeds:
-        with tempfile.TemporaryDirectory() as directory:
-            shop = open_shop(arguments, directory, seed)
-            initial = create_initial_weights()
-            cases = {"initial model": (initial, initial)}
-            if arguments.versions:
-                learned = train_weights(shop, arguments.versions)
-                cases["learned on the device only"] = initial, learned
-                cases["learned on the device and in the slates"] = learned, learned
-            for case, (server_weights, device_weights) in cases.items():
-                figures = measure_source(
-                    shop, shop.open_index(server_weights), device_weights, arguments.users
-                )
-                print(json.dumps({"seed": seed, "case": case, **figures}), flush=True)
+        shop, initial = open_shop(arguments, seed), create_initial_weights()
+        cases = {"new installation": (initial, initial), "initial model": (initial, initial)}
+        if arguments.versions:
+            learned = train_weights(shop, arguments.versions)
+            cases["learned on the device only"] = initial, learned
+            cases["learned on the device and in the slates"] = learned, learned
+        for case, (server_weights, device_weights) in cases.items():
+            shop.publish_weights(server_weights)
+            figures = measure_weights(
+                shop, device_weights, arguments.users, is_new_installation=case == "new installation"
+            )
+            print(json.dumps({"seed": seed, "case": case, **figures}), flush=True)
 
 
 if __name__ == "__main__":

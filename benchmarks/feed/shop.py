@@ -1,64 +1,59 @@
-"""A synthetic shop behind the real catalog writer and replica, without sockets."""
+"""A synthetic shop behind the product's library and slate code, without a store or sockets."""
 
-import asyncio
-from dataclasses import dataclass
-from pathlib import Path
+from msgspec.structs import asdict, replace
+from splitrank.candidates.local import LocalCatalog
 
-from splitrank.candidates.index import CandidateIndex
-from splitrank.candidates.replica import CatalogReplica
-from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.writer import CatalogWriter
-from splitrank.model.weights import Weights, encode_weights
+from splitrank.device.cache import Cache, apply_sync_response
+from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights
+from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.protocol.digests import compute_digest, compute_item_key
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.versions import Model
 from splitrank.simulation.shop.shoppers import PreferenceModel
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
-from splitrank.store.interface import Store
-from splitrank.store.sqlite import SqliteStore
 
 
-async def load_index(store: Store, cache_directory: Path, feature_space: bytes) -> CandidateIndex:
-    replica = CatalogReplica(store, cache_directory)
-    task = asyncio.create_task(replica.run())
-    while (index := replica.get_index(feature_space)) is None:
-        await asyncio.sleep(0.005)
-    task.cancel()
-    return index
-
-
-@dataclass
 class Shop:
-    """`directory` keeps the imported catalog, so that later runs with the same config and seed reuse it."""
+    def __init__(self, config: CatalogConfig, seed: int) -> None:
+        self.seed = seed
+        self.catalog = SyntheticCatalog(config, seed)
+        self.preferences = PreferenceModel(self.catalog.inventory, BehaviourConfig(), seed)
+        self.server = LocalCatalog(self.catalog.create_items())
+        self.feature_space = self.server.feature_space
+        self.model = Model(0, self.feature_space, FEATURE_SCHEMA, b"", b"", DEFAULT_PRIVACY, 0, b"", 0.0)
+        self.full_cache = Cache()
 
-    directory: Path
-    config: CatalogConfig
-    seed: int
-
-    def __post_init__(self) -> None:
-        config = self.config
-        self.directory /= (
-            f"{config.item_count}-{config.category_count}-{config.category_zipf_exponent}-{self.seed}"
+    def publish_weights(self, weights: Weights) -> None:
+        """Plan the slates for `weights`, and bring `full_cache` up to date."""
+        encoded = encode_weights(weights)
+        self.model = replace(
+            self.model,
+            version=self.model.version + 1,
+            weights=encoded,
+            weights_digest=compute_digest(encoded),
         )
-        self.catalog = SyntheticCatalog(config, self.seed)
-        self.preferences = PreferenceModel(self.catalog.inventory, BehaviourConfig(), self.seed)
-        self.feature_space = b""
+        self.server.apply_model(self.model)
+        while True:
+            cache = self.full_cache = self.sync_cache(self.full_cache, TokenClaims(bytes(16), b"", b""))
+            if cache.state.block_count == cache.state.total_block_count:
+                return
 
-    def create_items(self) -> list[CatalogItem]:
-        return self.catalog.create_items()
+    def create_claims(self, user_index: int) -> TokenClaims:
+        """The synthetic catalog is the same in every region, so the claims name none."""
+        item_ids = map(
+            self.catalog.inventory.get_item_id, self.preferences.create_profile(user_index).order_indexes
+        )
+        return TokenClaims(compute_digest(b"%d" % user_index), b"", b"".join(map(compute_item_key, item_ids)))
 
-    def open_index(self, weights: Weights) -> CandidateIndex:
-        """Return the index with its pages planned for `weights`."""
-
-        async def plan_and_load() -> CandidateIndex:
-            store = SqliteStore(self.directory / "store.sqlite3")
-            writer = CatalogWriter(store, self.directory / "cache")
-            if not await writer.get_summary():
-                await writer.import_items(self.create_items())
-            summary = await writer.get_summary()
-            self.feature_space = summary.feature_spaces[0]
-            await writer.start_epoch(0)  # A new revision, so that pages are planned by the current code.
-            await writer.apply_model(self.feature_space, encode_weights(weights))
-            index = await load_index(store, self.directory / "cache", self.feature_space)
-            await store.close()
-            return index
-
-        return asyncio.run(plan_and_load())
+    def sync_cache(self, cache: Cache, claims: TokenClaims) -> Cache:
+        cursor = {
+            name: value
+            for name, value in asdict(cache.state).items()
+            if name in SyncRequest.__struct_fields__
+        }
+        request = SyncRequest(token=b"", max_feature_schema=FEATURE_SCHEMA, **cursor)
+        body = self.server.answer_sync(request, claims, self.model)
+        return apply_sync_response(cache, decode_sync_body(body), 0.0)

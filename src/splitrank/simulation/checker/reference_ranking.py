@@ -95,7 +95,8 @@ def _compute_anchor_features(
             "category_brand": kernels["category"] * kernels["brand"],
             "category_price": kernels["category"] * kernels["price"],
             "category_popularity": kernels["category"] * np.maximum(popularity - 128, 0) / 48,
-            "popularity": np.maximum(1 - np.abs(popularity - item["popularity"]) / 64, 0),
+            "popularity": np.maximum(1 - np.abs(popularity - item["popularity"]) / 64, 0)
+            * (popularity * item["popularity"] > 0),
             "price_range": kernels["price_range"],
             "related": np.isin(items["item_number"], related_numbers),
         }.items():
