@@ -1,0 +1,40 @@
+import * as sdk from "../src/index.js";
+import { createBenchmark } from "./measure.js";
+
+/** Return the clock's next value, and the number of readings until it appears. */
+function waitForTick() {
+  const time = Date.now();
+  let count = 0;
+  while (Date.now() === time) count++;
+  return [time + 1, count];
+}
+
+/** Hermes has only a millisecond clock, so the last fraction is measured by counting readings. */
+function measureMs(work) {
+  waitForTick();
+  const [[, firstCount], [startTime, secondCount]] = [waitForTick(), waitForTick()];
+  work();
+  const [endTime, remainingCount] = waitForTick();
+  return endTime - startTime - remainingCount / Math.max(firstCount, secondCount, remainingCount);
+}
+
+function countHeapBytes() {
+  gc();
+  const { js_allocatedBytes, js_externalBytes } = HermesInternal.getInstrumentedStats();
+  return js_allocatedBytes + js_externalBytes;
+}
+
+let storage = new sdk.MemoryStorage();
+const copyRecords = () => Object.fromEntries(Object.entries(storage.records).map(([key, value]) => [key, value.slice()]));
+const initialBytes = countHeapBytes();
+const engine = {
+  sdk,
+  measureMs,
+  waitForFrame() {},
+  createStorage: () => (storage = new sdk.MemoryStorage(copyRecords())),
+  countHeapBytes: () => countHeapBytes() - initialBytes,
+};
+const { fillLibrary, runSessions } = createBenchmark(engine, { ...input, overlayBodies: [...input.overlayBodies] });
+fillLibrary()
+  .then(async (result) => print(JSON.stringify([result, await runSessions()])))
+  .catch((error) => print(error.stack));
