@@ -18,10 +18,17 @@ function measureMs(work) {
   return endTime - startTime - remainingCount / Math.max(firstCount, secondCount, remainingCount);
 }
 
-function countHeapBytes() {
+/** The statistics leave out array buffers, so those that `root` refers to are added. */
+function countHeapBytes(root) {
   gc();
-  const { js_allocatedBytes, js_externalBytes } = HermesInternal.getInstrumentedStats();
-  return js_allocatedBytes + js_externalBytes;
+  let byteCount = HermesInternal.getInstrumentedStats().js_allocatedBytes;
+  const objects = new Set([root]);
+  objects.forEach((value) => {
+    if (value instanceof ArrayBuffer) byteCount += value.byteLength;
+    else if (ArrayBuffer.isView(value)) objects.add(value.buffer);
+    else if (value && typeof value === "object") Object.values(value).forEach((each) => objects.add(each));
+  });
+  return byteCount;
 }
 
 let storage = new sdk.MemoryStorage();
@@ -32,7 +39,7 @@ const engine = {
   measureMs,
   waitForFrame() {},
   createStorage: () => (storage = new sdk.MemoryStorage(copyRecords())),
-  countHeapBytes: () => countHeapBytes() - initialBytes,
+  countHeapBytes: (device) => countHeapBytes(device) - initialBytes,
 };
 const { fillLibrary, runSessions } = createBenchmark(engine, { ...input, overlayBodies: [...input.overlayBodies] });
 fillLibrary()

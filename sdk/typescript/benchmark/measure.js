@@ -70,7 +70,7 @@ export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
       }
       await device.close();
     }
-    return { durations, heapBytes: engine.countHeapBytes?.(), modelVersion: device.modelVersion };
+    return { durations, heapBytes: engine.countHeapBytes?.(device) };
   }
 
   return { fillLibrary, runSessions };
