@@ -11,17 +11,19 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.learning.population import create_federation, print_result
+from benchmarks.learning.population import print_result
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.evaluation.dataset import build_dataset
-from splitrank.evaluation.evaluation import train_federated
-from splitrank.evaluation.event_log import EventLogOptions, read_taps
-from splitrank.evaluation.scoring import evaluate_rankers, list_targets
+from splitrank.evaluation.evaluation import Evaluator
+from splitrank.evaluation.event_log import EventLogOptions, read_events
+from splitrank.evaluation.replay import Fleet, Server
+from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_delta_scale, randomize_delta, sum_payloads
 from splitrank.protocol.versions import Mechanism, PrivacyParameters
 
 NOISE_TRIAL_COUNT = 5000
+TARGET_COUNT = 10_000
 
 
 def measure_noise(privacy: PrivacyParameters, seed: int) -> dict[str, float]:
@@ -49,23 +51,21 @@ def main() -> None:
     arguments = parser.parse_args()
     items = read_catalog(arguments.catalog).items
     dataset = build_dataset(
-        items, read_taps(arguments.events, [item.item_id for item in items], EventLogOptions())
+        items, read_events(arguments.events, [item.item_id for item in items], EventLogOptions())
     )
-    targets = list_targets(dataset.test_sessions)
+    targets = dataset.sample_targets(TARGET_COUNT, seed=0)
     for seed, epsilon, mechanism in itertools.product(arguments.seeds, (2.0, 4.0, 8.0), Mechanism):
         privacy = replace(DEFAULT_PRIVACY, mechanism=mechanism, epsilon=epsilon)
-        federation = create_federation(seed, privacy=privacy)
-        train_federated(dataset, federation, seed, lambda _: None)
+        evaluator, server = Evaluator(seed=seed, privacy=privacy), Server(items, dataset.training_purchases)
+        federation = evaluator.train_model(dataset, server)
         models = [federation.weights_by_version[3], federation.weights]
-        *_, early, final = evaluate_rankers(
-            dataset, targets, models, np.random.default_rng(seed), lambda _: None
-        )
+        (early, final), _ = evaluator.rank_targets(Fleet(server), targets, models)
         print_result(
             seed=seed,
             epsilon=epsilon,
             mechanism=mechanism.name,
-            ndcg_after_2_versions=early,
-            ndcg_at_10=final,
+            hit_rate_after_2_versions=compute_hit_rate(early),
+            hit_rate_at_10=compute_hit_rate(final),
             **measure_noise(privacy, seed),
         )
 

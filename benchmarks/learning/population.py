@@ -12,7 +12,7 @@ import numpy as np
 
 from benchmarks.feed.quality import create_parser, open_shop
 from benchmarks.feed.shop import Shop
-from benchmarks.learning.recording import QualityMeter, Recording, record_users
+from benchmarks.learning.recording import QualityMeter, Recording, create_fleet, record_users
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.federation import Federation
 from splitrank.model.examples import Examples
@@ -63,11 +63,11 @@ def train_versions(federation: Federation, version_count: int, upload: Callable[
 
 def record_cohort(shop: Shop, first_user: int, user_count: int, *, is_late_cohort: bool = False) -> Cohort:
     """Record a quarter of the users under the initial model, and the rest under a briefly trained one."""
-    index = shop.open_index(create_initial_weights())
+    fleet = create_fleet(shop)
 
     def record(weights: Weights, start: float, end: float) -> Recording:
         users = range(first_user + int(start * user_count), first_user + int(end * user_count))
-        return record_users(shop, index, weights, users, is_late_cohort=is_late_cohort)
+        return record_users(shop, fleet, weights, users, is_late_cohort=is_late_cohort)
 
     early = record(create_initial_weights(), 0, 0.25)
     federation = create_federation(shop.seed)

@@ -24,7 +24,7 @@ from benchmarks.learning.population import (
     run_seeds,
     train_versions,
 )
-from benchmarks.learning.recording import record_users
+from benchmarks.learning.recording import create_fleet, record_users
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.examples import Examples
 from splitrank.model.quality_signal import (
@@ -117,15 +117,15 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
         reference_count=len({signal.reference_version for signal in signals}),
     )
 
-    index = shop.open_index(create_initial_weights())
+    fleet = create_fleet(shop)
     users = range(_FIRST_DEFECT_USER, _FIRST_DEFECT_USER + DEFECT_USER_COUNT)
     server_order_weights = 100 * create_initial_weights() * (np.arange(WEIGHT_COUNT) < 2)
     server_rate, healthy_rate = (
-        np.mean(record_users(shop, index, weights, users).tap_probabilities)
+        np.mean(record_users(shop, fleet, weights, users).tap_probabilities)
         for weights in (server_order_weights, federation.weights)
     )
     for name, weights in create_defects(federation.weights, shop.seed).items():
-        recording, defect_monitor = record_users(shop, index, weights, users), copy.deepcopy(monitor)
+        recording, defect_monitor = record_users(shop, fleet, weights, users), copy.deepcopy(monitor)
         first_version = federation.version + 1
         signal = defect_monitor.publish_weights(weights, cohort.examples)
         report_count = 0

@@ -7,26 +7,18 @@ the quality of any weights: the expected tap rate of the viewport that they woul
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.feed.sessions import SESSIONS_PER_USER, SYNC_INTERVAL_SECONDS, create_claims
+from benchmarks.feed.sessions import SESSIONS_PER_USER, SYNC_INTERVAL_SECONDS
 from benchmarks.feed.shop import Shop
-from splitrank.candidates.index import CandidateIndex
-from splitrank.device.pool import MAX_SLATE_COUNT
+from splitrank.evaluation.replay import Fleet, Server
 from splitrank.model.examples import Examples, Session, build_examples
-from splitrank.model.features import (
-    CATEGORY_BIAS_SCALE,
-    Candidates,
-    compute_bias_indexes,
-    compute_features,
-    prepare_candidates,
-)
+from splitrank.model.features import CATEGORY_BIAS_SCALE, compute_bias_indexes, compute_features
 from splitrank.model.history import History, join_events
-from splitrank.model.ranking import score_candidates, select_tiles
+from splitrank.model.ranking import DisplayState, rank_pool
 from splitrank.model.weights import FEATURE_COUNT, Weights
-from splitrank.protocol.groups import compute_server_scores, decode_groups
-from splitrank.protocol.items import ITEM_DTYPE
 from splitrank.simulation.fleet.reaction import create_reaction_event
 from splitrank.simulation.sampling import create_random, draw_log_normal
 from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSession
@@ -34,12 +26,9 @@ from splitrank.simulation.shop.shoppers import VIEWPORT_TILE_COUNT, ShopperSessi
 STATE_PROBABILITY = 0.12  # That a viewport of a session becomes a ranking state.
 
 
-@dataclass(frozen=True)
-class RankingState:
-    candidates: Candidates
-    history: History
-    is_available: np.ndarray
-    displayed_categories: list[int]
+class RankingState(NamedTuple):
+    features: np.ndarray
+    bias_indexes: np.ndarray
     tap_probabilities: np.ndarray
 
 
@@ -54,16 +43,7 @@ class QualityMeter:
     """Scores weights on fixed states."""
 
     def __init__(self, states: list[RankingState]) -> None:
-        self._states = [
-            (
-                compute_features(state.candidates, state.history.interests, state.history.skips)[
-                    :, state.is_available
-                ],
-                compute_bias_indexes(state.candidates)[state.is_available],
-                state.tap_probabilities[state.is_available],
-            )
-            for state in states
-        ]
+        self._states = states
 
     def measure_qualities(self, models: Sequence[Weights]) -> np.ndarray:
         weights, totals = np.array(models), np.zeros(len(models))
@@ -76,27 +56,18 @@ class QualityMeter:
         return totals / len(self._states)
 
 
-def _fetch_pool(shop: Shop, index: CandidateIndex, user_index: int, slate_count: int) -> Candidates:
-    claims = create_claims(shop, user_index)
-    records, server_scores = [], []
-    for slate_counter in reversed(range(slate_count)[-MAX_SLATE_COUNT:]):
-        group_scores, encoded_groups = index.build_slate(claims, slate_counter)
-        groups = decode_groups(shop.feature_space, b"".join(encoded_groups), len(group_scores))
-        records.append(groups.items.tobytes())
-        server_scores.append(compute_server_scores(groups, group_scores))
-    items = np.frombuffer(b"".join(records), ITEM_DTYPE)
-    distinct = np.sort(np.unique(items["item_number"], return_index=True)[1])
-    return prepare_candidates(items.take(distinct), np.concatenate(server_scores)[distinct])
+def create_fleet(shop: Shop) -> Fleet:
+    return Fleet(Server(shop.catalog.create_items()))
 
 
 def record_users(
-    shop: Shop, index: CandidateIndex, weights: Weights, user_indexes: range, *, is_late_cohort: bool = False
+    shop: Shop, fleet: Fleet, weights: Weights, user_indexes: range, *, is_late_cohort: bool = False
 ) -> Recording:
     """A synthetic catalog's item numbers equal its item indexes."""
     recording, behaviour = Recording(), shop.preferences.behaviour
     for user_index in user_indexes:
         random = create_random(shop.seed, "recording", user_index)
-        history, slate_count = History(), 0
+        history = History()
         for session_index in range(SESSIONS_PER_USER):
             shopper = ShopperSession(
                 shop.preferences, user_index, session_index, is_late_cohort=is_late_cohort
@@ -106,30 +77,37 @@ def record_users(
                 / VIEWPORT_TILE_COUNT
             )
             seconds = draw_log_normal(random, behaviour.session_median_sim_s, behaviour.session_sigma)
-            first_history, events, displayed, categories = history, join_events(), [], []
+            first_history, events, displayed, state = history, join_events(), [], DisplayState()
             for step in range(math.ceil(seconds * step_rate)):
                 if step % math.ceil(SYNC_INTERVAL_SECONDS * step_rate) == 0:
-                    slate_count += 1
-                    pool = _fetch_pool(shop, index, user_index, slate_count)
-                    is_available = ~np.isin(pool.item_numbers, displayed)
-                if random.random() < STATE_PROBABILITY and is_available.sum() > VIEWPORT_TILE_COUNT:
-                    probabilities = shopper.compute_tap_probabilities(pool.item_numbers)
+                    device = fleet.get_device(random.getrandbits(32), shopper.profile.order_indexes)
+                    pool = device.candidates.pool
+                    is_available = pool.is_listed.copy()
+                    is_available[device.find_rows(displayed)] = False
+                rows, retrieved, tiles, state = rank_pool(
+                    weights, pool, history, is_available, state, VIEWPORT_TILE_COUNT
+                )
+                if random.random() < STATE_PROBABILITY:
+                    features = compute_features(retrieved, history.interests, history.skips, pool.library)
+                    probabilities = shopper.compute_tap_probabilities(retrieved.item_numbers)
                     recording.states.append(
-                        RankingState(pool, history, is_available.copy(), categories[-8:], probabilities)
+                        RankingState(features, compute_bias_indexes(retrieved), probabilities)
                     )
-                scores = score_candidates(weights, pool, history)
-                tiles = select_tiles(scores, pool, is_available, categories, VIEWPORT_TILE_COUNT)
-                is_available[tiles] = False
-                displayed += pool.item_numbers[tiles].tolist()
-                categories += pool.categories[tiles].tolist()
-                reactions = shopper.view_tiles(pool.item_numbers[tiles])
+                is_available[rows[tiles]] = False
+                displayed += retrieved.item_numbers[tiles].tolist()
+                reactions = shopper.view_tiles(retrieved.item_numbers[tiles])
                 recording.tap_probabilities += [reaction.tap_probability for reaction in reactions]
-                viewport = join_events(*(
-                    create_reaction_event(pool.items[tile], int(pool.server_scores[tile]), position, reaction)
-                    for position, (tile, reaction) in enumerate(zip(tiles, reactions, strict=True))
-                ))  # fmt: skip
+                viewport = join_events(
+                    *(
+                        create_reaction_event(
+                            retrieved.items[tile], int(retrieved.server_scores[tile]), position, reaction
+                        )
+                        for position, (tile, reaction) in enumerate(zip(tiles, reactions, strict=True))
+                    )
+                )
                 history, events = history.add_events(viewport), join_events(events, viewport)
+                state = state.add_events(viewport)
             recording.examples.append(
-                build_examples(Session(history=first_history, events=events, slate=pool))
+                build_examples(Session(history=first_history, events=events, pool=pool))
             )
     return recording

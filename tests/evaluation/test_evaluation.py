@@ -127,14 +127,14 @@ def test_item_knn_memory_does_not_grow_with_the_pairs_of_long_sessions():
 def test_a_replayed_session_does_no_work_in_proportion_to_the_catalog():
     items = np.random.default_rng(0).integers(250, size=80)
     dataset = create_dataset(np.arange(10).repeat(8), items, item_count=60_000)
-    device = Fleet(Server(dataset, slot_count=1024)).get_device(0)
+    device = Fleet(Server(dataset.items, slot_count=1024)).get_device(0)
     targets, weights = dataset.sample_targets(1, seed=0), device.candidates.cache.weights
     assert measure_peak_bytes(lambda: device.select_rows(targets[0], weights)) < 4 * len(dataset.items)
 
 
 def test_replay_selects_the_tiles_of_the_feed():
     dataset = create_random_dataset(1, session_count=40, tap_count=6, item_count=2000)
-    fleet = Fleet(Server(dataset), max_block_count=4)
+    fleet = Fleet(Server(dataset.items), max_block_count=4)
     for target in dataset.sample_targets(40, seed=0):
         device = fleet.get_device(target.session_index)
         cache = device.candidates.cache

@@ -102,14 +102,14 @@ class Evaluator:
         return list(zip(*ranks, strict=True)), held_count / len(targets)
 
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
-        server = Server(dataset)
+        server = Server(dataset.items, dataset.training_purchases)
         weights = self.train_model(dataset, server).weights
         return compute_metrics(self.rank_targets(Fleet(server), targets, [weights])[0][0])
 
     def evaluate_dataset(self, dataset: Dataset, max_target_count: int) -> Evaluation:
         targets = dataset.sample_targets(max_target_count, self.seed)
         shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
-        server = Server(dataset)
+        server = Server(dataset.items, dataset.training_purchases)
         federation = self.train_model(dataset, server)
         weights, new_fleet, fleet = federation.weights, Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
         (server_ranks, new_ranks), new_held_fraction = self.rank_targets(new_fleet, targets, [None, weights])

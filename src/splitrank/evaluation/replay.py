@@ -8,9 +8,10 @@ import msgspec
 import numpy as np
 
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.item import CatalogItem
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import CandidateSet, build_candidate_set
-from splitrank.evaluation.dataset import Dataset, Target
+from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.history import (
@@ -42,11 +43,16 @@ def _create_claims(device_index: int, ordered_ids: Sequence[str] = ()) -> TokenC
 
 
 class Server:
-    """It knows the catalog and the training purchases, and no tap."""
+    """It knows the catalog and the purchases, each as (buyer, item index), and no tap."""
 
-    def __init__(self, dataset: Dataset, slot_count: int | None = None) -> None:
-        self.items = items = dataset.items
-        orders = [(str(buyer), items[item].item_id) for buyer, item in dataset.training_purchases]
+    def __init__(
+        self,
+        items: Sequence[CatalogItem],
+        purchases: Sequence[tuple[int, int]] = (),
+        slot_count: int | None = None,
+    ) -> None:
+        self.items = items
+        orders = [(str(buyer), items[item].item_id) for buyer, item in purchases]
         self._catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
         self.item_numbers = self._catalog.get_records([item.item_id for item in items])["item_number"].copy()
         self._model = self._create_model(1, create_initial_weights())
