@@ -98,3 +98,17 @@ scrollers decide that metric. So the workload's bound is 0.93, and the product's
 - **Categories.** `intent_coverage` was 0.72 to 0.82 with 400 categories, and 0.26 with 2,000 and fast scrollers.
 - **A feature space for 1M items** took 38 s to build on the servers' cores, and raised resident memory by half. Adoption counts from
   the publication, so a run must be that much longer.
+
+## Soak of 0.1.0
+
+`splitrank simulate workloads/soak.toml` ran for one hour at 72 times the speed, on three one-core nodes of a shared
+AMD EPYC host, at commit 593c4b5. It covered three days: 814 versions, three feature space changes, 468,000 slates
+and 75,079 acknowledged uploads, with no violation and no unresolved upload. Log retention starts at 2,400 s.
+
+| Seconds | 0 | 600 | 1,200 | 1,800 | 2,400 | 2,700 | 3,000 | 3,300 | 3,600 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Resident memory of the three nodes, MiB | 1,873 | 2,378 | 2,778 | 2,846 | 2,953 | 3,072 | 2,946 | 3,086 | 3,028 |
+| Data directory of one node, MiB | 137 | 221 | 245 | 251 | 251 | 252 | 253 | 254 | 255 |
+
+Between those samples the directory is at times 61 MiB larger, the size of one etcd log segment. The upload log is a small part of that directory at this volume; the manual sizes it for
+production.
