@@ -1,191 +1,184 @@
-"""Segments: the stored form of one feature space's index. A snapshot and a delta have the same format.
+"""Segments: named tables of sorted keys and columns. The index is a log-structured chain of them.
 
-Every item is in exactly one group of related items. Pages are copies of the best sellers, dealt into
-ready-made slates. Decoding a segment copies nothing: its large fields are views of the mapped file.
+A row is the state of its key as of its `revision`, and replaces the rows of that key in earlier segments.
+Decoding a segment copies nothing: its columns are views of the mapped file.
 """
 
 import struct
-from bisect import bisect_left
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-GROUP_DTYPE = np.dtype(
-    [
-        ("offset", "<u8"),
-        ("length", "<u4"),
-        ("region_set", "<u4"),
-        ("item_count", "u1"),
-        ("top_popularity", "u1"),
-    ]
-)
-GROUP_ROW = struct.Struct("<QIIBB")
-# An order of the item is answered from the `related_count` groups that start at `related_start`.
-LOCATION_DTYPE = np.dtype(
-    [("item_number", "<u4"), ("group_id", "<u4"), ("related_start", "<u4"), ("related_count", "<u4")]
-)
-LOCATION_ROW = struct.Struct("<IIII")
-REMOVED_GROUP_ID = 2**32 - 1
-OTHER_REGION = ""  # Stands for every region that no item names.
-_MAX_EXCESS_COUNT = 7  # One less than the smallest filler.
+from splitrank.model.arrays import IndexArray, MaskArray
 
-Location = tuple[int, int, int, int]
-EncodedGroup = tuple[memoryview, int, int, int]  # Content, region set, item count and top popularity.
+_HEADER_LENGTH = struct.Struct("<Q")
+_ALIGNMENT = 8  # NumPy copies a whole unaligned array before it searches it.
+_JOIN_BATCH_SIZE = 10_000
+
+Keys = NDArray[np.unsignedinteger]
 
 
-class Page(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    """A little more than one slate of items, in order of priority. A slate takes one core and some fillers.
+@dataclass(frozen=True, eq=False)
+class Table:
+    """With the columns `offset` and `length`, each row also has that part of `content`."""
 
-    One large group compresses better than several small ones, so the cores are prefixes of several lengths.
-    """
-
-    cores: tuple[tuple[memoryview, int], ...]  # Encoded groups and their item counts, longest first.
-    fillers: tuple[tuple[memoryview, int], ...]  # Disjoint groups of the items after the longest core.
-    item_numbers: bytes  # Little-endian u32.
-    source_group_ids: bytes  # Little-endian u32: the group that holds each item.
-
-    @property
-    def item_count(self) -> int:
-        return len(self.item_numbers) // 4
+    keys: Keys  # Strictly ascending.
+    columns: dict[str, NDArray[Any]]
+    content: bytes | memoryview = b""
 
     @cached_property
-    def selections(self) -> dict[int, tuple[memoryview, ...]]:
-        """A cache of `select_groups`, by its argument."""
-        return {}
+    def max_revision(self) -> int:
+        return int(self.columns["revision"].max(initial=0))
 
-    def select_groups(self, item_count: int) -> tuple[memoryview, ...]:
-        """Return a core and fillers with at least `item_count` items, if the page has them, and few more."""
-        groups, missing_count = [], item_count
-        filler_count = sum(count for _, count in self.fillers)
-        sufficient_cores = [
-            core for core in self.cores if core[1] + filler_count >= item_count
-        ] or self.cores[:1]
-        fitting_cores = [core for core in sufficient_cores if core[1] <= item_count + _MAX_EXCESS_COUNT]
-        for group, count in fitting_cores[:1] or sufficient_cores[-1:]:
-            groups.append(group)
-            missing_count -= count
-        for group, count in self.fillers:
-            filler_count -= count
-            if missing_count > 0 and (
-                count <= missing_count + _MAX_EXCESS_COUNT or filler_count < missing_count
-            ):
-                groups.append(group)
-                missing_count -= count
-        self.selections[item_count] = tuple(groups)
-        return self.selections[item_count]
+    def select_rows(self, selection: IndexArray | MaskArray) -> "Table":
+        columns = {name: column[selection] for name, column in self.columns.items()}
+        return Table(self.keys[selection], columns, self.content)
 
-    @cached_property
-    def overlapping_group_ids(self) -> frozenset[int]:
-        return frozenset(memoryview(self.source_group_ids).cast("I"))
+    def get_contents(self, indexes: IndexArray | slice) -> list[bytes]:
+        offsets, lengths = (self.columns[name][indexes].tolist() for name in ("offset", "length"))
+        return [bytes(self.content[start : start + size]) for start, size in zip(offsets, lengths, strict=True)]
 
 
-class Layout(msgspec.Struct, frozen=True, kw_only=True):
-    """What a snapshot fixes for its deltas."""
-
-    feature_space: bytes
-    display_dictionary: bytes
-    first_new_group_id: int  # This group and later ones hold items added since the previous snapshot.
-    related_ranges: dict[int, tuple[int, int]]  # For the orders of an added item, by category bucket.
+Segment = dict[str, Table]
 
 
-class Segment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    layout: Layout | None  # Present in a snapshot.
-    region_sets: tuple[tuple[str, ...], ...]  # Appended to those of earlier segments.
-    pages: dict[str, list[Page | None]]  # By region; None keeps the page of an earlier segment.
-    group_ids: memoryview  # Ascending u32.
-    group_rows: memoryview
-    group_data: memoryview
-    item_keys: memoryview  # Ascending u64.
-    locations: memoryview
-    key_directory: memoryview  # u32: index of the first key with each value of the top bits.
-    key_shift: int
-
-    @cached_property
-    def _key_tables(self) -> tuple[memoryview, memoryview]:
-        return self.item_keys.cast("Q"), self.key_directory.cast("I")
-
-    def find_location(self, item_key: int) -> Location | None:
-        keys, directory = self._key_tables
-        bucket = item_key >> self.key_shift
-        end = directory[bucket + 1]
-        index = bisect_left(keys, item_key, directory[bucket], end)
-        if index < end and keys[index] == item_key:
-            return LOCATION_ROW.unpack_from(self.locations, index * LOCATION_ROW.size)
-        return None
-
-    def get_group(self, row_index: int) -> EncodedGroup:
-        offset, length, region_set, item_count, top_popularity = GROUP_ROW.unpack_from(
-            self.group_rows, row_index * GROUP_ROW.size
-        )
-        return self.group_data[offset : offset + length], region_set, item_count, top_popularity
+def _keep_last_rows(table: Table) -> Table:
+    return table.select_rows(len(table.keys) - 1 - np.unique(table.keys[::-1], return_index=True)[1])
 
 
-def create_segment(
-    *,
-    layout: Layout | None = None,
-    region_sets: Sequence[tuple[str, ...]] = (),
-    pages: dict[str, list[Page | None]] | None = None,
-    groups: Mapping[int, EncodedGroup] | None = None,
-    item_keys: Sequence[int] | NDArray[np.uint64] = (),
-    locations: Sequence[Location] | NDArray[np.void] = (),
-) -> Segment:
-    """Of equal `item_keys`, the first is kept."""
-    sorted_groups = sorted((groups or {}).items())
-    rows = np.array([(0, len(group[0]), *group[1:]) for _, group in sorted_groups], GROUP_DTYPE)
-    rows["offset"] = np.cumsum(rows["length"], dtype=np.uint64) - rows["length"]
-    sorted_keys, order = np.unique(np.asarray(item_keys, np.uint64), return_index=True)
-    bucket_bits = max(len(sorted_keys).bit_length() - 2, 1)
-    bucket_sizes = np.bincount(
-        (sorted_keys >> (64 - bucket_bits)).astype(np.intp), minlength=1 << bucket_bits
-    )
-    return Segment(
-        layout=layout,
-        region_sets=tuple(region_sets),
-        pages=pages or {},
-        group_ids=_view_bytes(np.array([group_id for group_id, _ in sorted_groups], "<u4")),
-        group_rows=_view_bytes(rows),
-        group_data=memoryview(b"".join(group[0] for _, group in sorted_groups)),
-        item_keys=_view_bytes(sorted_keys),
-        locations=_view_bytes(np.asarray(locations if len(locations) else [], LOCATION_DTYPE)[order]),
-        key_directory=_view_bytes(np.cumsum(np.append(0, bucket_sizes)).astype("<u4")),
-        key_shift=64 - bucket_bits,
-    )
+def _compute_offsets(lengths: NDArray[np.integer]) -> NDArray[np.uint64]:
+    return np.cumsum(lengths, dtype=np.uint64) - lengths.astype(np.uint64)
 
 
-def _view_bytes(array: NDArray[np.generic]) -> memoryview:
-    return memoryview(array.tobytes())
+def create_table(keys: Keys, rows: NDArray[np.void] | None, contents: Sequence[bytes] | None = None) -> Table:
+    """Each field of `rows` becomes a column. Of equal keys, the last is kept."""
+    columns = {} if rows is None else {name: _narrow_column(rows[name]) for name in rows.dtype.names or ()}
+    if contents is not None:
+        lengths = np.fromiter(map(len, contents), np.uint32, len(contents))
+        columns |= {"offset": _compute_offsets(lengths), "length": lengths}
+    return _keep_last_rows(Table(keys, columns, b"".join(contents or ())))
+
+
+def merge_tables(tables: Sequence[Table]) -> Table:
+    if len(tables) == 1:
+        return tables[0]
+    columns = {name: np.concatenate([table.columns[name] for table in tables]) for name in tables[0].columns}
+    if "offset" in columns:
+        starts = _compute_offsets(np.array([len(table.content) for table in tables]))
+        columns["offset"] = columns["offset"] + np.repeat(starts, [len(table.keys) for table in tables])
+    keys = np.concatenate([table.keys for table in tables])
+    return _keep_last_rows(Table(keys, columns, b"".join(table.content for table in tables)))
+
+
+def group_tables(segments: Iterable[Segment]) -> dict[str, list[Table]]:
+    """Return the tables of each name that have rows, oldest first."""
+    tables: dict[str, list[Table]] = {}
+    for segment in segments:
+        for name, table in segment.items():
+            if len(table.keys):
+                tables.setdefault(name, []).append(table)
+    return tables
+
+
+def merge_segments(segments: Iterable[Segment]) -> Segment:
+    return {name: merge_tables(tables) for name, tables in group_tables(segments).items()}
+
+
+def assign_revision(segment: Segment, revision: int) -> Segment:
+    """Add the `revision` column to each table that lacks it."""
+    value = np.min_scalar_type(revision).type(revision)
+    return {
+        name: Table(table.keys, {"revision": np.full(len(table.keys), value)} | table.columns, table.content)
+        for name, table in segment.items()
+        if len(table.keys)
+    }
+
+
+def _narrow_column(column: NDArray[Any]) -> NDArray[Any]:
+    if column.dtype.kind == "S":
+        return column.astype(f"S{np.strings.str_len(column).max(initial=1)}")
+    return column.astype(np.min_scalar_type(int(column.max(initial=0))))
 
 
 def encode_segment(segment: Segment) -> bytes:
-    return msgspec.msgpack.encode(segment)
+    """Layout: the header's length, the header in MessagePack, and the arrays, each aligned."""
+    header: dict[str, dict[str, tuple[str, tuple[int, ...]]]] = {}
+    parts = []
+    for name, table in segment.items():
+        columns, content = dict(table.columns), b""
+        if "offset" in columns:
+            starts = range(0, len(table.keys), _JOIN_BATCH_SIZE)
+            batches = (table.get_contents(slice(start, start + _JOIN_BATCH_SIZE)) for start in starts)
+            content, columns["offset"] = b"".join(map(b"".join, batches)), _compute_offsets(columns["length"])
+        arrays = {column_name: _narrow_column(column) for column_name, column in columns.items()}
+        arrays |= {"keys": table.keys, "content": np.frombuffer(content, np.uint8)}
+        header[name] = {array_name: (array.dtype.str, array.shape) for array_name, array in arrays.items()}
+        parts += [array.tobytes() for array in arrays.values()]
+    encoded_header = msgspec.msgpack.encode(header)
+    parts[:0] = _HEADER_LENGTH.pack(len(encoded_header)), encoded_header
+    return b"".join(piece for part in parts for piece in (part, bytes(-len(part) % _ALIGNMENT)))
+
+
+_HEADER_DECODER = msgspec.msgpack.Decoder(dict[str, dict[str, tuple[str, tuple[int, ...]]]])
 
 
 def decode_segment(blob: bytes | memoryview) -> Segment:
-    return msgspec.msgpack.decode(blob, type=Segment)
+    offset = _HEADER_LENGTH.size + _HEADER_LENGTH.unpack_from(blob)[0]
+    segment = {}
+    for name, layouts in _HEADER_DECODER.decode(blob[_HEADER_LENGTH.size : offset]).items():
+        arrays: dict[str, NDArray[Any]] = {}
+        for array_name, (dtype, shape) in layouts.items():
+            offset += -offset % _ALIGNMENT
+            arrays[array_name] = np.ndarray(shape, dtype, blob, offset)
+            offset += arrays[array_name].nbytes
+        segment[name] = Table(arrays.pop("keys"), arrays, arrays.pop("content").data)
+    return segment
 
 
-def merge_pages(segments: Sequence[Segment]) -> dict[str, list[Page | None]]:
-    pages: dict[str, list[Page | None]] = {}
-    for segment in segments:
-        for region, new_pages in segment.pages.items():
-            old_pages = dict(enumerate(pages.get(region, ())))
-            pages[region] = [page or old_pages.get(index) for index, page in enumerate(new_pages)]
-    return pages
+class TableChain:
+    """The tables of one name in a chain of segments, read as one."""
 
+    def __init__(self, tables: Sequence[Table] = ()) -> None:
+        self.tables = tables
+        self.max_revision = max((table.max_revision for table in tables), default=0)
 
-def merge_deltas(deltas: Sequence[Segment]) -> Segment:
-    """Return one delta with the effect of `deltas`, which are ordered from oldest to newest."""
-    return create_segment(
-        region_sets=[region_set for delta in deltas for region_set in delta.region_sets],
-        pages=merge_pages(deltas),
-        groups={
-            group_id: delta.get_group(row_index)
-            for delta in deltas
-            for row_index, group_id in enumerate(delta.group_ids.cast("I"))
-        },
-        item_keys=np.frombuffer(b"".join(delta.item_keys for delta in reversed(deltas)), "<u8"),
-        locations=np.frombuffer(b"".join(delta.locations for delta in reversed(deltas)), LOCATION_DTYPE),
-    )
+    def _locate_rows(self, keys: NDArray[np.integer]) -> Iterator[tuple[Table, IndexArray, IndexArray]]:
+        """Yield each table with the indexes of the `keys` whose newest row it has, and of those rows."""
+        key_indexes = np.arange(len(keys))
+        for table in reversed(self.tables):
+            row_indexes = table.keys.searchsorted(keys.astype(table.keys.dtype, copy=False))
+            is_found = table.keys.take(row_indexes, mode="clip") == keys
+            if (found_count := np.count_nonzero(is_found)) == len(keys):
+                yield table, key_indexes, row_indexes
+                return
+            if found_count:
+                yield table, key_indexes[is_found], row_indexes[is_found]
+                keys, key_indexes = keys[~is_found], key_indexes[~is_found]
+
+    def get_rows(self, keys: NDArray[np.integer], dtype: np.dtype[np.void]) -> NDArray[np.void]:
+        """Return the columns that `dtype` names, with zeros for an absent key."""
+        rows = np.zeros(len(keys), dtype)
+        for table, key_indexes, row_indexes in self._locate_rows(keys):
+            for name in dtype.names or ():
+                rows[name][key_indexes] = table.columns[name].take(row_indexes, axis=0)
+        return rows
+
+    def get_contents(self, keys: NDArray[np.integer]) -> list[bytes]:
+        contents = np.full(len(keys), b"", object)
+        for table, key_indexes, row_indexes in self._locate_rows(keys):
+            contents[key_indexes] = np.fromiter(table.get_contents(row_indexes), object, len(key_indexes))
+        return list(contents)
+
+    def list_keys(self, since_revision: int = 0) -> Keys:
+        """Return the keys of the rows that are newer than `since_revision`. A key may repeat."""
+        parts = [
+            table.keys[table.columns["revision"] > since_revision]
+            for table in self.tables
+            if table.max_revision > since_revision
+        ]
+        return np.concatenate(parts) if parts else np.zeros(0, np.uint32)

@@ -1,77 +1,162 @@
-"""One feature space at one revision: a snapshot seen through its deltas."""
+"""The index at one revision: its tables, and how regional rows override default ones.
 
-import asyncio
-from collections.abc import Mapping, Sequence
+What changes independently has a table of its own, so a change writes and resends only that.
+"""
+
+from collections.abc import Collection, Sequence
+from enum import IntEnum
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.catalog.blobs import BlobReference, BlobStore
-from splitrank.catalog.segments import (
-    GROUP_DTYPE,
-    REMOVED_GROUP_ID,
-    EncodedGroup,
-    Location,
-    Segment,
-    decode_segment,
-    merge_pages,
+from splitrank.catalog.segments import Segment, TableChain, group_tables, merge_segments
+from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
+from splitrank.protocol.tables import MAX_RELATED_COUNT, PRIOR_DTYPE
+
+DEFAULT_REGION = ""  # Stands for every region that has no row of its own.
+
+# Tables by item number. A region or a feature space follows a name that ends in a slash.
+ITEMS = "items"  # A row's content is the compressed display fields. It is also rewritten with the vectors.
+PRIORS = "priors"
+PRICES = "prices/"
+AVAILABILITIES = "availabilities/"
+VECTORS = "vectors/"
+RELATED = "related/"  # From the order history, unless SUPPLIED overrides it as a region would.
+SUPPLIED = "supplied"
+# Other tables.
+KEYS = "keys"  # By the item key that tokens carry.
+PLANS = "plans/"  # By slot.
+PAGES = "pages/"  # One row, whose content is a PageSets.
+DICTIONARY = "dictionary"  # One row, whose content is the display dictionary.
+SINGLE_KEY = np.zeros(1, np.uint32)
+
+
+def _select_fields(*names: str) -> np.dtype[np.void]:
+    return np.dtype([(name, ITEM_DTYPE[name]) for name in names])
+
+
+DESCRIPTION_DTYPE = _select_fields("category", "department", "brand", "identifier_code")
+KEY_DTYPE = _select_fields("item_number", "category")
+PLAN_DTYPE = _select_fields("item_number")
+VECTOR_DTYPE = _select_fields("vector")
+REVISION_DTYPE = np.dtype([("revision", "<u8")])
+# A regional row without `is_set` records that the default applies again.
+OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
+PRICE_BUCKET_DTYPE = np.dtype([("is_set", "?"), ("price_bucket", "u1")])
+PRICE_DTYPE = np.dtype(
+    [
+        *PRICE_BUCKET_DTYPE.descr,
+        *[("price", "S19"), ("currency", "S3"), ("sale_price", "S19"), ("start", "<u4"), ("end", "<u4")],
+    ]
 )
-from splitrank.protocol.groups import DisplayFields, decode_display_block, decode_groups
-from splitrank.protocol.items import ItemArray
+AVAILABILITY_DTYPE = np.dtype([("is_set", "?"), ("availability", "u1")])
+# Each is an item number plus 1, and 0 pads the list.
+RELATED_DTYPE = np.dtype([("is_set", "?"), ("references", "<u4", (MAX_RELATED_COUNT,))])
 
-_ROW_BITS = 26
-_ROW_MASK = (1 << _ROW_BITS) - 1
+ItemNumbers = NDArray[np.unsignedinteger]
+_EMPTY_CHAIN = TableChain()
 
 
-class SpaceView:
-    """Immutable. Its only private table has four bytes for each group; the rest is in the segments."""
+class Availability(IntEnum):
+    HIDDEN = 0  # Removed, or restricted to other regions. None of its fields is sent.
+    OUT_OF_STOCK = 1
+    AVAILABLE = 2
+
+
+class CatalogView:
+    """Immutable, so any thread may read it."""
 
     def __init__(self, segments: Sequence[Segment]) -> None:
-        assert segments[0].layout is not None
         self.segments = segments
-        self.layout = segments[0].layout
-        self.region_sets = [region_set for segment in segments for region_set in segment.region_sets]
-        self.pages = {region: list(filter(None, pages)) for region, pages in merge_pages(segments).items()}
-        group_ids = [np.frombuffer(segment.group_ids, "<u4") for segment in segments]
-        self.group_count = max((int(ids[-1]) + 1 for ids in group_ids if len(ids)), default=0)
-        addresses = np.arange(self.group_count, dtype=np.uint32)
-        for index, ids in enumerate(group_ids[1:], 1):
-            addresses[ids] = np.arange(len(ids), dtype=np.uint32) + (index << _ROW_BITS)
-        self._group_addresses = addresses.data
-        self._newest_segments_first = segments[::-1]
+        self._chains = {name: TableChain(tables) for name, tables in group_tables(segments).items()}
 
-    def get_group(self, group_id: int) -> EncodedGroup:
-        """A group whose items were all removed has no content and an item count of 0."""
-        address = self._group_addresses[group_id]
-        return self.segments[address >> _ROW_BITS].get_group(address & _ROW_MASK)
+    def get_chain(self, name: str) -> TableChain:
+        return self._chains.get(name, _EMPTY_CHAIN)
 
-    def build_group_table(self) -> NDArray[np.void]:
-        """Return the GROUP_DTYPE row of every group."""
-        table = np.empty(self.group_count, GROUP_DTYPE)
-        for segment in self.segments:
-            table[np.frombuffer(segment.group_ids, "<u4")] = np.frombuffer(segment.group_rows, GROUP_DTYPE)
-        return table
+    def list_suffixes(self, prefix: str) -> set[str]:
+        return {name.removeprefix(prefix) for name in self._chains if name.startswith(prefix)}
 
-    def find_listed_item(self, item_key: int) -> Location | None:
-        for segment in self._newest_segments_first:
-            if location := segment.find_location(item_key):
-                return None if location[1] == REMOVED_GROUP_ID else location
-        return None
+    @cached_property
+    def named_regions(self) -> set[str]:
+        return (self.list_suffixes(PRICES) | self.list_suffixes(AVAILABILITIES)) - {DEFAULT_REGION}
 
-    def decode_group(self, group_id: int) -> tuple[ItemArray, list[DisplayFields]]:
-        encoded_group, _, item_count, _ = self.get_group(group_id)
-        decoded = decode_groups(self.layout.feature_space, bytes(encoded_group), min(item_count, 1))
-        dictionary = self.layout.display_dictionary
-        blocks = decoded.display_blocks
-        return decoded.items, decode_display_block(blocks[0], item_count, dictionary) if blocks else []
+    @cached_property
+    def display_dictionary(self) -> bytes:
+        return self.get_chain(DICTIONARY).get_contents(SINGLE_KEY)[0]
+
+    def get_regional_rows(
+        self, prefix: str, region: str, item_numbers: ItemNumbers, dtype: np.dtype[np.void]
+    ) -> NDArray[np.void]:
+        rows = self.get_chain(prefix).get_rows(item_numbers, dtype)
+        if region and prefix + region in self._chains:
+            overrides = self._chains[prefix + region].get_rows(item_numbers, dtype)
+            rows[overrides["is_set"]] = overrides[overrides["is_set"]]
+        return rows
+
+    def list_changed_items(self, prefix: str, region: str, since_revision: int) -> ItemNumbers:
+        item_numbers = self.get_chain(prefix).list_keys(since_revision)
+        if region and (chain := self._chains.get(prefix + region)):
+            is_overridden = chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"]
+            return np.concatenate([item_numbers[~is_overridden], chain.list_keys(since_revision)])
+        return item_numbers
+
+    def get_availabilities(self, region: str, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
+        return self.get_regional_rows(AVAILABILITIES, region, item_numbers, AVAILABILITY_DTYPE)["availability"]
+
+    def get_related_items(self, item_numbers: ItemNumbers) -> NDArray[np.uint32]:
+        """Return MAX_RELATED_COUNT item numbers for each item, padded with NO_ITEM_NUMBER."""
+        rows = self.get_regional_rows(RELATED, SUPPLIED, item_numbers, RELATED_DTYPE)
+        return np.asarray(rows["references"] - np.uint32(1), np.uint32)
+
+    def list_item_numbers(self) -> ItemNumbers:
+        """Removed items are included until a compaction."""
+        return np.unique(self.get_chain(ITEMS).list_keys(), return_counts=True)[0]  # Sorting beats hashing.
+
+    def get_records(
+        self, item_numbers: ItemNumbers, feature_space: bytes = b"", region: str = DEFAULT_REGION
+    ) -> ItemArray:
+        records = np.zeros(len(item_numbers), ITEM_DTYPE)
+        records["item_number"] = item_numbers
+        for rows in (
+            self.get_chain(ITEMS).get_rows(item_numbers, DESCRIPTION_DTYPE),
+            self.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE),
+            self.get_chain(VECTORS + feature_space.hex()).get_rows(item_numbers, VECTOR_DTYPE),
+            self.get_regional_rows(PRICES, region, item_numbers, PRICE_BUCKET_DTYPE)[["price_bucket"]],
+        ):
+            for name in rows.dtype.names or ():
+                records[name] = rows[name]
+        return records
+
+    def get_plan_region(self, region: str) -> str:
+        """Regions in which the same items are available share the default plan."""
+        return region if PLANS + region in self._chains else DEFAULT_REGION
+
+    def get_plan(self, region: str) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
+        """Return each slot's item number, and the revision that assigned it."""
+        chain = self.get_chain(PLANS + self.get_plan_region(region))
+        slots = np.arange(max((int(table.keys[-1]) + 1 for table in chain.tables), default=0))
+        rows = chain.get_rows(slots, np.dtype(PLAN_DTYPE.descr + REVISION_DTYPE.descr))
+        rows = rows[rows["item_number"] != NO_ITEM_NUMBER]  # The end of an earlier, longer plan.
+        return rows["item_number"].copy(), rows["revision"].copy()
 
 
-async def load_segments(
-    blobs: BlobStore, references: Sequence[BlobReference], loaded: Mapping[BlobReference, Segment]
-) -> dict[BlobReference, Segment]:
-    """Return the segments of `references` in order, reusing those in `loaded`."""
-    return {
-        reference: loaded.get(reference)
-        or await asyncio.to_thread(decode_segment, await blobs.get_blob(reference))
-        for reference in references
-    }
+def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[bytes]) -> Segment:
+    """Merge a whole chain, without the vectors of other spaces and the rows of removed items."""
+    kept_vectors = {VECTORS + tag.hex() for tag in feature_spaces}
+    merged = merge_segments(
+        {name: table for name, table in segment.items() if name in kept_vectors or not name.startswith(VECTORS)}
+        for segment in segments
+    )
+    no_keys = np.zeros(0, np.uint32)
+    visible = [t.keys[t.columns["availability"] > 0] for n, t in merged.items() if n.startswith(AVAILABILITIES)]
+    planned = [table.columns["item_number"] for name, table in merged.items() if name.startswith(PLANS)]
+    stored_numbers = np.concatenate([no_keys, *visible])
+    for name, table in merged.items():
+        if name == KEYS:
+            merged[name] = table.select_rows(np.isin(table.columns["item_number"], stored_numbers))
+        elif name == AVAILABILITIES:  # A device of any age must learn that an item of its library was removed.
+            merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
+        elif not name.startswith((PLANS, PAGES, DICTIONARY)):
+            merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
+    return merged

@@ -1,0 +1,231 @@
+"""Turning changed items into the rows of a segment. Nothing here uses the store."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from operator import attrgetter
+
+import numpy as np
+
+from splitrank.catalog.encoder import ItemEncoder, compute_popularity
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.segments import Segment, assign_revision, create_table
+from splitrank.catalog.source import SourceEntry, compute_item_keys
+from splitrank.catalog.validation import MAX_REGION_COUNT
+from splitrank.catalog.view import (
+    AVAILABILITIES,
+    AVAILABILITY_DTYPE,
+    DEFAULT_REGION,
+    DESCRIPTION_DTYPE,
+    DICTIONARY,
+    ITEMS,
+    KEY_DTYPE,
+    KEYS,
+    PRICE_DTYPE,
+    PRICES,
+    PRIORS,
+    SINGLE_KEY,
+    VECTOR_DTYPE,
+    VECTORS,
+    Availability,
+    CatalogView,
+    ItemNumbers,
+)
+from splitrank.protocol.displays import DisplayEncoder, DisplayFields, create_dictionary
+from splitrank.protocol.items import (
+    compute_bucket,
+    compute_department,
+    compute_identifier_code,
+    compute_price_bucket,
+)
+from splitrank.protocol.tables import PRIOR_DTYPE
+
+# A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 1.4.
+MIN_PRIOR_CHANGE = 4
+_DICTIONARY_SAMPLE_SIZE = 2000
+_MIN_DICTIONARY_GAIN = 0.25
+_MIN_DICTIONARY_GAIN_BYTES = 200_000
+
+ItemChange = tuple[CatalogItem | None, SourceEntry]  # The item before, and its entry afterwards.
+_RegionalRows = dict[str, tuple[object, ...]]
+
+_get_display_values = attrgetter(*DisplayFields._fields)
+# `regions` is included because devices in an added region have none of the item's fields.
+_get_description = attrgetter(*DisplayFields._fields, "vector", "regions")
+_get_prior_inputs = attrgetter("sales_rank", "category")
+
+
+def get_display_fields(item: CatalogItem) -> DisplayFields:
+    return DisplayFields(*_get_display_values(item))
+
+
+def list_changes(stored: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> list[ItemChange]:
+    changes: list[ItemChange] = []
+    for entry in entries:
+        old = stored.get(entry.item_id)
+        if old and old.item_number != entry.item_number:  # Removed, and added again.
+            changes += [(old.item, SourceEntry(old.item_id, old.item_number, None)), (None, entry)]
+        else:
+            changes.append((old.item if old else None, entry))
+    return changes
+
+
+def _split_entries(entries: Iterable[SourceEntry]) -> tuple[ItemNumbers, list[CatalogItem]]:
+    items = {entry.item_number: entry.item for entry in entries if entry.item}
+    return np.fromiter(items, np.uint32, len(items)), list(items.values())
+
+
+def _sample_displays(entries: Sequence[SourceEntry]) -> list[DisplayFields]:
+    items = _split_entries(entries[:: len(entries) // _DICTIONARY_SAMPLE_SIZE + 1])[1]
+    items.sort(key=lambda item: hashlib.sha256(item.item_id.encode()).digest())
+    return list(map(get_display_fields, items))
+
+
+def fit_dictionary(entries: Sequence[SourceEntry]) -> bytes:
+    return create_dictionary(_sample_displays(entries)[::2])
+
+
+def find_better_dictionary(dictionary: bytes, entries: Sequence[SourceEntry], item_count: int) -> bytes | None:
+    """Return a dictionary for the sample `entries` if it saves enough to repay a refill of every library."""
+    new_dictionary, held_out = fit_dictionary(entries), _sample_displays(entries)[1::2]
+    old_size, new_size = (
+        sum(map(len, map(DisplayEncoder(each).encode_display, held_out))) * item_count / max(len(held_out), 1)
+        for each in (dictionary, new_dictionary)
+    )
+    is_better = old_size - new_size > max(_MIN_DICTIONARY_GAIN * old_size, _MIN_DICTIONARY_GAIN_BYTES)
+    return new_dictionary if is_better else None
+
+
+def index_dictionary(dictionary: bytes) -> Segment:
+    return {DICTIONARY: create_table(SINGLE_KEY, None, [dictionary])}
+
+
+def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Segment:
+    item_numbers, items = _split_entries(entries)
+    rows = np.zeros(len(items), DESCRIPTION_DTYPE)
+    rows["category"] = [compute_bucket(item.category) for item in items]
+    rows["department"] = [compute_department(item.category) for item in items]
+    rows["brand"] = [compute_bucket(item.brand) for item in items]
+    rows["identifier_code"] = [compute_identifier_code(item.item_id) for item in items]
+    key_rows = np.zeros(len(items), KEY_DTYPE)
+    key_rows["item_number"], key_rows["category"] = item_numbers, rows["category"]
+    displays = list(map(DisplayEncoder(dictionary).encode_display, map(get_display_fields, items)))
+    return {
+        ITEMS: create_table(item_numbers, rows, displays),
+        KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
+    }
+
+
+def index_vectors(feature_space: bytes, encoder: ItemEncoder, entries: Iterable[SourceEntry]) -> Segment:
+    item_numbers, items = _split_entries(entries)
+    rows = np.zeros(len(items), VECTOR_DTYPE)
+    rows["vector"] = encoder.encode_vectors(items)
+    return {VECTORS + feature_space.hex(): create_table(item_numbers, rows)}
+
+
+def index_priors(view: CatalogView, encoder: ItemEncoder, changes: Sequence[ItemChange]) -> Segment:
+    """An item that has no sales rank, before and after, keeps the popularity that an order history gave it."""
+    item_numbers, items = _split_entries(entry for _, entry in changes)
+    unranked_numbers = {entry.item_number for old, entry in changes if old and old.sales_rank is None}
+    rows = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
+    rows["popularity"] = [
+        stored if item.sales_rank is None and number in unranked_numbers else compute_popularity(item.sales_rank)
+        for number, item, stored in zip(item_numbers.tolist(), items, rows["popularity"].tolist(), strict=True)
+    ]
+    typical_buckets = encoder.typical_price_buckets
+    rows["typical_price_bucket"] = [typical_buckets.get(compute_bucket(item.category), 0) for item in items]
+    return {PRIORS: create_table(item_numbers, rows)}
+
+
+def index_typical_prices(view: CatalogView, encoder: ItemEncoder) -> Segment:
+    records = view.get_records(view.list_item_numbers())
+    by_category = np.zeros(1 << 16, np.uint8)
+    by_category[list(encoder.typical_price_buckets)] = list(encoder.typical_price_buckets.values())
+    records["typical_price_bucket"] = by_category[records["category"]]
+    return {PRIORS: create_table(records["item_number"], records[["popularity", "typical_price_bucket"]])}
+
+
+def _create_price_row(offer: CatalogItem | Offer) -> tuple[object, ...]:
+    period = (offer.sale_start or 0, offer.sale_end or 0) if offer.sale_price else (0, 0)
+    return True, compute_price_bucket(offer.price), offer.price, offer.currency, offer.sale_price, *period
+
+
+def _list_prices(item: CatalogItem) -> _RegionalRows:
+    rows = {DEFAULT_REGION: _create_price_row(item)}
+    for offer in item.offers:
+        if offer.price or offer.sale_price:
+            rows[offer.region] = _create_price_row(item.resolve_offer(offer.region))
+    return rows
+
+
+def _list_availabilities(item: CatalogItem) -> _RegionalRows:
+    flags = dict.fromkeys(item.regions or [DEFAULT_REGION], item.available)
+    for offer in item.offers:
+        if offer.available is not None and (offer.region in flags or not item.regions):
+            flags[offer.region] = offer.available
+    return {
+        region: (True, Availability.AVAILABLE if is_available else Availability.OUT_OF_STOCK)
+        for region, is_available in flags.items()
+    }
+
+
+def _index_regional_rows(
+    prefix: str,
+    dtype: np.dtype[np.void],
+    list_rows: Callable[[CatalogItem], _RegionalRows],
+    changes: Iterable[ItemChange],
+) -> Segment:
+    unset_row = np.zeros(1, dtype).tolist()[0]
+    tables: dict[str, dict[int, tuple[object, ...]]] = defaultdict(dict)
+    for old_item, entry in changes:
+        old_rows = list_rows(old_item) if old_item else {}
+        rows = list_rows(entry.item) if entry.item else {DEFAULT_REGION: unset_row}
+        for region in rows | old_rows:
+            if rows.get(region) != old_rows.get(region):
+                tables[region][entry.item_number] = rows.get(region, unset_row)
+    return {
+        prefix + region: create_table(np.fromiter(rows, np.uint32), np.array(list(rows.values()), dtype))
+        for region, rows in tables.items()
+    }
+
+
+def index_changes(
+    view: CatalogView, encoders: Mapping[bytes, ItemEncoder], changes: Sequence[ItemChange]
+) -> Segment:
+    """Return only the rows that differ. `encoders` is by feature space, newest first."""
+
+    def select_changes(get_values: Callable[[CatalogItem], object]) -> list[ItemChange]:
+        return [
+            (old, entry)
+            for old, entry in changes
+            if entry.item and (old is None or get_values(old) != get_values(entry.item))
+        ]
+
+    segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, changes)
+    upserts = (change for change in changes if change[1].item)
+    segment |= _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, upserts)
+    if described := [entry for _, entry in select_changes(_get_description)]:
+        for feature_space, encoder in encoders.items():
+            segment |= index_vectors(feature_space, encoder, described)
+        segment |= index_descriptions(view.display_dictionary, described)
+    if ranked := select_changes(_get_prior_inputs):
+        segment |= index_priors(view, next(iter(encoders.values())), ranked)
+    return segment
+
+
+def index_catalog(encoders: Mapping[bytes, ItemEncoder], entries: Sequence[SourceEntry]) -> Segment:
+    segment = index_dictionary(fit_dictionary(entries))
+    view = CatalogView([assign_revision(segment, 1)])
+    return segment | index_changes(view, encoders, list_changes({}, entries))
+
+
+def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segment:
+    """Return `segment` as it is appended to `view`."""
+    if priors := segment.get(PRIORS):
+        stored = view.get_chain(PRIORS).get_rows(priors.keys, PRIOR_DTYPE)
+        distances = [abs(stored[name].astype(np.int16) - column) for name, column in priors.columns.items()]
+        segment = segment | {PRIORS: priors.select_rows(np.maximum(*distances) >= MIN_PRIOR_CHANGE)}
+    segment = assign_revision(segment, revision)
+    if (region_count := len(view.named_regions | CatalogView([segment]).named_regions)) > MAX_REGION_COUNT:
+        raise CatalogError(f"a catalog names at most {MAX_REGION_COUNT} regions, got {region_count}")
+    return segment

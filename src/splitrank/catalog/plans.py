@@ -1,0 +1,111 @@
+"""Plans: which item each slot of a region's library holds. See journal/library-server.md.
+
+Every device of the region downloads each reassigned slot, so a plan changes as little as it can.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.catalog.demand import order_library
+from splitrank.catalog.pages import plan_pages
+from splitrank.catalog.segments import Segment, Table, assign_revision
+from splitrank.catalog.view import AVAILABILITIES, DEFAULT_REGION, ITEMS, PLANS, Availability, CatalogView
+from splitrank.model.arrays import IndexArray
+from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
+from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.tables import MAX_SLOT_COUNT
+
+MAX_LIBRARY_BYTES = 2_400_000  # On the wire.
+MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.
+_MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
+_ROW_BYTES = 24  # Besides the display fields and related slots.
+_OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
+_ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
+_FIRST_SLOT_COUNT = 4 * BLOCK_SIZE  # Those that every device holds.
+_MAX_OVERSIZE_FACTOR = 1.5
+_LENGTH_DTYPE = np.dtype([("length", "<u4")])
+
+
+def list_plan_regions(view: CatalogView) -> list[str]:
+    return sorted(view.list_suffixes(AVAILABILITIES) | view.list_suffixes(PLANS) | {DEFAULT_REGION})
+
+
+def plan_libraries(
+    view: CatalogView, revision: int, swap_count: int = 0, slot_count: int | None = None
+) -> Segment:
+    """Fill each plan's free slots, and move at most `swap_count` more items into it or towards its start.
+
+    `slot_count` replaces the limit of MAX_LIBRARY_BYTES.
+    """
+    item_numbers = view.list_item_numbers()
+    records = view.get_records(item_numbers)
+    sizes = _ROW_BYTES + view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
+    sizes = sizes + 2 * (view.get_related_items(item_numbers) != NO_ITEM_NUMBER).sum(axis=1)
+    regions = list_plan_regions(view)
+    region_limit = MAX_TOTAL_SLOT_COUNT // len(regions) // BLOCK_SIZE * BLOCK_SIZE
+    max_count = min(slot_count or MAX_SLOT_COUNT, MAX_SLOT_COUNT, region_limit)
+    segment, regions_without_pages = {}, []
+    for region in regions:
+        # A new region's plan starts as a copy of the default one, so its devices keep their libraries.
+        old_plan, old_revisions = view.get_plan(region)
+        is_copy = view.get_plan_region(region) != region
+        order = _order_candidates(view, region, records, old_plan)
+        fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
+        plan = _assign_slots(old_plan, item_numbers[order], min(slot_count or fitting_count, max_count), swap_count)
+        is_kept = np.zeros(0, np.bool_) if plan is None else plan[: len(old_plan)] == old_plan
+        if plan is None:
+            plan = item_numbers[order[: min(slot_count or fitting_count, max_count)]]
+        row_count = max(len(plan), len(old_plan), 1)
+        revisions = np.full(row_count, revision, np.uint64)
+        revisions[: len(is_kept)][is_kept] = old_revisions[: len(is_kept)][is_kept]
+        padded_plan = np.pad(plan, (0, row_count - len(plan)), constant_values=NO_ITEM_NUMBER)
+        table = Table(np.arange(row_count, dtype=np.uint16), {"item_number": padded_plan, "revision": revisions})
+        segment[PLANS + region] = table if is_copy else table.select_rows(revisions == revision)
+        if is_copy or 2 * is_kept.sum() <= len(plan):
+            regions_without_pages.append(region)
+    planned_view = CatalogView([*view.segments, segment])
+    pages = plan_pages(planned_view, b"", create_initial_weights(), regions_without_pages)
+    return assign_revision(segment | pages, revision)
+
+
+def _order_candidates(
+    view: CatalogView, region: str, records: ItemArray, old_plan: NDArray[np.uint32]
+) -> IndexArray:
+    """Return the indexes of all `records` that may have a slot, in the ideal order."""
+    availabilities = view.get_availabilities(region, records["item_number"])
+    is_retained = (availabilities == Availability.OUT_OF_STOCK) & np.isin(records["item_number"], old_plan)
+    indexes = np.flatnonzero(is_retained | (availabilities == Availability.AVAILABLE))
+    candidates = records.take(indexes)
+    penalties = np.minimum(candidates["popularity"], _OUT_OF_STOCK_PENALTY)
+    candidates["popularity"] -= penalties * is_retained[indexes]
+    return indexes[order_library(candidates, len(candidates))]
+
+
+def _assign_slots(
+    old_plan: NDArray[np.uint32], ideal_order: NDArray[np.unsignedinteger], capacity: int, swap_count: int
+) -> NDArray[np.unsignedinteger] | None:
+    """Return the new plan, or None if it would be so far from `ideal_order` that a refill is better."""
+    capacity, free_rank = min(capacity, len(ideal_order)), len(ideal_order)
+    if not len(old_plan) or len(old_plan) > _MAX_OVERSIZE_FACTOR * capacity + _FIRST_SLOT_COUNT:
+        return None
+    is_held = np.isin(ideal_order, old_plan)
+    ranks = np.full(max(len(old_plan), capacity), free_rank)  # By slot: the item's index in `ideal_order`.
+    slot_order = np.argsort(old_plan)
+    ranks[slot_order[old_plan[slot_order].searchsorted(ideal_order[is_held])]] = np.flatnonzero(is_held)
+
+    missing_ranks = np.flatnonzero(~is_held)
+    free_count = min(np.count_nonzero(ranks == free_rank), len(missing_ranks))
+    admitted_count = np.count_nonzero(missing_ranks < _ADMISSION_FRACTION * capacity)
+    count = max(free_count, min(admitted_count, free_count + swap_count))
+    ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
+
+    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * _FIRST_SLOT_COUNT :] < _FIRST_SLOT_COUNT // 2)
+    if len(late_slots) > _FIRST_SLOT_COUNT // 4 or admitted_count - count > capacity // 2:
+        return None
+    late_slots = late_slots[:swap_count]
+    early_slots = np.argsort(-ranks[:_FIRST_SLOT_COUNT])[: len(late_slots)]
+    plan = np.pad(old_plan, (0, len(ranks) - len(old_plan)))
+    plan[ranks < free_rank] = ideal_order[ranks[ranks < free_rank]]
+    plan[early_slots], plan[late_slots] = plan[late_slots], plan[early_slots]
+    return plan
