@@ -1,130 +1,150 @@
-"""Assembling slates from pre-encoded groups: the hot path of a sync. journal/slates.md has its costs."""
+"""The catalog's part of a sync response, assembled from cached bytes: the hot path of a gateway."""
 
-from bisect import bisect_right
+import struct
+import time
+from functools import lru_cache
+from typing import NamedTuple
 
-import numpy as np
-
-from splitrank.catalog.grouping import MAX_GROUP_SIZE
-from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.pages import CORE_SIZES, SLATE_SIZE
-from splitrank.catalog.segments import OTHER_REGION, Page
-from splitrank.catalog.view import SpaceView
-from splitrank.protocol.messages import NO_CATALOG_CHANGES, CatalogChanges
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.library import RegionLibrary
+from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.slates import CatalogCounts, SlateBuilder
+from splitrank.catalog.view import DEFAULT_REGION, CatalogView
+from splitrank.protocol.framing import create_frame
+from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.versions import Model
+from splitrank.protocol.wire import encode_fields
 
-# Group scores, on the scale of popularity. The groups of a page have 0.
-PERSONAL_SCORE = 64
-NEW_ITEM_SCORE = 24
-EXPLORATION_SCORE = 24
-PERSONAL_GROUP_COUNT = 4
-PERSONAL_WALK_LENGTH = 16  # Groups of best sellers that a device cycles through for one order.
-_MAX_NEW_GROUP_COUNT = 6
-_MIN_CORE_SIZE = min(CORE_SIZES)
-_LARGE_PRIME = 2**31 - 1  # As a stride, it visits every group of a range once before repeating.
-_REPLACE_POOL = CatalogChanges(replace_pool=True, evicted_item_numbers=b"", price_changes=())
+_ITEM_NUMBER = struct.Struct("<I")
 
-Slate = tuple[bytes, list[memoryview]]  # The score of each group, and the encoded groups.
+
+class CatalogState(NamedTuple):
+    """What a gateway serves of one head."""
+
+    catalog_id: bytes
+    revision: int
+    view: CatalogView
+    counts: CatalogCounts
+    orders: OrderIndex
+
+
+class _Region(NamedTuple):
+    library: RegionLibrary
+    slates: SlateBuilder
+    library_id: bytes
+    encoded_fields: bytes
+
+
+@lru_cache(maxsize=1 << 14)
+def _encode_cursor(kept_count: int, block_count: int, vector_count: int, update_count: int) -> bytes:
+    return encode_fields(
+        SyncResponse,
+        kept_block_count=kept_count,
+        block_count=block_count,
+        vector_block_count=vector_count,
+        update_count=update_count,
+    )
+
+
+@lru_cache(maxsize=256)
+def _encode_prefix(field_name: str, length: int) -> bytes:
+    """Return what precedes a value of `length` bytes in its field."""
+    return encode_fields(SyncResponse, **{field_name: bytes(length)})[: -length or None]
 
 
 class CandidateIndex:
-    """One feature space at one catalog revision. A slate is a pure function of the claims and counter."""
+    """One feature space of the catalog. It keeps its caches from one revision to the next."""
 
-    def __init__(self, view: SpaceView, head: CatalogHead) -> None:
-        self.revision = head.revision
-        self.display_dictionary = view.layout.display_dictionary
-        self._view = view
-        self._pages = {region.encode(): pages for region, pages in view.pages.items()}
-        self._other_pages = view.pages[OTHER_REGION]
-        self._segments = view.segments
-        self._first_new_group_id = view.layout.first_new_group_id
-        self._new_group_count = view.group_count - self._first_new_group_id
-        # New items get at least their share of the catalog.
-        new_share = self._new_group_count * MAX_GROUP_SIZE / max(head.item_count, 1)
-        slot_count = int(np.ceil(new_share * SLATE_SIZE / MAX_GROUP_SIZE))
-        self._new_slots = range(min(slot_count, self._new_group_count, _MAX_NEW_GROUP_COUNT))
-        self._change_log = head.change_log
-        self._change_revisions = [entry.revision for entry in head.change_log.entries]
-        self._changes_by_start = {len(self._change_revisions): NO_CATALOG_CHANGES}
+    def __init__(self, feature_space: bytes, state: CatalogState, budget: EncodingBudget) -> None:
+        self.feature_space = feature_space
+        self.confirmed_at = time.monotonic()  # When the revision was last known to be the latest.
+        self._budget = budget
+        self._regions: dict[str, _Region] = {}
+        self._model: Model | None = None
+        self._model_fields = b"", b""  # The version alone, and with the model.
+        self.state = state
+        self.adopt_state(state)
 
-    def build_slate(self, claims: TokenClaims, slate_counter: int) -> Slate:
-        """Return new items, relatives of the orders, an exploration group and a page of best sellers."""
-        page = self._get_page(claims, slate_counter)
-        step = int.from_bytes(claims.device_id[4:8], "little") + slate_counter
-        overlapping = page.overlapping_group_ids
-        scores_by_group: dict[int, int] = {}
-        for slot in self._new_slots:
-            position = (step * len(self._new_slots) + slot) * _LARGE_PRIME % self._new_group_count
-            scores_by_group[self._first_new_group_id + position] = NEW_ITEM_SCORE
-        if claims.order_keys:
-            self._add_personal_groups(claims.order_keys, slate_counter, overlapping, scores_by_group)
-        if self._first_new_group_id:
-            scores_by_group.setdefault(step * _LARGE_PRIME % self._first_new_group_id, EXPLORATION_SCORE)
+    def adopt_state(self, state: CatalogState) -> None:
+        if state.catalog_id != self.state.catalog_id:
+            self._regions.clear()
+        self.state, self.revision = state, state.revision
+        self._current_regions: dict[bytes, _Region] = {}  # Those that have followed, by the token's region.
+        # An idle region would keep the files of a compacted index mapped.
+        snapshot = state.view.segments[0]
+        for name, region in list(self._regions.items()):
+            if region.library.encoder.view.segments[0] is not snapshot:
+                self._follow_region(name.encode())
 
-        get_group = self._view.get_group
-        scores, groups = [], []
-        missing_count = SLATE_SIZE
-        for group_id, score in scores_by_group.items():
-            if group_id in overlapping or missing_count <= _MIN_CORE_SIZE:
-                continue
-            group, region_set, item_count, _ = get_group(group_id)
-            if item_count and (
-                not region_set or claims.region.decode() in self._view.region_sets[region_set]
-            ):
-                scores.append(score)
-                groups.append(group)
-                missing_count -= item_count
-        groups += page.selections.get(missing_count) or page.select_groups(missing_count)
-        return bytes(scores).ljust(len(groups), b"\0"), groups
+    def _follow_region(self, token_region: bytes) -> _Region:
+        catalog_id, revision, view, counts, _ = self.state
+        name = token_region.decode() if token_region.decode() in view.named_regions else DEFAULT_REGION
+        if region := self._regions.get(name):
+            library, slates = region.library, region.slates
+            if library.encoder.view is not view:
+                library.adopt_view(view, revision)
+                slates.follow_library(counts)
+        else:
+            library = RegionLibrary(view, revision, name, self.feature_space, self._budget)
+            slates = SlateBuilder(library, counts)
+        library_id = catalog_id + token_region
+        fields = encode_fields(
+            SyncResponse,
+            library_id=library_id,
+            catalog_revision=revision,
+            total_block_count=library.encoder.plan.block_count,
+        )
+        region = self._regions[name] = self._current_regions[token_region] = _Region(
+            library, slates, library_id, fields
+        )
+        return region
 
-    def build_generic_slate(self, claims: TokenClaims, slate_counter: int) -> Slate:
-        """Return only the page of `build_slate`."""
-        page = self._get_page(claims, slate_counter)
-        groups = page.selections.get(SLATE_SIZE) or page.select_groups(SLATE_SIZE)
-        return bytes(len(groups)), list(groups)
-
-    def get_changes(self, since_revision: int) -> CatalogChanges:
-        if not self._change_log.oldest_revision <= since_revision <= self.revision:
-            return _REPLACE_POOL
-        start = bisect_right(self._change_revisions, since_revision)
-        changes = self._changes_by_start.get(start)
-        if changes is None:
-            entries = self._change_log.entries[start:]
-            evicted = {number for entry in entries for number in entry.evicted_item_numbers}
-            prices = {change.item_number: change for entry in entries for change in entry.price_changes}
-            changes = self._changes_by_start[start] = CatalogChanges(
-                replace_pool=False,
-                evicted_item_numbers=np.array(sorted(evicted), "<u4").tobytes(),
-                price_changes=tuple(change for number, change in prices.items() if number not in evicted),
-            )
-        return changes
-
-    def _get_page(self, claims: TokenClaims, slate_counter: int) -> Page:
-        pages = self._pages.get(claims.region, self._other_pages)
-        return pages[(claims.device_id[8] + slate_counter) % len(pages)]
-
-    def _add_personal_groups(
+    def answer_sync(
         self,
-        order_keys: bytes,
-        slate_counter: int,
-        overlapping: frozenset[int],
-        scores_by_group: dict[int, int],
-    ) -> None:
-        """Orders take turns; each walks through the best sellers of the ordered item's cluster."""
-        keys = memoryview(order_keys).cast("Q")
-        order_count = len(keys)
-        first_turn = slate_counter * PERSONAL_GROUP_COUNT
-        end_turn = first_turn + PERSONAL_GROUP_COUNT
-        for order_turn in range(first_turn, min(first_turn + order_count, end_turn)):
-            key = keys[order_turn % order_count]
-            for segment in self._segments:
-                if location := segment.find_location(key):
-                    break
-            if not location or not location[3]:
-                continue
-            _, _, start, count = location
-            for turn in range(order_turn, end_turn, order_count):
-                position = turn // order_count % PERSONAL_WALK_LENGTH
-                group_id = start + position % count
-                if group_id in overlapping or group_id in scores_by_group:
-                    group_id = start + (position + PERSONAL_WALK_LENGTH + 1) % count
-                scores_by_group[group_id] = PERSONAL_SCORE
+        request: SyncRequest,
+        claims: TokenClaims,
+        model: Model,
+        other_fields: bytes,
+        server_time: int,
+        fill_bytes: int,
+        is_personalized: bool = True,
+    ) -> bytes:
+        """Return the body. `other_fields` are encoded fields of the SyncResponse."""
+        library, slates, library_id, region_fields = self._current_regions.get(
+            claims.region
+        ) or self._follow_region(claims.region)
+        if model is not self._model:
+            assert model.feature_space == self.feature_space
+            version_field = encode_fields(SyncResponse, model_version=model.version)
+            self._model_fields = version_field, version_field + encode_fields(SyncResponse, model=model)
+            self._model = model
+        has_space = request.feature_space == self.feature_space
+        contents, cursor = library.list_updates(
+            request.catalog_revision,
+            request.block_count if request.library_id == library_id else 0,
+            request.vector_block_count if has_space else 0,
+            request.max_block_count,
+            # The response that changes the space has only the vectors that a slate needs.
+            fill_bytes if has_space or not request.block_count else 0,
+        )
+        ordered_items = self.state.orders.find_items(claims.order_keys)
+        step = int.from_bytes(claims.device_id[8:12], "little") + request.slate_counter
+        groups = slates.build_slate(step, cursor[2], ordered_items if is_personalized else None, server_time)
+        group_contents, scores = zip(*groups, strict=True)
+        group_scores = b"".join(scores)
+        fields = [
+            self._model_fields[not has_space or request.model_version < model.version],
+            region_fields,
+            _encode_cursor(*cursor),
+            other_fields,
+            _encode_prefix("group_scores", len(group_scores)),
+            group_scores,
+        ]
+        if ordered_items:
+            fields.append(_encode_prefix("ordered_item_numbers", _ITEM_NUMBER.size * len(ordered_items)))
+            fields += [_ITEM_NUMBER.pack(item[0]) for item in ordered_items]
+        if not cursor[0] and (cursor[1] or group_scores):
+            dictionary = self.state.view.display_dictionary
+            fields += _encode_prefix("display_dictionary", len(dictionary)), dictionary
+        return b"".join([create_frame(b"".join(fields)), *contents, *group_contents])

@@ -2,18 +2,23 @@
 
 import asyncio
 import logging
+import time
 from pathlib import Path
 
 from prometheus_client import Counter, Gauge
 
-from splitrank.candidates.index import CandidateIndex
-from splitrank.catalog.blobs import BlobReference, BlobStore
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.index import CandidateIndex, CatalogState
+from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.slates import CatalogCounts
+from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
-from splitrank.catalog.segments import Segment
-from splitrank.catalog.view import SpaceView, load_segments
+from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
+ADOPTION_INTERVAL_SECONDS = 2.0  # Each adopted revision costs a few overlays to encode.
+_ADOPTION_BURST_COUNT = 8
 _WATCH_TIMEOUT_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5
 
@@ -34,67 +39,56 @@ logger = logging.getLogger(__name__)
 class CatalogReplica:
     """Keeps an index of every feature space in the catalog, also while the store is down."""
 
-    def __init__(self, store: Store, cache_directory: Path) -> None:
+    def __init__(self, store: Store, cache_directory: Path, time_scale: float = 1.0) -> None:
         self._store = store
-        self._blobs = BlobStore(store, cache_directory)
+        self._builder = RevisionBuilder(BlobStore(store, cache_directory))
+        self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
+        self._budget = EncodingBudget(is_enforced=True)
         self._indexes: dict[bytes, CandidateIndex] = {}
-        self._head_changed = asyncio.Condition()
-        self._head: CatalogHead | None = None
+        self._orders: OrderIndex | None = None
 
     def get_index(self, feature_space: bytes) -> CandidateIndex | None:
-        """Return the space's newest loaded revision. Every revision is a new object."""
         return self._indexes.get(feature_space)
 
     async def run(self) -> None:
-        """Each space has its own task, so that loading a new one does not delay changes to the others."""
-        followers: dict[bytes, asyncio.Task[None]] = {}
         encoded_head = None
+        # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
+        next_adoption_time = 0.0
         _REPLICAS.set(1)
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                try:
-                    encoded = await self._store.wait_for_change(
-                        HEAD_KEY, encoded_head, _WATCH_TIMEOUT_SECONDS
-                    )
-                    if encoded is None or encoded == encoded_head:
-                        encoded_head = encoded
-                        continue
-                    head = decode_head(encoded)
-                except SplitRankError as error:
-                    _FAILURES.inc()
-                    logger.warning("cannot follow the catalog: %s", error)
-                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
-                    continue
-                encoded_head = encoded
-                async with self._head_changed:
-                    self._head = head
-                    self._head_changed.notify_all()
-                followers = {tag: task for tag, task in followers.items() if not task.done()}
-                for space in head.spaces:
-                    if space.feature_space not in followers:
-                        followers[space.feature_space] = tasks.create_task(
-                            self._follow_space(space.feature_space)
-                        )
-
-    async def _follow_space(self, feature_space: bytes) -> None:
-        segments: dict[BlobReference, Segment] = {}
-        while (head := self._head) and (space := head.find_space(feature_space)):
+        while True:
             try:
-                new_segments = await load_segments(self._blobs, space.segments, segments)
+                encoded = await self._store.wait_for_change(HEAD_KEY, encoded_head, _WATCH_TIMEOUT_SECONDS)
+                read_time = time.monotonic()
+                # A head without an index awaits its migration.
+                if encoded and encoded != encoded_head and (head := decode_head(encoded)).index:
+                    await self._adopt_head(head)
+                    earliest_time = read_time - _ADOPTION_BURST_COUNT * self._adoption_interval
+                    next_adoption_time = max(next_adoption_time, earliest_time) + self._adoption_interval
             except SplitRankError as error:
                 _FAILURES.inc()
-                logger.warning("cannot load feature space %s: %s", feature_space.hex(), error)
+                logger.warning("cannot follow the catalog: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
                 continue
-            view = await asyncio.to_thread(SpaceView, list(new_segments.values()))
-            self._indexes[feature_space] = CandidateIndex(view, head)
-            _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
-            del view
-            await asyncio.to_thread(segments.clear)  # Unmapping a large file takes milliseconds.
-            segments = new_segments
-            async with self._head_changed:
-                while self._head is head:
-                    await self._head_changed.wait()
-        self._indexes.pop(feature_space, None)
-        _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
-        await asyncio.to_thread(segments.clear)
+            encoded_head = encoded
+            for index in self._indexes.values() if encoded else ():
+                index.confirmed_at = read_time
+            await asyncio.sleep(next_adoption_time - time.monotonic())
+
+    async def _adopt_head(self, head: CatalogHead) -> None:
+        view = await self._builder.load_view(head)
+        if self._orders is None or self._orders.sources != OrderIndex.list_sources(view):
+            self._orders = await asyncio.to_thread(OrderIndex, view)
+        counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
+        state = CatalogState(head.catalog_id, head.revision, view, counts, self._orders)
+        old_states = [index.state for index in self._indexes.values()]
+        for feature_space in self._indexes.keys() - head.feature_spaces:
+            del self._indexes[feature_space]
+            _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
+        for feature_space in head.feature_spaces:
+            if index := self._indexes.get(feature_space):
+                index.adopt_state(state)
+            else:
+                self._indexes[feature_space] = CandidateIndex(feature_space, state, self._budget)
+                _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
+        self._builder.release_unused_blobs(head)
+        await asyncio.to_thread(old_states.clear)  # Unmapping a large file takes milliseconds.

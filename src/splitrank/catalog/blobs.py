@@ -11,8 +11,9 @@ import logging
 import mmap
 import os
 import time
-from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import asynccontextmanager, suppress
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import IO, TypeVar
@@ -36,6 +37,7 @@ COMMITTED = b"committed"
 
 _CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _CHUNKS_PER_COMMIT = 3
+_MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
 _RETRY_TIMEOUT_SECONDS = 10
@@ -53,6 +55,7 @@ class BlobReference(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     nonce: str  # Distinguishes uploads of equal content, so that a deleted marker is never recreated.
     size: int
+    content: bytes = b""  # A tiny blob is stored in its reference, and has no marker or chunks.
 
     @property
     def name(self) -> str:
@@ -61,6 +64,18 @@ class BlobReference(msgspec.Struct, frozen=True, array_like=True):
     @property
     def marker_key(self) -> str:
         return MARKER_PREFIX + self.name
+
+
+_uploads: ContextVar[set[BlobReference]] = ContextVar("uploads")
+
+
+async def delete_blob(store: Store, marker_key: str, state: bytes) -> None:
+    """Do nothing unless the marker has `state`."""
+    deleted_ranges = [
+        (marker_key, marker_key + "\0"),
+        get_chunk_range(marker_key.removeprefix(MARKER_PREFIX)),
+    ]
+    await store.commit(expected={marker_key: state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 def get_cache_directory(config: NodeConfig) -> Path:
@@ -94,12 +109,28 @@ class BlobStore:
         self._store = store
         self._cache_directory = cache_directory
 
+    @asynccontextmanager
+    async def delete_uncommitted_blobs(self) -> AsyncIterator[set[BlobReference]]:
+        """Collect the blobs that the body uploads, and afterwards delete those that are still pending."""
+        uploads: set[BlobReference] = set()
+        token = _uploads.set(uploads)
+        try:
+            yield uploads
+        finally:
+            _uploads.reset(token)
+            with suppress(SplitRankError):  # Garbage collection deletes the rest.
+                for reference in uploads:
+                    await delete_blob(self._store, reference.marker_key, PENDING)
+
     async def put_blob(self, content: bytes) -> BlobReference:
         """Upload `content` as a pending blob."""
+        if len(content) <= _MAX_INLINE_BYTES:
+            return BlobReference("", os.urandom(4).hex(), len(content), content)
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, os.urandom(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
         await _retry_call(partial(wait_for_space, self._store, len(content)))
+        _uploads.get(set()).add(reference)
         # A failed comparison here means that an attempt with an unknown outcome has created the marker.
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         offsets = range(0, len(content), _CHUNK_BYTES)
@@ -118,6 +149,8 @@ class BlobStore:
 
     async def get_blob(self, reference: BlobReference) -> memoryview:
         """Return the verified content. One process of a node downloads it, and the others map its file."""
+        if reference.content:
+            return memoryview(reference.content)
         if reference.size < _MIN_CACHED_BYTES:
             return memoryview(bytes(await self._download_blob(reference)))
         lock_file = await self._lock_download(reference)

@@ -1,17 +1,19 @@
 """Turning an import or a change into source entries, and giving new items their numbers."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 
 import msgspec
 
 from splitrank.catalog.encoder import compute_numbering_key
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, apply_patch, compute_patch
-from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.validation import check_item
+from splitrank.catalog.source import SourceEntry, apply_entries
+from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
 
 _MAX_ITEM_NUMBER = 2**32 - 1
+_DESCRIPTION_SAMPLE_SIZE = 256
 
 
 class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,6 +23,36 @@ class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
     removed_count: int
     unchanged_count: int
     unknown_item_ids: list[str]  # Removals and partial upserts that were skipped.
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """One request, which is applied whole or not at all."""
+
+    upserts: Sequence[Upsert]
+    removed_item_ids: Collection[str]
+
+    @property
+    def item_count(self) -> int:
+        return len(self.upserts) + len(self.removed_item_ids)
+
+    def list_item_ids(self) -> list[str]:
+        return [*self.removed_item_ids, *(item.item_id for item in self.upserts)]
+
+
+def create_change(upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> Change:
+    check_unique_ids(item.item_id for item in upserts)
+    removed = dict.fromkeys(map(clean_item_id, removed_item_ids))
+    for item in upserts:
+        if item.item_id in removed:
+            raise CatalogError(f"item_id {item.item_id!r} is both changed and removed")
+    return Change(upserts, removed)
+
+
+def has_descriptions(entries: Iterable[SourceEntry]) -> bool:
+    """Some shops send identifiers alone, and their apps look up what to display."""
+    items = (entry.item for entry in islice(entries, _DESCRIPTION_SAMPLE_SIZE) if entry.item)
+    return any(getattr(item, name) for item in items for name in DESCRIPTIVE_FIELDS)
 
 
 @dataclass(slots=True)
@@ -87,6 +119,32 @@ def resolve_changes(
         else:
             differences.unchanged_count += 1
     return differences
+
+
+def resolve_batch(
+    stored_entries: Mapping[str, SourceEntry],
+    changes: Iterable[Change],
+    next_number: int,
+    requires_description: bool,
+) -> tuple[list[Differences | CatalogError], list[SourceEntry], int]:
+    """Apply `changes` in order. Return the outcome of each, the final entries and the next item number."""
+    current = dict(stored_entries)
+    changed: dict[str, SourceEntry] = {}
+    outcomes: list[Differences | CatalogError] = []
+    for change in changes:
+        try:
+            differences = resolve_changes(
+                current, change.upserts, change.removed_item_ids, requires_description=requires_description
+            )
+        except CatalogError as error:
+            outcomes.append(error)
+            continue
+        entries = differences.list_entries(next_number)
+        next_number += len(differences.added_items)
+        apply_entries(current, entries)
+        changed.update((entry.item_id, entry) for entry in entries)
+        outcomes.append(differences)
+    return outcomes, list(changed.values()), next_number
 
 
 def rebase_entry(entry: SourceEntry, base: SourceEntry | None, imported: SourceEntry | None) -> SourceEntry:

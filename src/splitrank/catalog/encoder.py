@@ -20,6 +20,8 @@ from numpy.typing import NDArray
 from scipy import sparse
 
 from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.model.weights import FEATURE_SCHEMA
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.items import (
     ITEM_DTYPE,
     POPULARITY_PER_DOUBLING,
@@ -67,12 +69,19 @@ class ItemEncoder:
             batch_records["department"] = [compute_department(item.category) for item in batch]
             batch_records["brand"] = [compute_bucket(item.brand) for item in batch]
             batch_records["price_bucket"] = [compute_price_bucket(item.price) for item in batch]
-            batch_records["popularity"] = [_compute_popularity(item.sales_rank) for item in batch]
+            batch_records["popularity"] = [compute_popularity(item.sales_rank) for item in batch]
             batch_records["typical_price_bucket"] = [
                 self.typical_price_buckets.get(category, 0) for category in batch_records["category"].tolist()
             ]
-            batch_records["vector"] = pack_vectors(self._compute_vectors(batch, batch_records["category"]))
+        records["vector"] = self.encode_vectors(items)
         return records
+
+    def encode_vectors(self, items: Sequence[CatalogItem]) -> NDArray[np.uint8]:
+        vectors = np.zeros((len(items), VECTOR_DIMENSION // 2), np.uint8)
+        for start in range(0, len(items), _BATCH_SIZE):
+            batch = slice(start, start + _BATCH_SIZE)
+            vectors[batch] = pack_vectors(self._compute_vectors(items[batch]))
+        return vectors
 
     def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:
         """Return the vectors before centring, and 1 for each that came from the shop's vector."""
@@ -84,10 +93,10 @@ class ItemEncoder:
             vectors[sources == 1] = shop_vectors @ self.shop_projection
         return vectors, sources
 
-    def _compute_vectors(self, items: Sequence[CatalogItem], categories: NDArray[np.uint16]) -> Matrix:
+    def _compute_vectors(self, items: Sequence[CatalogItem]) -> Matrix:
         vectors, sources = self.project_items(items)
         undescribed = np.flatnonzero(~vectors.any(axis=1)).tolist()
-        rows = [self.category_rows.get(category, -1) for category in categories.tolist()]
+        rows = [self.category_rows.get(compute_bucket(item.category), -1) for item in items]
         vectors -= self.category_means[sources, rows]
         # An item with nothing to describe it is similar only to items with the same title.
         texts = [items[index].title or items[index].item_id for index in undescribed]
@@ -128,6 +137,10 @@ def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
         category_means=category_means.reshape(2, -1, VECTOR_DIMENSION),
         typical_price_buckets=typical_price_buckets,
     )
+
+
+def compute_feature_space(serialized_encoder: bytes) -> bytes:
+    return compute_digest(FEATURE_SCHEMA.to_bytes(4, "little") + serialized_encoder)
 
 
 def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray:
@@ -174,7 +187,7 @@ def _fit_typical_price_buckets(sample: Sequence[CatalogItem]) -> dict[int, int]:
     return {category: median_low(buckets) for category, buckets in price_buckets.items()}
 
 
-def _compute_popularity(sales_rank: int | None) -> int:
+def compute_popularity(sales_rank: int | None) -> int:
     if sales_rank is None:
         return UNRANKED_POPULARITY
     return max(255 - round(math.log2(sales_rank) * POPULARITY_PER_DOUBLING), 0)

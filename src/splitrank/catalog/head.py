@@ -1,79 +1,43 @@
 """The head record: the one key whose compare-and-set commits a change of the catalog."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping
 
 import msgspec
 
 from splitrank.aggregation.version_records import LATEST_KEY, read_latest_record
 from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.item import CatalogError
-from splitrank.protocol.messages import PriceChange
 from splitrank.store.interface import Store
 from splitrank.versions.manifests import require_manifest
 
 HEAD_KEY = "catalog/head"
 SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces; absent until then.
-FORMAT_VERSION = 3  # Covers the head and every blob that it refers to.
+FORMAT_VERSION = 4  # Covers the head and every blob that it refers to.
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
-MAX_CHANGE_LOG_BYTES = 4096
-MAX_PRICE_LOG_BYTES = 1536  # Older price changes become evictions, which take less than a third of the bytes.
+_MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
 
 
-class Space(msgspec.Struct, frozen=True, kw_only=True):
+class Space(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     feature_space: bytes
     encoder: BlobReference
-    segments: tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
-    weights: bytes  # The model for which the pages were planned.
-    planned_revision: int
-
-
-class ChangeEntry(msgspec.Struct, frozen=True, array_like=True):
-    """What one revision requires of a device's pool."""
-
-    revision: int
-    evicted_item_numbers: tuple[int, ...]
-    price_changes: tuple[PriceChange, ...]
-
-    @property
-    def wire_size(self) -> int:
-        return 4 * len(self.evicted_item_numbers) + sum(
-            9 + len(change.price) for change in self.price_changes
-        )
-
-
-class ChangeLog(msgspec.Struct, frozen=True):
-    """Complete for revisions from `oldest_revision` on. A device that is further behind replaces its pool."""
-
-    oldest_revision: int
-    entries: tuple[ChangeEntry, ...] = ()
-
-    def append_entry(self, entry: ChangeEntry) -> "ChangeLog":
-        kept_entries: list[ChangeEntry] = []
-        log_bytes = 0
-        for kept in reversed([*self.entries, entry] if entry.wire_size else self.entries):
-            if log_bytes + kept.wire_size > MAX_PRICE_LOG_BYTES:
-                repriced = (change.item_number for change in kept.price_changes)
-                kept = ChangeEntry(kept.revision, (*kept.evicted_item_numbers, *repriced), ())
-            log_bytes += kept.wire_size
-            if log_bytes > MAX_CHANGE_LOG_BYTES:
-                return ChangeLog(kept.revision, tuple(reversed(kept_entries)))
-            kept_entries.append(kept)
-        return ChangeLog(self.oldest_revision, tuple(reversed(kept_entries)))
+    segments: tuple[BlobReference, ...] = ()  # The index of format 3, kept until it is migrated.
 
 
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     revision: int
-    item_count: int
+    item_count: int  # Listed items.
     next_item_number: int
-    snapshot_item_number: int  # `next_item_number` at the last compaction; later items count as new.
-    changed_item_count: int = 0  # Since the last compaction.
+    # Items count as new from the first number on. Once a period, the second becomes the first.
+    new_item_numbers: tuple[int, int] = (0, 0)
+    new_item_period_start: float = 0.0  # Unix time.
+    catalog_id: bytes = b""  # A restore replaces it. Devices refill a library of another catalog.
     epoch: int = 0
-    import_count: int = 0
-    source: tuple[BlobReference, ...]  # The items as imported: a snapshot, then deltas.
+    rebuild_count: int = 0  # Commits under the rebuild lease. Each invalidates all that started before it.
+    source: tuple[BlobReference, ...]  # The items as the shop sent them: a snapshot, then deltas.
+    index: tuple[BlobReference, ...] = ()  # Segments, likewise.
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
-    change_log: ChangeLog
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:
@@ -83,7 +47,8 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
         return next((space for space in self.spaces if space.feature_space == feature_space), None)
 
     def list_blobs(self) -> list[BlobReference]:
-        return [*self.source, *(blob for space in self.spaces for blob in (space.encoder, *space.segments))]
+        space_blobs = (blob for space in self.spaces for blob in (space.encoder, *space.segments))
+        return [*self.source, *self.index, *space_blobs]
 
 
 def encode_head(head: CatalogHead) -> bytes:
@@ -91,7 +56,7 @@ def encode_head(head: CatalogHead) -> bytes:
 
 
 def decode_head(encoded: bytes) -> CatalogHead:
-    if encoded[0] != FORMAT_VERSION:
+    if encoded[0] not in (FORMAT_VERSION, _MIGRATED_FORMAT_VERSION):
         raise CatalogError(
             f"the stored catalog has format {encoded[0]}, but this release reads format {FORMAT_VERSION}; "
             "run the same SplitRank release on every node"
@@ -119,15 +84,14 @@ async def read_served_space(store: Store) -> bytes | None:
     return (await require_manifest(store, record.version)).model.feature_space if record else None
 
 
-async def commit_head(store: Store, old_head: CatalogHead | None, new_head: CatalogHead) -> bool:
-    """Replace `old_head`, unless it, a new blob or the served space that `new_head` rests on has changed."""
-    old_blobs: Sequence[BlobReference] = old_head.list_blobs() if old_head else ()
-    marker_keys = [blob.marker_key for blob in new_head.list_blobs() if blob not in old_blobs]
-    # A stored head may omit fields that have defaults, so its bytes are compared as they are stored.
-    stored_head = await store.get_value(HEAD_KEY)
-    if (stored_head and decode_head(stored_head)) != old_head:
-        return False
-    expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING)}
+async def commit_head(
+    store: Store, stored_head: bytes | None, new_head: CatalogHead, conditions: Mapping[str, bytes] = {}
+) -> bool:
+    """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed."""
+    old_head = decode_head(stored_head) if stored_head else None
+    new_blobs = set(new_head.list_blobs()).difference(old_head.list_blobs() if old_head else ())
+    marker_keys = [blob.marker_key for blob in new_blobs if not blob.content]
+    expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING), **conditions}
     puts = {HEAD_KEY: encode_head(new_head), **dict.fromkeys(marker_keys, COMMITTED)}
     if old_head and old_head.feature_spaces != new_head.feature_spaces:
         puts[SPACES_KEY] = os.urandom(8)

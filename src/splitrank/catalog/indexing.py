@@ -85,7 +85,9 @@ def fit_dictionary(entries: Sequence[SourceEntry]) -> bytes:
     return create_dictionary(_sample_displays(entries)[::2])
 
 
-def find_better_dictionary(dictionary: bytes, entries: Sequence[SourceEntry], item_count: int) -> bytes | None:
+def find_better_dictionary(
+    dictionary: bytes, entries: Sequence[SourceEntry], item_count: int
+) -> bytes | None:
     """Return a dictionary for the sample `entries` if it saves enough to repay a refill of every library."""
     new_dictionary, held_out = fit_dictionary(entries), _sample_displays(entries)[1::2]
     old_size, new_size = (
@@ -129,8 +131,12 @@ def index_priors(view: CatalogView, encoder: ItemEncoder, changes: Sequence[Item
     unranked_numbers = {entry.item_number for old, entry in changes if old and old.sales_rank is None}
     rows = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
     rows["popularity"] = [
-        stored if item.sales_rank is None and number in unranked_numbers else compute_popularity(item.sales_rank)
-        for number, item, stored in zip(item_numbers.tolist(), items, rows["popularity"].tolist(), strict=True)
+        stored
+        if item.sales_rank is None and number in unranked_numbers
+        else compute_popularity(item.sales_rank)
+        for number, item, stored in zip(
+            item_numbers.tolist(), items, rows["popularity"].tolist(), strict=True
+        )
     ]
     typical_buckets = encoder.typical_price_buckets
     rows["typical_price_bucket"] = [typical_buckets.get(compute_bucket(item.category), 0) for item in items]

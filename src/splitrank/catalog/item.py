@@ -4,11 +4,13 @@ import msgspec
 
 from splitrank.errors import SplitRankError
 
-CATEGORY_SEPARATOR = " > "
-
 
 class CatalogError(SplitRankError):
     """A catalog file or change that cannot be applied. Nothing was changed."""
+
+
+class CatalogBusyError(CatalogError):
+    """Other changes took precedence. The same request may succeed later."""
 
 
 class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):

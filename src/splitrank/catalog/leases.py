@@ -9,6 +9,8 @@ from contextlib import asynccontextmanager, suppress
 from splitrank.store.interface import Store, StoreUnavailableError
 
 LEASE_TIMEOUT_SECONDS = 10.0
+COMMIT_LEASE_KEY = "catalog/leases/commit"
+REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 
 
 @asynccontextmanager

@@ -1,4 +1,4 @@
-"""Background work: planning pages for the served model, compaction and garbage collection."""
+"""Background work: planning libraries and pages, compaction and garbage collection."""
 
 import asyncio
 import logging
@@ -6,22 +6,31 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
-from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, get_cache_directory, get_chunk_range
+from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
+from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
-from splitrank.catalog.leases import hold_lease
+from splitrank.catalog.leases import LEASE_TIMEOUT_SECONDS, REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.protocol.versions import Model
 from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
 
 PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
-COMPACTION_CHANGED_FRACTION = 0.1
+SWAP_INTERVAL_SECONDS = 3600.0
+SWAPS_PER_INTERVAL = 8  # With as many promotions, at most 40 KB a day for each device.
+NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
+_CROWDED_BLOB_TIMEOUT_SECONDS = 2.0
+_MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
+_COLLECTION_INTERVAL_SECONDS = 1.0
 _MARKERS_PER_COLLECTION = 10_000
 _LEASE_KEY = "catalog/leases/maintenance"
 
@@ -41,6 +50,8 @@ class GarbageCollector:
         self._replaced_timeout_seconds = replaced_timeout_seconds
         self._pending_timeout_seconds = pending_timeout_seconds
         self._unreferenced_since: dict[tuple[str, bytes], float] = {}
+        self._lease_value = b""
+        self._renewed_at = time.monotonic()
 
     async def collect_garbage(self) -> None:
         # Markers are read first: a blob that was committed by then and is not in a later head never returns.
@@ -55,11 +66,20 @@ class GarbageCollector:
             for marker in markers
             if marker[0] not in referenced
         }
+        if not self._unreferenced_since:
+            return
+        replaced_timeout, pending_timeout = self._replaced_timeout_seconds, self._pending_timeout_seconds
+        if await is_store_crowded(self._store):
+            replaced_timeout = min(replaced_timeout, _CROWDED_BLOB_TIMEOUT_SECONDS)
+        # Only a rebuild keeps blobs pending for long, and it renews its lease meanwhile.
+        lease_value = await self._store.get_value(REBUILD_LEASE_KEY)
+        if lease_value and lease_value != self._lease_value:
+            self._lease_value, self._renewed_at = lease_value, now
+        if now - self._renewed_at > LEASE_TIMEOUT_SECONDS:
+            pending_timeout = min(pending_timeout, REPLACED_BLOB_TIMEOUT_SECONDS)
         for (key, state), since in self._unreferenced_since.items():
-            timeout = self._replaced_timeout_seconds if state == COMMITTED else self._pending_timeout_seconds
-            if now - since >= timeout:
-                deleted_ranges = [(key, key + "\0"), get_chunk_range(key.removeprefix(MARKER_PREFIX))]
-                await self._store.commit(expected={key: state}, puts={}, deleted_ranges=deleted_ranges)
+            if now - since >= (replaced_timeout if state == COMMITTED else pending_timeout):
+                await delete_blob(self._store, key, state)
 
 
 async def run_catalog_maintenance(
@@ -68,7 +88,6 @@ async def run_catalog_maintenance(
     """Run on every node. Each prunes its own cache; the one that holds the lease does the rest."""
     store = stores.control
     blobs = BlobStore(store, get_cache_directory(config))
-    planning_interval = max(PLANNING_INTERVAL_SECONDS / config.time_scale, MIN_PLANNING_INTERVAL_WALL_SECONDS)
 
     async def prune_cache() -> None:
         if head := await read_head(store):
@@ -76,13 +95,14 @@ async def run_catalog_maintenance(
 
     async def lead_maintenance() -> None:
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
-            indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), planning_interval)
+            indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), config.time_scale)
             steps = (
                 lambda: indexer.follow_model(get_served_model()),
                 indexer.compact_if_needed,
-                GarbageCollector(store).collect_garbage,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
+            collect_garbage = GarbageCollector(store).collect_garbage
+            step_tasks.append(tasks.create_task(_repeat_step(collect_garbage, _COLLECTION_INTERVAL_SECONDS)))
             await renewal
             for task in step_tasks:
                 task.cancel()
@@ -92,35 +112,56 @@ async def run_catalog_maintenance(
         tasks.create_task(_repeat_step(lead_maintenance))
 
 
-async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:
+async def _repeat_step(
+    run_step: Callable[[], Awaitable[None]], interval_seconds: float = _POLL_INTERVAL_SECONDS
+) -> None:
     while True:
         try:
             await run_step()
         except SplitRankError as error:
             logger.warning("catalog maintenance failed and will be retried: %s", error)
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(interval_seconds)
 
 
 class _Indexer:
-    def __init__(self, store: Store, writer: CatalogWriter, planning_interval: float) -> None:
+    def __init__(self, store: Store, writer: CatalogWriter, time_scale: float) -> None:
         self._store = store
         self._writer = writer
-        self._planning_interval = planning_interval
-        self._planned_at = -math.inf
+        self._time_scale = time_scale
+        self._planned_revision = 0
+        self._plans_due_at = self._pages_due_at = -math.inf
+        self._swaps_due_at = time.monotonic() + SWAP_INTERVAL_SECONDS / time_scale
 
     async def follow_model(self, model: Model | None) -> None:
-        head = await read_head(self._store)
-        if head is None or model is None:
+        if model is None or await read_head(self._store) is None:
             return
+        head, view = await self._writer.load_view()
         if head.served_feature_spaces[:1] != (model.feature_space,):
             await self._writer.record_served_space()
-        if time.monotonic() - self._planned_at >= self._planning_interval:
-            await self._writer.apply_model(model.feature_space, model.weights)
-            self._planned_at = time.monotonic()
+        if abs(time.time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
+            await self._writer.start_new_item_period()
+        await self._plan_libraries(view.get_max_revision(AVAILABILITIES, ITEMS, PRIORS))
+        if time.monotonic() >= self._pages_due_at and model.feature_schema == FEATURE_SCHEMA:
+            await self._writer.apply_model(model.feature_space, decode_weights(model.weights))
+            interval = max(PLANNING_INTERVAL_SECONDS / self._time_scale, MIN_PLANNING_INTERVAL_WALL_SECONDS)
+            self._pages_due_at = time.monotonic() + interval
+
+    async def _plan_libraries(self, input_revision: int) -> None:
+        start_time = time.monotonic()
+        has_swaps = start_time >= self._swaps_due_at
+        if start_time >= self._plans_due_at and (has_swaps or input_revision != self._planned_revision):
+            await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps)
+            self._planned_revision = input_revision
+            self._plans_due_at = start_time + (time.monotonic() - start_time) / _MAX_PLANNING_DUTY_CYCLE
+            if has_swaps:
+                self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
 
     async def compact_if_needed(self) -> None:
         head = await read_head(self._store)
-        if head and head.changed_item_count > COMPACTION_CHANGED_FRACTION * head.item_count:
-            await self._writer.compact()
-            self._planned_at = -math.inf  # The snapshot's pages are for the model at its start.
-            logger.info("compacted the catalog after %d item changes", head.changed_item_count)
+        if head and (starts := {find_compaction_start(head.source), find_compaction_start(head.index)}) != {
+            None
+        }:
+            await self._writer.compact(is_full=False)
+            logger.info("compacted the catalog at revision %d", head.revision)
+            if 0 in starts:
+                await self._writer.improve_dictionary()

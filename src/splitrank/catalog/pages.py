@@ -53,7 +53,9 @@ def plan_pages(view: CatalogView, feature_space: bytes, weights: Weights, region
     for region in regions:
         plan = view.get_plan(region)[0]
         records = view.get_records(plan, feature_space, region)
-        scores = records["popularity"] + _compute_score_scale(weights) * _compute_learned_log_odds(weights, records)
+        scores = records["popularity"] + _compute_score_scale(weights) * _compute_learned_log_odds(
+            weights, records
+        )
         best_slots = _sort_by_popularity(records["popularity"], plan)
         best_slots = best_slots[view.get_availabilities(region, plan)[best_slots] == Availability.AVAILABLE]
         page_sets: PageSets = {}
@@ -114,7 +116,9 @@ def partition_items(
     return pages
 
 
-def _select_items(records: ItemArray, demands: NDArray[np.float64], weights: Weights, count: int) -> IndexArray:
+def _select_items(
+    records: ItemArray, demands: NDArray[np.float64], weights: Weights, count: int
+) -> IndexArray:
     """Return the indexes of `count` items, the best of each category first. `demands` is by category."""
 
     def apportion(indexes: IndexArray, total: int) -> IndexArray:

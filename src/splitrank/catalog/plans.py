@@ -7,9 +7,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.demand import order_library
+from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import plan_pages
-from splitrank.catalog.segments import Segment, Table, assign_revision
-from splitrank.catalog.view import AVAILABILITIES, DEFAULT_REGION, ITEMS, PLANS, Availability, CatalogView
+from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
+from splitrank.catalog.view import (
+    AVAILABILITIES,
+    DEFAULT_REGION,
+    ITEMS,
+    PLANS,
+    RELATED,
+    RELATED_DTYPE,
+    SUPPLIED,
+    Availability,
+    CatalogView,
+)
 from splitrank.model.arrays import IndexArray
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
@@ -24,11 +35,32 @@ _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it 
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
 _FIRST_SLOT_COUNT = 4 * BLOCK_SIZE  # Those that every device holds.
 _MAX_OVERSIZE_FACTOR = 1.5
+# In items times plans. Maintenance plans what a commit leaves out.
+_FREE_PLANNING_COST = 5000
+_PLANNING_COST_PER_CHANGE = 200
+_MAX_PLANNING_COST = 2_000_000
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 
 
 def list_plan_regions(view: CatalogView) -> list[str]:
     return sorted(view.list_suffixes(AVAILABILITIES) | view.list_suffixes(PLANS) | {DEFAULT_REGION})
+
+
+def complete_delta(view: CatalogView, segment: Segment, revision: int, item_count: int) -> Segment:
+    """Return `segment` as it is appended to `view`, with new plans if they are cheap beside the change."""
+    segment = finish_segment(view, segment, revision)
+    row_count = sum(len(table.keys) for name, table in segment.items() if name.startswith(AVAILABILITIES))
+    if row_count:
+        view = CatalogView([*view.segments, segment])
+        max_cost = min(_FREE_PLANNING_COST + _PLANNING_COST_PER_CHANGE * row_count, _MAX_PLANNING_COST)
+        if item_count * len(list_plan_regions(view)) <= max_cost:
+            return merge_segments([segment, plan_libraries(view, revision)])
+    return segment
+
+
+def create_snapshot(segment: Segment, revision: int, slot_count: int | None = None) -> Segment:
+    segment = finish_segment(CatalogView([]), segment, revision)
+    return segment | plan_libraries(CatalogView([segment]), revision, slot_count=slot_count)
 
 
 def plan_libraries(
@@ -41,30 +73,41 @@ def plan_libraries(
     item_numbers = view.list_item_numbers()
     records = view.get_records(item_numbers)
     sizes = _ROW_BYTES + view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
-    sizes = sizes + 2 * (view.get_related_items(item_numbers) != NO_ITEM_NUMBER).sum(axis=1)
+    related_items = view.get_related_items(item_numbers)
+    sizes = sizes + 2 * (related_items != NO_ITEM_NUMBER).sum(axis=1)
     regions = list_plan_regions(view)
-    region_limit = MAX_TOTAL_SLOT_COUNT // len(regions) // BLOCK_SIZE * BLOCK_SIZE
-    max_count = min(slot_count or MAX_SLOT_COUNT, MAX_SLOT_COUNT, region_limit)
+    max_count = min(MAX_SLOT_COUNT, MAX_TOTAL_SLOT_COUNT // len(regions))
     segment, regions_without_pages = {}, []
+    has_moved_relative = np.zeros(len(item_numbers), np.bool_)
     for region in regions:
-        # A new region's plan starts as a copy of the default one, so its devices keep their libraries.
         old_plan, old_revisions = view.get_plan(region)
-        is_copy = view.get_plan_region(region) != region
         order = _order_candidates(view, region, records, old_plan)
         fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
-        plan = _assign_slots(old_plan, item_numbers[order], min(slot_count or fitting_count, max_count), swap_count)
-        is_kept = np.zeros(0, np.bool_) if plan is None else plan[: len(old_plan)] == old_plan
+        capacity = min(slot_count or fitting_count, max_count)
+        plan = _assign_slots(old_plan, item_numbers[order], capacity, swap_count)
         if plan is None:
-            plan = item_numbers[order[: min(slot_count or fitting_count, max_count)]]
-        row_count = max(len(plan), len(old_plan), 1)
-        revisions = np.full(row_count, revision, np.uint64)
-        revisions[: len(is_kept)][is_kept] = old_revisions[: len(is_kept)][is_kept]
-        padded_plan = np.pad(plan, (0, row_count - len(plan)), constant_values=NO_ITEM_NUMBER)
-        table = Table(np.arange(row_count, dtype=np.uint16), {"item_number": padded_plan, "revision": revisions})
-        segment[PLANS + region] = table if is_copy else table.select_rows(revisions == revision)
-        if is_copy or 2 * is_kept.sum() <= len(plan):
-            regions_without_pages.append(region)
-    planned_view = CatalogView([*view.segments, segment])
+            plan, kept_slots = item_numbers[order[:capacity]], np.zeros(0, np.intp)
+        elif len(kept_slots := np.flatnonzero(plan[: len(old_plan)] == old_plan)) < len(plan):
+            moved_items = np.concatenate([np.delete(plan, kept_slots), np.delete(old_plan, kept_slots)])
+            indexes = np.flatnonzero(np.isin(item_numbers, plan))
+            has_moved_relative[indexes] |= np.isin(related_items[indexes], moved_items).any(axis=1)
+        slots = np.arange(max(len(plan), len(old_plan), 1), dtype=np.uint16)
+        revisions = np.full(len(slots), revision, np.uint64)
+        revisions[kept_slots] = old_revisions[kept_slots]
+        padded_plan = np.pad(plan, (0, len(slots) - len(plan)), constant_values=NO_ITEM_NUMBER)
+        table = Table(slots, {"item_number": padded_plan, "revision": revisions})
+        # A new region's plan starts as a copy of the default one, so its devices keep their libraries.
+        is_copy = view.get_plan_region(region) != region or not view.get_chain(PLANS).tables
+        if is_copy or len(plan) or len(old_plan):
+            segment[PLANS + region] = table if is_copy else table.select_rows(revisions == revision)
+            if is_copy or 2 * len(kept_slots) <= len(plan):
+                regions_without_pages.append(region)
+    # Devices hold related items as slots, so these rows are rewritten to have them sent again.
+    for name in (RELATED, RELATED + SUPPLIED):
+        rows = view.get_chain(name).get_rows(item_numbers[has_moved_relative], RELATED_DTYPE)
+        if rows["is_set"].any():
+            segment[name] = create_table(item_numbers[has_moved_relative], rows).select_rows(rows["is_set"])
+    planned_view = CatalogView([*view.segments, assign_revision(segment, revision)])
     pages = plan_pages(planned_view, b"", create_initial_weights(), regions_without_pages)
     return assign_revision(segment | pages, revision)
 
@@ -100,7 +143,9 @@ def _assign_slots(
     count = max(free_count, min(admitted_count, free_count + swap_count))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
 
-    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * _FIRST_SLOT_COUNT :] < _FIRST_SLOT_COUNT // 2)
+    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(
+        ranks[2 * _FIRST_SLOT_COUNT :] < _FIRST_SLOT_COUNT // 2
+    )
     if len(late_slots) > _FIRST_SLOT_COUNT // 4 or admitted_count - count > capacity // 2:
         return None
     late_slots = late_slots[:swap_count]

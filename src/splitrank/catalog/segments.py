@@ -16,6 +16,8 @@ from numpy.typing import NDArray
 
 from splitrank.model.arrays import IndexArray, MaskArray
 
+PENDING_REVISION = 2**63
+
 _HEADER_LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 8  # NumPy copies a whole unaligned array before it searches it.
 _JOIN_BATCH_SIZE = 10_000
@@ -41,7 +43,9 @@ class Table:
 
     def get_contents(self, indexes: IndexArray | slice) -> list[bytes]:
         offsets, lengths = (self.columns[name][indexes].tolist() for name in ("offset", "length"))
-        return [bytes(self.content[start : start + size]) for start, size in zip(offsets, lengths, strict=True)]
+        return [
+            bytes(self.content[start : start + size]) for start, size in zip(offsets, lengths, strict=True)
+        ]
 
 
 Segment = dict[str, Table]
@@ -90,13 +94,22 @@ def merge_segments(segments: Iterable[Segment]) -> Segment:
 
 
 def assign_revision(segment: Segment, revision: int) -> Segment:
-    """Add the `revision` column to each table that lacks it."""
-    value = np.min_scalar_type(revision).type(revision)
-    return {
-        name: Table(table.keys, {"revision": np.full(len(table.keys), value)} | table.columns, table.content)
-        for name, table in segment.items()
-        if len(table.keys)
-    }
+    """Give `revision` to the rows that have none, or have PENDING_REVISION."""
+
+    def assign_to_table(table: Table) -> Table:
+        revisions = np.full(len(table.keys), revision, np.min_scalar_type(revision))
+        revisions = np.minimum(revisions, table.columns.get("revision", revisions))
+        return Table(table.keys, table.columns | {"revision": revisions}, table.content)
+
+    return {name: assign_to_table(table) for name, table in segment.items() if len(table.keys)}
+
+
+def estimate_size(segment: Segment) -> int:
+    """The keys count twice, for the revisions that may be yet to be assigned."""
+    return sum(
+        2 * table.keys.nbytes + len(table.content) + sum(column.nbytes for column in table.columns.values())
+        for table in segment.values()
+    )
 
 
 def _narrow_column(column: NDArray[Any]) -> NDArray[Any]:
@@ -137,6 +150,7 @@ def decode_segment(blob: bytes | memoryview) -> Segment:
             arrays[array_name] = np.ndarray(shape, dtype, blob, offset)
             offset += arrays[array_name].nbytes
         segment[name] = Table(arrays.pop("keys"), arrays, arrays.pop("content").data)
+        _ = segment[name].max_revision  # Computed here, because readers run in an event loop.
     return segment
 
 

@@ -3,6 +3,7 @@
 import zlib
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import chain, islice
 
 import msgspec
 import numpy as np
@@ -45,13 +46,13 @@ def compute_item_keys(item_ids: Iterable[str]) -> NDArray[np.uint64]:
     return np.frombuffer(b"".join(map(compute_item_key, item_ids)), "<u8")
 
 
-def encode_source(entries: Sequence[SourceEntry]) -> bytes:
-    keys = compute_item_keys(entry.item_id for entry in entries)
+def encode_source(entries: Iterable[SourceEntry]) -> bytes:
+    batches, encoded_keys, remaining = [], bytearray(), iter(entries)
+    while batch := list(islice(remaining, _BATCH_SIZE)):
+        batches.append(memoryview(zlib.compress(msgspec.msgpack.encode(batch), 1)))
+        encoded_keys += compute_item_keys(entry.item_id for entry in batch).data
+    keys = np.frombuffer(encoded_keys, "<u8")
     order = np.argsort(keys)
-    batches = [
-        memoryview(zlib.compress(msgspec.msgpack.encode(entries[start : start + _BATCH_SIZE]), 1))
-        for start in range(0, len(entries), _BATCH_SIZE)
-    ]
     batch_indexes = (order // _BATCH_SIZE).astype("<u4")
     return msgspec.msgpack.encode(SourceTable(batches, keys[order].data, batch_indexes.data))
 
@@ -69,6 +70,17 @@ def decode_source(blob: bytes | memoryview) -> SourceTable:
 def merge_sources(tables: Iterable[SourceTable]) -> dict[str, SourceEntry]:
     """Return the last entry of each item in `tables`, by item identifier."""
     return {entry.item_id: entry for table in tables for entry in table.read_entries()}
+
+
+def compact_sources(tables: Sequence[SourceTable]) -> bytes:
+    """Merge a snapshot and its deltas without removed items. The snapshot is streamed."""
+    changed = merge_sources(tables[1:])
+    unchanged = (entry for entry in tables[0].read_entries() if entry.item_id not in changed)
+    return encode_source(entry for entry in chain(unchanged, changed.values()) if entry.item)
+
+
+def sample_entries(table: SourceTable, batch_count: int) -> list[SourceEntry]:
+    return list(table.read_entries(range(0, len(table.batches), len(table.batches) // batch_count + 1)))
 
 
 def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> dict[str, SourceEntry]:

@@ -9,9 +9,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogError, CatalogItem, Offer
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch, apply_patch
 from splitrank.protocol.digests import normalize_text
+from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.protocol.tokens import MAX_REGION_BYTES
 
 MAX_TEXT_LENGTHS = {

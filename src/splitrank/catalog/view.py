@@ -77,9 +77,15 @@ class CatalogView:
     def list_suffixes(self, prefix: str) -> set[str]:
         return {name.removeprefix(prefix) for name in self._chains if name.startswith(prefix)}
 
+    def get_max_revision(self, *prefixes: str) -> int:
+        return max(
+            (chain.max_revision for name, chain in self._chains.items() if name.startswith(prefixes)),
+            default=0,
+        )
+
     @cached_property
     def named_regions(self) -> set[str]:
-        return (self.list_suffixes(PRICES) | self.list_suffixes(AVAILABILITIES)) - {DEFAULT_REGION}
+        return set().union(*map(self.list_suffixes, (PRICES, AVAILABILITIES, PLANS))) - {DEFAULT_REGION}
 
     @cached_property
     def display_dictionary(self) -> bytes:
@@ -102,7 +108,9 @@ class CatalogView:
         return item_numbers
 
     def get_availabilities(self, region: str, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
-        return self.get_regional_rows(AVAILABILITIES, region, item_numbers, AVAILABILITY_DTYPE)["availability"]
+        return self.get_regional_rows(AVAILABILITIES, region, item_numbers, AVAILABILITY_DTYPE)[
+            "availability"
+        ]
 
     def get_related_items(self, item_numbers: ItemNumbers) -> NDArray[np.uint32]:
         """Return MAX_RELATED_COUNT item numbers for each item, padded with NO_ITEM_NUMBER."""
@@ -145,17 +153,25 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
     """Merge a whole chain, without the vectors of other spaces and the rows of removed items."""
     kept_vectors = {VECTORS + tag.hex() for tag in feature_spaces}
     merged = merge_segments(
-        {name: table for name, table in segment.items() if name in kept_vectors or not name.startswith(VECTORS)}
+        {
+            name: table
+            for name, table in segment.items()
+            if name in kept_vectors or not name.startswith(VECTORS)
+        }
         for segment in segments
     )
     no_keys = np.zeros(0, np.uint32)
-    visible = [t.keys[t.columns["availability"] > 0] for n, t in merged.items() if n.startswith(AVAILABILITIES)]
+    visible = [
+        t.keys[t.columns["availability"] > 0] for n, t in merged.items() if n.startswith(AVAILABILITIES)
+    ]
     planned = [table.columns["item_number"] for name, table in merged.items() if name.startswith(PLANS)]
     stored_numbers = np.concatenate([no_keys, *visible])
     for name, table in merged.items():
         if name == KEYS:
             merged[name] = table.select_rows(np.isin(table.columns["item_number"], stored_numbers))
-        elif name == AVAILABILITIES:  # A device of any age must learn that an item of its library was removed.
+        elif (
+            name == AVAILABILITIES
+        ):  # A device of any age must learn that an item of its library was removed.
             merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
         elif not name.startswith((PLANS, PAGES, DICTIONARY)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))

@@ -1,51 +1,67 @@
-"""Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them."""
+"""Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them.
+
+A long operation, called a rebuild, prepares a segment without blocking changes. Its commit adds the rows for
+the changes made meanwhile, and fails if another rebuild was committed first.
+"""
 
 import asyncio
+import os
+import time
 from collections import ChainMap
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
-from itertools import islice
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
-from splitrank.catalog.blobs import BlobStore, MissingBlobError
-from splitrank.catalog.delta import PoolChanges
+from splitrank.catalog import indexing
+from splitrank.catalog.blobs import BlobStore
+from splitrank.catalog.change_queue import ChangeQueue
+from splitrank.catalog.committer import Committer
+from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.differences import (
+    Change,
     ChangeResult,
     Differences,
     count_listing_changes,
+    create_change,
+    has_descriptions,
     rebase_entry,
+    resolve_batch,
     resolve_changes,
 )
-from splitrank.catalog.head import (
-    EPOCH_SHIFT,
-    CatalogHead,
-    ChangeEntry,
-    ChangeLog,
-    commit_head,
-    read_head,
-    read_served_space,
-)
-from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.leases import hold_lease
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert, create_patch
+from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
+from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, Space, commit_head, read_head, read_served_space
+from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
+from splitrank.catalog.leases import REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts, index_orders, index_related_items
+from splitrank.catalog.pages import plan_pages
+from splitrank.catalog.patches import Upsert, create_patch
+from splitrank.catalog.plans import create_snapshot, plan_libraries
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.snapshot import ReportProgress
-from splitrank.catalog.source import SourceEntry, apply_entries, find_entries
-from splitrank.catalog.validation import check_unique_ids, clean_item_id
-from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
+from splitrank.catalog.segments import (
+    PENDING_REVISION,
+    Segment,
+    assign_revision,
+    encode_segment,
+    estimate_size,
+    merge_segments,
+)
+from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, find_entries, sample_entries
+from splitrank.catalog.validation import check_unique_ids
+from splitrank.catalog.view import PLANS, PRIORS, RELATED, CatalogView
+from splitrank.model.weights import Weights
 from splitrank.store.interface import Store
+from splitrank.store.quota import allow_reserved_space, wait_for_space
 
-MAX_DELTA_IMPORT_COUNT = 100_000
+ReportProgress = Callable[[str, float], None]
 
-_COMMIT_LEASE_KEY = "catalog/leases/commit"
-_SNAPSHOT_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
-_MAX_ATTEMPT_COUNT = 5
-_DESCRIPTION_SAMPLE_SIZE = 256
-_MAX_USAGE_FRACTION = 0.7
+_MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
+_MAX_OPTIMISTIC_ITEM_COUNT = 1000
 
 
 class CatalogSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,43 +72,73 @@ class CatalogSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _Base(NamedTuple):
-    """The state from which a snapshot is built."""
+    """The state from which a rebuild starts."""
 
     head: CatalogHead
+    view: CatalogView
     entries: dict[str, SourceEntry]  # Without removed items.
-    delta_entries: dict[str, SourceEntry]  # Merged deltas repeat these among later changes.
 
 
 def _ignore_progress(stage: str, fraction: float) -> None:
     pass
 
 
-def _summarize_head(head: CatalogHead) -> CatalogSummary:
-    return CatalogSummary(
-        revision=head.revision,
-        item_count=head.item_count,
-        feature_spaces=head.feature_spaces,
-        stored_bytes=sum(blob.size for blob in head.list_blobs()),
-    )
+def _count_rebuild(base_head: CatalogHead, head: CatalogHead) -> CatalogHead:
+    if (head.catalog_id, head.rebuild_count) != (base_head.catalog_id, base_head.rebuild_count):
+        raise CatalogBusyError("another process rebuilt the catalog meanwhile; try again")
+    return replace(head, rebuild_count=head.rebuild_count + 1)
 
 
-def _has_descriptions(entries: Iterable[SourceEntry]) -> bool:
-    """Some shops send identifiers alone, and their apps look up what to display."""
-    items = [entry.item for entry in islice(entries, _DESCRIPTION_SAMPLE_SIZE) if entry.item]
-    return any(getattr(item, field) for item in items for field in DESCRIPTIVE_FIELDS)
+def _forget_new_items(head: CatalogHead) -> CatalogHead:
+    return replace(head, new_item_numbers=(head.next_item_number,) * 2, new_item_period_start=time.time())
 
 
 class CatalogWriter:
-    """Items must be in the normal form that `validate_item` returns."""
+    """Items and patches must be in the normal form that `validate_item` and `validate_patch` return."""
 
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
-        self._builder = RevisionBuilder(BlobStore(store, cache_directory))
-        self._commit_lock = asyncio.Lock()
+        self._blobs = BlobStore(store, cache_directory)
+        self._builder = RevisionBuilder(self._blobs)
+        self._committer = Committer(store, self._builder)
+        self._changes = ChangeQueue(store, self._commit_changes)
 
     async def get_summary(self) -> CatalogSummary | None:
-        head = await read_head(self._store)
-        return _summarize_head(head) if head else None
+        if (head := await read_head(self._store)) is None:
+            return None
+        return CatalogSummary(
+            revision=head.revision,
+            item_count=head.item_count,
+            feature_spaces=head.feature_spaces,
+            stored_bytes=sum(blob.size for blob in head.list_blobs()),
+        )
+
+    async def find_items(self, item_ids: Iterable[str]) -> dict[str, CatalogItem]:
+        _, head = await self._committer.require_head()
+        tables = await self._builder.load_tables(head.source)
+        entries = find_entries(tables, create_change((), item_ids).removed_item_ids)
+        return {item_id: entry.item for item_id, entry in entries.items() if entry.item}
+
+    async def load_view(self) -> tuple[CatalogHead, CatalogView]:
+        head = await self.migrate()
+        self._builder.release_unused_blobs(head)
+        return head, await self._builder.load_view(head)
+
+    async def migrate(self) -> CatalogHead:
+        """Return the head, after building its index if it has format 3. All else is kept."""
+        _, head = await self._committer.require_head()
+        while not head.index:
+            async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+                encoded, head = await self._committer.require_head()
+                if not head.index:
+                    entries = apply_entries({}, (await self._builder.load_entries(head.source)).values())
+                    new_head = await self._create_snapshots(head, list(entries.values()), _ignore_progress)
+                    await commit_head(self._store, encoded, new_head)
+        return head
+
+    async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
+        """Add or change `upserts`, and remove the others. Repeating it is harmless."""
+        return await self._changes.submit_change(create_change(upserts, removed_item_ids))
 
     async def import_items(
         self,
@@ -113,93 +159,133 @@ class CatalogWriter:
             raise CatalogError("a catalog must have at least 1 item that is available, got 0")
         report_progress("Checking items", 0.0)
         await asyncio.to_thread(check_unique_ids, (item.item_id for item in items))
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            if await read_head(self._store) is None:
-                return await self._import_first_items(items, report_progress)
-            report_progress("Comparing with the live catalog", 0.0)
-            base = await self._read_base()
+        if await read_head(self._store) is None:
+            async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+                if await read_head(self._store) is None:
+                    return await self._import_first_items(items, report_progress)
+        report_progress("Comparing with the live catalog", 0.0)
+        async with self._start_rebuild() as base:
             if check_replacement:
                 check_replacement(base.head.item_count)
-            upserts = items if field_paths is None else (create_patch(item, field_paths) for item in items)
-            removed_ids = base.entries.keys() - {item.item_id for item in items}
-            return await self._import_differences(base, upserts, removed_ids, report_progress)
-
-    async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
-        """Add or change `upserts`, and remove the others. Repeating it is harmless."""
-        await asyncio.to_thread(check_unique_ids, (item.item_id for item in upserts))
-        removed = dict.fromkeys(map(clean_item_id, removed_item_ids))
-        for item in upserts:
-            if item.item_id in removed:
-                raise CatalogError(f"item_id {item.item_id!r} is both changed and removed")
-        item_ids = [*removed, *(item.item_id for item in upserts)]
-        differences = Differences()
-
-        async def change_items(head: CatalogHead) -> CatalogHead:
-            nonlocal differences
-            tables = await self._builder.load_tables(head.source)
-            stored = await asyncio.to_thread(find_entries, tables, item_ids)
-            has_descriptions = _has_descriptions(tables[0].read_entries())
             differences = await asyncio.to_thread(
-                resolve_changes, stored, upserts, removed, requires_description=has_descriptions
+                resolve_changes,
+                base.entries,
+                items if field_paths is None else (create_patch(item, field_paths) for item in items),
+                base.entries.keys() - {item.item_id for item in items},
+                requires_description=has_descriptions(base.entries.values()),
             )
-            entries = await asyncio.to_thread(differences.list_entries, head.next_item_number)
-            return await self._apply_entries(head, stored, entries)
+            if unknown_ids := differences.unknown_item_ids:
+                raise CatalogError(
+                    f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the "
+                    "file has no title, category or image column; `splitrank catalog update` skips such items"
+                )
+            if not differences.change_count:
+                return differences.create_result(base.head.revision)
+            await self._import_differences(base, differences, report_progress)
+        report_progress("Planning the libraries", 0.0)
+        return differences.create_result((await self.plan_libraries()).revision)
 
-        head = await self._update_head(change_items)
-        return differences.create_result(head.revision)
+    async def import_orders(self, orders: Orders) -> RelationCounts:
+        return await self._import_relations(partial(index_orders, orders))
+
+    async def import_related_items(self, related_items: RelatedItems) -> RelationCounts:
+        return await self._import_relations(partial(index_related_items, related_items))
 
     async def reencode(self, report_progress: ReportProgress | None = None) -> bytes:
         """Add a feature space, which later changes keep current, and return its tag."""
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            base = await self._read_base()
-            old_head = base.head
-            served_spaces = filter(None, map(old_head.find_space, old_head.served_feature_spaces))
-            weights = carry_over_weights(decode_weights(next(served_spaces, old_head.spaces[0]).weights))
-            space = await self._builder.create_space(
-                list(base.entries.values()),
-                encode_weights(weights),
-                old_head,
-                report_progress or _ignore_progress,
-            )
+        report_progress = report_progress or _ignore_progress
+        async with self._start_rebuild() as base:
+            space, encoder = await self._create_space(base.entries.values(), report_progress)
+            index_vectors = partial(indexing.index_vectors, space.feature_space, encoder)
 
-            async def add_space(head: CatalogHead) -> CatalogHead:
-                head = await self._update_served_spaces(head)
-                # The newest two may have been served since maintenance last looked.
-                kept_tags = {*head.served_feature_spaces, *(old.feature_space for old in head.spaces[:2])}
-                kept_spaces = [old for old in head.spaces if old.feature_space in kept_tags]
-                later_entries = await self._load_later_entries(base, head)
-                new_space = await self._builder.update_space(space, later_entries, PoolChanges())
-                return replace(head, spaces=(new_space, *kept_spaces))
+            def index_space() -> Segment:
+                report_progress("Encoding items", 0.0)
+                return index_vectors(base.entries.values()) | indexing.index_typical_prices(
+                    base.view, encoder
+                )
 
-            await self._update_head(add_space)
+            segment = await asyncio.to_thread(index_space)
+
+            async def add_space(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
+                rows = merge_segments([_exclude_priors(segment, later), index_vectors(later.values())])
+                head = await self._update_served_spaces(await self._builder.append_revision(head, rows))
+                kept_tags = {*head.served_feature_spaces, *head.feature_spaces[:2]}
+                return replace(
+                    head, spaces=(space, *(s for s in head.spaces if s.feature_space in kept_tags))
+                )
+
+            await self._commit_rebuild(base, segment, add_space)
         return space.feature_space
 
-    async def compact(self) -> None:
-        """Replace snapshots and deltas with new snapshots. Tags, item numbers and the revision are kept."""
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
-            await self._replace_snapshots(await self._read_base(), [], _ignore_progress)
+    async def compact(self, is_full: bool = True) -> None:
+        """Merge blobs: all of them, or only as far as needed. The content and the revision are kept."""
+        await self.migrate()
+        async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+            _, base_head = await self._committer.require_head()
+            with allow_reserved_space():  # It frees more than it writes.
+                source, index = await merge_chains(self._blobs, base_head, is_full)
 
-    async def apply_model(self, feature_space: bytes, weights: bytes) -> None:
-        """Plan the pages of `feature_space` for the current items and the model with `weights`."""
+            async def replace_blobs(head: CatalogHead) -> CatalogHead:
+                return replace(
+                    _count_rebuild(base_head, head),
+                    source=source.append_later_deltas(head.source),
+                    index=index.append_later_deltas(head.index),
+                )
 
-        async def replan_pages(head: CatalogHead) -> CatalogHead:
-            spaces = [
-                await self._builder.replan_space(space, weights, head.revision)
-                if space.feature_space == feature_space
-                and (space.weights, space.planned_revision) != (weights, head.revision)
-                else space
-                for space in head.spaces
-            ]
-            return replace(head, spaces=tuple(spaces))
+            await self._committer.update_head(replace_blobs)
 
-        await self._update_head(replan_pages)
+    async def improve_dictionary(self) -> None:
+        """Replace a display dictionary that no longer suits the snapshot. Every device then refills."""
+        head, view = await self.load_view()
+        (table,) = await self._builder.load_tables(head.source[:1])
+        dictionary = await asyncio.to_thread(
+            lambda: indexing.find_better_dictionary(
+                view.display_dictionary, sample_entries(table, 500), head.item_count
+            )
+        )
+        if dictionary is None:
+            return
+        index_descriptions = partial(indexing.index_descriptions, dictionary)
+        async with self._start_rebuild() as base:
+            segment = await asyncio.to_thread(index_descriptions, base.entries.values())
+            segment |= indexing.index_dictionary(dictionary)
+            await self._commit_rebuild(
+                base,
+                segment,
+                lambda head, later: self._builder.append_revision(
+                    head, merge_segments([segment, index_descriptions(later.values())])
+                ),
+            )
+
+    async def plan_libraries(self, swap_count: int = 0) -> CatalogHead:
+        """See `plans.plan_libraries`."""
+        return await self._append_plans(lambda view, revision: plan_libraries(view, revision, swap_count))
+
+    async def apply_model(self, feature_space: bytes, weights: Weights) -> None:
+        """Plan the pages for the current libraries and the model with `weights`."""
+
+        def create_pages(view: CatalogView, revision: int) -> Segment:
+            return assign_revision(
+                plan_pages(view, feature_space, weights, view.list_suffixes(PLANS)), revision
+            )
+
+        await self._append_plans(create_pages)
+
+    async def start_new_item_period(self) -> None:
+        started_at = (await self.migrate()).new_item_period_start
+
+        async def advance_numbers(head: CatalogHead) -> CatalogHead:
+            if head.new_item_period_start != started_at:
+                return head
+            numbers = head.new_item_numbers[1], head.next_item_number
+            return replace(head, new_item_numbers=numbers, new_item_period_start=time.time())
+
+        await self._committer.update_head(advance_numbers)
 
     async def record_served_space(self) -> None:
         """Keep the latest version's space, the space served before it and newer ones; drop the others."""
-        await self._update_head(self._update_served_spaces)
+        await self.migrate()
+        await self._committer.update_head(self._update_served_spaces)
 
     async def _update_served_spaces(self, head: CatalogHead) -> CatalogHead:
         feature_space, tags = await read_served_space(self._store), head.feature_spaces
@@ -213,62 +299,142 @@ class CatalogWriter:
         return replace(head, spaces=spaces, served_feature_spaces=served)
 
     async def start_epoch(self, epoch: int) -> None:
-        """After a restore, continue above every revision of earlier epochs, whose pools devices replace."""
+        """After a restore, continue above every revision of earlier epochs. Devices refill their libraries."""
 
         async def raise_revision(head: CatalogHead) -> CatalogHead:
-            revision = epoch << EPOCH_SHIFT
             if head.epoch >= epoch:
                 return head
-            revision = max(head.revision + 1, revision)
-            return replace(head, revision=revision, epoch=epoch, change_log=ChangeLog(revision))
+            revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
+            return replace(head, revision=revision, epoch=epoch, catalog_id=os.urandom(4))
 
-        await self._update_head(raise_revision)
+        await self.migrate()
+        await self._committer.update_head(raise_revision)
 
-    async def _update_head(self, build_head: Callable[[CatalogHead], Awaitable[CatalogHead]]) -> CatalogHead:
-        async with self._commit_lock, hold_lease(self._store, _COMMIT_LEASE_KEY):
-            for _ in range(_MAX_ATTEMPT_COUNT):
-                old_head = await self._require_head()
-                with suppress(MissingBlobError):
-                    head = await build_head(old_head)
-                    if head == old_head or await commit_head(self._store, old_head, head):
-                        self._builder.release_unused_blobs(head)
-                        return head
-        raise CatalogError(
-            f"other writers changed the catalog {_MAX_ATTEMPT_COUNT} times meanwhile; try again"
+    async def _commit_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
+        item_ids = {item_id for change in changes for item_id in change.list_item_ids()}
+        outcomes: list[Differences | CatalogError] = []
+
+        async def change_items(head: CatalogHead) -> CatalogHead:
+            if not head.index:
+                return head
+            tables, view = await self._builder.load_tables(head.source), await self._builder.load_view(head)
+            encoders = await self._builder.load_encoders(head)
+
+            def index_changes() -> tuple[CatalogHead, Segment, list[SourceEntry]]:
+                stored = find_entries(tables, item_ids)
+                requires_description = len(stored) < len(item_ids) and has_descriptions(
+                    tables[0].read_entries()
+                )
+                outcomes[:], entries, next_number = resolve_batch(
+                    stored, changes, head.next_item_number, requires_description
+                )
+                item_count = head.item_count + count_listing_changes(stored, entries)
+                segment = indexing.index_changes(view, encoders, indexing.list_changes(stored, entries))
+                return replace(head, item_count=item_count, next_item_number=next_number), segment, entries
+
+            new_head, segment, entries = await asyncio.to_thread(index_changes)
+            return await self._builder.append_revision(new_head, segment, entries) if entries else head
+
+        with allow_reserved_space():  # The queue has admitted each upsert by its size.
+            is_optimistic = len(item_ids) <= _MAX_OPTIMISTIC_ITEM_COUNT
+            while not (
+                head := await self._committer.update_head(change_items, is_optimistic=is_optimistic)
+            ).index:
+                await self.migrate()
+        return [
+            each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes
+        ]
+
+    @asynccontextmanager
+    async def _start_rebuild(self) -> AsyncIterator[_Base]:
+        await self.migrate()
+        async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+            # The snapshots are loaded first: they take longer than a replaced delta is kept.
+            _, head = await self._committer.require_head()
+            await self._builder.load_view(replace(head, index=head.index[:1]))
+            entries = await self._builder.load_entries(head.source[:1])
+            _, base_head = await self._committer.require_head()
+            _count_rebuild(head, base_head)
+            view = await self._builder.load_view(base_head)
+            delta_entries = await self._builder.load_entries(base_head.source[1:])
+            yield _Base(base_head, view, apply_entries(entries, delta_entries.values()))
+
+    async def _commit_rebuild(
+        self,
+        base: _Base,
+        segment: Segment,
+        build_head: Callable[[CatalogHead, Mapping[str, SourceEntry]], Awaitable[CatalogHead]],
+    ) -> None:
+        """`build_head` appends `segment`. It also gets the entries that have changed since `base`."""
+
+        async def add_later_entries(head: CatalogHead) -> CatalogHead:
+            head = _count_rebuild(base.head, head)
+            entries = await self._builder.load_entries([b for b in head.source if b not in base.head.source])
+            later = {
+                item_id: entry
+                for item_id, entry in entries.items()
+                if (entry if entry.item else None) != base.entries.get(item_id)
+            }
+            return await build_head(head, later)
+
+        # Removals would be delayed if this waited for space while it holds the commit lease.
+        await wait_for_space(self._store, estimate_size(segment))
+        with allow_reserved_space():
+            await self._committer.update_head(add_later_entries)
+
+    async def _append_plans(self, create_segment: Callable[[CatalogView, int], Segment]) -> CatalogHead:
+        """A plan stays valid through changes of items. It is discarded if plans or related items changed."""
+        base_head, base_view = await self.load_view()
+        segment = await asyncio.to_thread(create_segment, base_view, PENDING_REVISION)
+
+        async def append_segment(head: CatalogHead) -> CatalogHead:
+            revisions = {
+                view.get_max_revision(PLANS, RELATED)
+                for view in (base_view, await self._builder.load_view(head))
+            }
+            if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
+                return head
+            head = replace(head, revision=head.revision + any(name.startswith(PLANS) for name in segment))
+            return await self._builder.append_segment(head, assign_revision(segment, head.revision))
+
+        if not segment:
+            return base_head
+        with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
+            return await self._committer.update_head(append_segment)
+
+    async def _create_space(
+        self, entries: Iterable[SourceEntry], report_progress: ReportProgress
+    ) -> tuple[Space, ItemEncoder]:
+        """Fit an encoder with a random seed, so that the tag and the vectors differ from all earlier ones."""
+        report_progress("Fitting the encoder", 0.0)
+        encoder = await asyncio.to_thread(
+            fit_encoder, [each.item for each in entries if each.item], os.urandom(16)
         )
+        serialized = await asyncio.to_thread(serialize_encoder, encoder)
+        blob = await self._blobs.put_blob(serialized)
+        return Space(feature_space=compute_feature_space(serialized), encoder=blob), encoder
 
-    async def _require_head(self) -> CatalogHead:
-        head = await read_head(self._store)
-        if head is None:
-            raise CatalogError("the cluster has no catalog; run `splitrank catalog import` first")
-        return head
+    async def _create_snapshots(
+        self, head: CatalogHead, entries: Sequence[SourceEntry], report_progress: ReportProgress
+    ) -> CatalogHead:
+        encoders = await self._builder.load_encoders(head)
 
-    async def _check_store_usage(self) -> None:
-        usage_fraction = await self._store.get_usage_fraction()
-        if usage_fraction > _MAX_USAGE_FRACTION:
-            raise CatalogError(
-                f"the store is {usage_fraction:.0%} full, and a catalog snapshot needs it below "
-                f"{_MAX_USAGE_FRACTION:.0%}; raise its quota"
-            )
+        def encode_snapshots() -> tuple[bytes, bytes]:
+            report_progress("Encoding items", 0.0)
+            segment = indexing.index_catalog(encoders, entries)
+            report_progress("Planning the libraries", 0.0)
+            return encode_source(entries), encode_segment(create_snapshot(segment, head.revision))
 
-    async def _read_base(self) -> _Base:
-        head = await self._require_head()
-        delta_entries = await self._builder.load_entries(head.source[1:])
-        snapshot_entries = await self._builder.load_entries(head.source[:1])
-        return _Base(head, apply_entries(snapshot_entries, delta_entries.values()), delta_entries)
-
-    async def _load_later_entries(self, base: _Base, head: CatalogHead) -> list[SourceEntry]:
-        """Return the changes that were committed between `base` and `head`."""
-        if (
-            head.source[0] != base.head.source[0]
-            or head.import_count != base.head.import_count
-            or not all(base.head.find_space(space.feature_space) for space in head.spaces)
-        ):
-            raise CatalogError("another process rebuilt the catalog meanwhile; try again")
-        entries = await self._builder.load_entries(
-            [blob for blob in head.source if blob not in base.head.source]
+        source, index = await asyncio.to_thread(encode_snapshots)
+        report_progress("Saving the catalog", 0.0)
+        await wait_for_space(self._store, len(source) + len(index))
+        return replace(
+            _forget_new_items(head),
+            catalog_id=os.urandom(4),
+            source=(await self._blobs.put_blob(source),),
+            index=(await self._blobs.put_blob(index),),
+            spaces=tuple(replace(space, segments=()) for space in head.spaces),
         )
-        return [entry for key, entry in entries.items() if entry != base.delta_entries.get(key)]
 
     async def _import_first_items(
         self, items: Sequence[CatalogItem], report_progress: ReportProgress
@@ -279,113 +445,74 @@ class CatalogWriter:
             revision=1,
             item_count=count_listing_changes({}, entries),
             next_item_number=len(items),
-            snapshot_item_number=len(items),
             source=(),
-            spaces=(),
-            change_log=ChangeLog(oldest_revision=1),
+            spaces=((await self._create_space(entries, report_progress))[0],),
         )
-        weights = encode_weights(create_initial_weights())
-        space = await self._builder.create_space(entries, weights, head, report_progress)
-        head = replace(head, source=(await self._builder.put_source(entries),), spaces=(space,))
-        if not await commit_head(self._store, None, head):
+        if not await commit_head(
+            self._store, None, await self._create_snapshots(head, entries, report_progress)
+        ):
             raise CatalogError("another import finished first; repeat this one to replace its items")
         return differences.create_result(head.revision)
 
     async def _import_differences(
-        self, base: _Base, upserts: Iterable[Upsert], removed_ids: set[str], report_progress: ReportProgress
-    ) -> ChangeResult:
-        has_descriptions = _has_descriptions(base.entries.values())
-        differences = await asyncio.to_thread(
-            resolve_changes, base.entries, upserts, removed_ids, requires_description=has_descriptions
-        )
-        if unknown_ids := differences.unknown_item_ids:
-            raise CatalogError(
-                f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the file "
-                "has no title, category or image column; `splitrank catalog update` skips such items"
-            )
-        if not differences.change_count:
-            return differences.create_result(base.head.revision)
+        self, base: _Base, differences: Differences, report_progress: ReportProgress
+    ) -> None:
         added_count = len(differences.added_items)
 
         async def reserve_numbers(head: CatalogHead) -> CatalogHead:
             return replace(head, next_item_number=head.next_item_number + added_count)
 
-        first_number = (await self._update_head(reserve_numbers)).next_item_number - added_count
+        first_number = (await self._committer.update_head(reserve_numbers)).next_item_number - added_count
         entries = await asyncio.to_thread(differences.list_entries, first_number)
-
-        async def apply_delta(head: CatalogHead) -> CatalogHead:
-            report_progress("Applying changes", 0.0)
-            later = {entry.item_id: entry for entry in await self._load_later_entries(base, head)}
-            rebased_entries = [
-                rebase_entry(later[entry.item_id], base.entries.get(entry.item_id), entry)
-                if entry.item_id in later
-                else entry
-                for entry in entries
-            ]
-            head = await self._apply_entries(head, ChainMap(later, base.entries), rebased_entries)
-            return replace(head, import_count=head.import_count + 1)
-
-        # Snapshots are cheaper than a large delta, and other changes need not wait for them.
-        if len(entries) > MAX_DELTA_IMPORT_COUNT:
-            head = await self._replace_snapshots(base, entries, report_progress)
-        else:
-            head = await self._update_head(apply_delta)
-        return differences.create_result(head.revision)
-
-    async def _replace_snapshots(
-        self, base: _Base, imported_entries: Sequence[SourceEntry], report_progress: ReportProgress
-    ) -> CatalogHead:
-        is_import = bool(imported_entries)
-        stored = apply_entries(dict(base.entries), imported_entries)
-        entries = list(stored.values())
-        source = await self._builder.put_source(entries)
-        spaces = [
-            await self._builder.rebuild_space(space, entries, base.head, report_progress)
-            for space in base.head.spaces
-        ]
-
-        async def catch_up(head: CatalogHead) -> CatalogHead:
-            later_entries = [
-                rebase_entry(entry, base.entries.get(entry.item_id), stored.get(entry.item_id))
-                for entry in await self._load_later_entries(base, head)
-            ]
-            revision = head.revision + is_import
-            return replace(
-                head,
-                revision=revision,
-                import_count=head.import_count + is_import,
-                change_log=ChangeLog(revision) if is_import else head.change_log,
-                item_count=count_listing_changes({}, entries) + count_listing_changes(stored, later_entries),
-                snapshot_item_number=head.next_item_number if is_import else base.head.next_item_number,
-                changed_item_count=len(later_entries),
-                source=await self._builder.append_source((source,), later_entries),
-                spaces=tuple(
-                    [
-                        await self._builder.update_space(space, later_entries, PoolChanges())
-                        for space in spaces
-                        if head.find_space(space.feature_space)
-                    ]
-                ),
-            )
-
-        return await self._update_head(catch_up)
-
-    async def _apply_entries(
-        self, head: CatalogHead, stored_entries: Mapping[str, SourceEntry], entries: Sequence[SourceEntry]
-    ) -> CatalogHead:
-        if not entries:
-            return head
-        pool_changes = PoolChanges()
-        spaces = [await self._builder.update_space(space, entries, pool_changes) for space in head.spaces]
-        evicted, prices = pool_changes.evicted_item_numbers, pool_changes.price_changes
-        change_entry = ChangeEntry(head.revision + 1, tuple(evicted), tuple(prices.values()))
-        return replace(
-            head,
-            revision=change_entry.revision,
-            item_count=head.item_count + count_listing_changes(stored_entries, entries),
-            next_item_number=max(head.next_item_number, max(entry.item_number for entry in entries) + 1),
-            changed_item_count=head.changed_item_count + len(entries),
-            source=await self._builder.append_source(head.source, entries),
-            spaces=tuple(spaces),
-            change_log=head.change_log.append_entry(change_entry),
+        index_changes = partial(
+            indexing.index_changes, base.view, await self._builder.load_encoders(base.head)
         )
+
+        def index_entries() -> Segment:
+            report_progress("Encoding items", 0.0)
+            return index_changes(indexing.list_changes(base.entries, entries))
+
+        segment = await asyncio.to_thread(index_entries)
+        source = await asyncio.to_thread(encode_source, entries)
+        report_progress("Saving the catalog", 0.0)
+        await wait_for_space(self._store, len(source) + estimate_size(segment))
+        source_blob = await self._blobs.put_blob(source)
+
+        async def append_entries(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
+            conflicts = {entry.item_id: entry for entry in entries if entry.item_id in later}
+            rebased = [
+                rebase_entry(later[key], base.entries.get(key), entry) for key, entry in conflicts.items()
+            ]
+            # A row of such an item is that of the import if it has one, and otherwise that of the change.
+            corrections = [index_changes(indexing.list_changes(old, rebased)) for old in (conflicts, later)]
+            item_count = head.item_count + count_listing_changes(ChainMap(dict(later), base.entries), entries)
+            item_count += count_listing_changes(conflicts, rebased)
+            head = replace(head, item_count=item_count, source=(*head.source, source_blob))
+            if added_count > _MAX_NEW_FRACTION * item_count:
+                head = _forget_new_items(head)
+            rows = await asyncio.to_thread(merge_segments, [segment, *corrections])
+            return await self._builder.append_revision(head, rows, rebased)
+
+        await self._commit_rebuild(base, segment, append_entries)
+
+    async def _import_relations(
+        self,
+        index_relations: Callable[[CatalogView, Mapping[str, SourceEntry]], tuple[Segment, RelationCounts]],
+    ) -> RelationCounts:
+        async with self._start_rebuild() as base:
+            segment, counts = await asyncio.to_thread(index_relations, base.view, base.entries)
+            await self._commit_rebuild(
+                base,
+                segment,
+                lambda head, later: self._builder.append_revision(head, _exclude_priors(segment, later)),
+            )
+        await self.plan_libraries()
+        return counts
+
+
+def _exclude_priors(segment: Segment, later: Mapping[str, SourceEntry]) -> Segment:
+    """Leave out the priors that were computed from the earlier state of an item."""
+    if PRIORS not in segment:
+        return segment
+    is_outdated = np.isin(segment[PRIORS].keys, [entry.item_number for entry in later.values()])
+    return segment | {PRIORS: segment[PRIORS].select_rows(~is_outdated)}

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.device.connection import Connection
 from splitrank.device.device import Device
 from splitrank.device.runner import ClientRunner
@@ -16,6 +16,7 @@ from splitrank.device.storage import MemoryStorage
 from splitrank.device.tiles import Tile
 from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
+from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.fleet.plan import FleetPlan

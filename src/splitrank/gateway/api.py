@@ -7,6 +7,7 @@ import time
 from http import HTTPStatus
 
 from splitrank.aggregation.client import UploadClient
+from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.http import RequestHead, Response, format_head, format_refusal
@@ -101,14 +102,27 @@ class DeviceApi:
         self._rate_limiter.admit_request(claims.device_id)
         return claims
 
-    def _handle_sync(self, body: bytes) -> Response:
+    def _handle_sync(self, body: bytes) -> Response | asyncio.Future[Response]:
         try:
             request = decode_request(body, SyncRequest)
         except ProtocolError as error:
             raise RefusalError(RefusalCode.MALFORMED, str(error)) from None
         claims = self._authenticate_device(request.token)
-        frame = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level)
-        return Response(_FRAME_HEAD, frame)
+        try:
+            frames = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level)
+        except EncodingPendingError:
+            return self._loop.create_task(self._finish_sync(request, claims))
+        return Response(_FRAME_HEAD, frames)
+
+    async def _finish_sync(self, request: SyncRequest, claims: TokenClaims) -> Response:
+        while True:
+            try:
+                frames = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level)
+                return Response(_FRAME_HEAD, frames)
+            except EncodingPendingError as error:
+                await asyncio.wait([error.future])
+            except Exception as error:
+                return _refuse_request(error)
 
     def _handle_upload(self, body: bytes) -> asyncio.Future[Response]:
         if (shed_level := self._load_monitor.shed_level) >= ShedLevel.UPLOADS:

@@ -76,6 +76,6 @@ class GatewayDirectory:
 
     def _order_gateways(self, ranking: int) -> tuple[GatewayAddress, ...]:
         if url := self._config.gateway.load_balancer_url:
-            return (GatewayAddress(url, url),)
+            return (GatewayAddress(url),)
         indexes = dict.fromkeys([*struct.unpack("4H", struct.pack("Q", ranking)), *self._own_indexes])
         return tuple([self._addresses[index] for index in indexes]) if self._addresses else ()

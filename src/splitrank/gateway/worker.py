@@ -70,7 +70,7 @@ class GatewayWorker:
         self._config = config
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
-        self._catalog = CatalogReplica(stores.control, get_cache_directory(config))
+        self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
         self._membership = MembershipFollower(config, stores.control)
         self._upload_client = UploadClient(config, self._membership)
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
+from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.values import (
@@ -16,6 +16,7 @@ from splitrank.catalog.readers.values import (
     parse_vector,
 )
 from splitrank.catalog.validation import clean_text
+from splitrank.protocol.items import CATEGORY_SEPARATOR
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {

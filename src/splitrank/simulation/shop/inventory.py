@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
+from splitrank.catalog.item import CatalogItem
+from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.simulation.sampling import create_generator
 
 STYLE_COUNT = 8

@@ -5,7 +5,8 @@ import itertools
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogItem
+from splitrank.catalog.item import CatalogItem
+from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.simulation.sampling import create_generator
 from splitrank.simulation.shop import vocabulary
 from splitrank.simulation.shop.inventory import (

@@ -1,0 +1,41 @@
+"""Limits on the time that a gateway spends on cache misses."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+_TIME_FRACTION = 0.05
+_BURST_SECONDS = 0.25
+
+_Result = TypeVar("_Result")
+
+
+class EncodingPendingError(Exception):
+    """A large overlay is being encoded in a thread. Repeat the sync once `future` is done."""
+
+    def __init__(self, future: asyncio.Future[object]) -> None:
+        self.future = future
+
+
+class EncodingBudget:
+    """A token bucket of time. While it is empty, overlays are coarser and optional groups are left out."""
+
+    def __init__(self, is_enforced: bool) -> None:
+        self.executor = ThreadPoolExecutor(1, "overlays") if is_enforced else None
+        self._repaid_at = 0.0
+
+    @property
+    def is_exhausted(self) -> bool:
+        return (
+            self.executor is not None and self._repaid_at - time.monotonic() > _BURST_SECONDS / _TIME_FRACTION
+        )
+
+    def run_encoding(self, encode: Callable[[], _Result]) -> _Result:
+        start_time = time.thread_time()
+        result = encode()
+        self._repaid_at = (
+            max(self._repaid_at, time.monotonic()) + (time.thread_time() - start_time) / _TIME_FRACTION
+        )
+        return result

@@ -1,0 +1,168 @@
+"""One region's library as cached frames, and the updates that a device needs from them.
+
+Rows are states, so a frame of an earlier revision stays usable if the overlay since that revision follows it.
+A new revision therefore invalidates nothing. journal/library-server.md has the costs.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+from splitrank.candidates.frames import FrameEncoder, Frames, Plan
+from splitrank.catalog.pages import SLATE_SIZE
+from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
+
+DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
+_FAST_FILL_BLOCK_COUNT = 16  # A device with fewer blocks fills at twice the rate.
+_MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, and the slate.
+_MAX_OVERLAY_BYTES = 2_000_000
+_MAX_CACHED_OVERLAY_BYTES = 16 << 20
+_ENTRY_BYTES = 256  # The memory of an empty cache entry.
+# A cursor is rounded down by less than 2**-_PRECISION_BITS of its age, to share its overlay with others.
+_PRECISION_BITS = 3
+_MAX_INLINE_ROW_COUNT = 1500  # About 2 ms. A larger overlay is encoded outside the event loop.
+
+
+class Updates(NamedTuple):
+    contents: list[bytes]
+    cursor: tuple[int, int, int, int]  # The counts of kept blocks, blocks, vector blocks and frames.
+
+
+class RegionLibrary:
+    def __init__(
+        self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
+    ) -> None:
+        self.budget = budget
+        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region)))
+        slots = np.arange(len(self.encoder.plan.item_numbers))
+        self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
+        self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
+        self._changed_revision = revision  # No slot has changed since.
+        self._block_revisions = [revision] * MAX_BLOCK_COUNT  # Likewise for each block.
+        self._blocks: dict[int, Frames] = {}
+        self._vector_blocks: dict[int, Frames] = {}
+        self._overlays: dict[tuple[int, int], Frames] = {}  # By starting revision and block count.
+        self._overlay_bytes = 0
+        self._pending_overlays: dict[tuple[int, int], asyncio.Future[Any]] = {}
+        self._update_limits()
+
+    def adopt_view(self, view: CatalogView, revision: int) -> None:
+        old = self.encoder
+        has_new_plan = view.get_chain(PLANS + view.get_plan_region(old.region)).max_revision > old.revision
+        plan = Plan(*view.get_plan(old.region)) if has_new_plan else old.plan
+        self.encoder = FrameEncoder(view, revision, old.region, old.feature_space, plan)
+        changed = self.encoder.find_changed_slots(old.revision)
+        slots = np.concatenate([changed.items, changed.availabilities])
+        self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
+        self.is_available[len(plan.item_numbers) :] = False
+        for block_index in np.flatnonzero(np.bincount(np.concatenate(changed) // BLOCK_SIZE)).tolist():
+            self._changed_revision = self._block_revisions[block_index] = revision
+        self._update_limits()
+
+    def _update_limits(self) -> None:
+        encoder = self.encoder
+        # Nothing that a device received before this revision is still of use.
+        self._first_revision = max(
+            encoder.plan.first_revision, encoder.view.get_chain(DICTIONARY).max_revision
+        )
+        slots = np.flatnonzero(self.is_available)[:SLATE_SIZE]
+        self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
+
+    def list_updates(
+        self, since_revision: int, kept_count: int, vector_count: int, max_count: int, fill_bytes: int
+    ) -> Updates:
+        """Return vectors, blocks and then overlays for a device that holds `kept_count` blocks."""
+        max_count = min(max_count, self.encoder.plan.block_count)
+        kept_count = min(kept_count, max_count) if since_revision >= self._first_revision else 0
+        if not kept_count:
+            since_revision = self.encoder.revision
+        block_count, vector_count = kept_count, min(vector_count, kept_count)
+        contents, frame_count, size = [], 0, 0
+        if vector_count < _FAST_FILL_BLOCK_COUNT and vector_count == kept_count:
+            fill_bytes *= 2
+        max_size = _MAX_UPDATE_BYTES - (_MAX_OVERLAY_BYTES if kept_count else 0)
+        while vector_count < max_count and size < (
+            max_size if vector_count < self.min_block_count else min(fill_bytes, max_size)
+        ):
+            if vector_count < kept_count:
+                frames = self._get_block(
+                    self._vector_blocks, self.encoder.encode_vectors, vector_count, since_revision
+                )
+            else:
+                frames = self._get_block(
+                    self._blocks, self.encoder.encode_block, vector_count, since_revision
+                )
+                block_count += 1
+            vector_count += 1
+            contents.append(frames.content)
+            frame_count += frames.frame_count
+            size += len(frames.content)
+
+        size = 0
+        while since_revision < self._changed_revision:
+            content, count, since_revision, complete_count = self._get_overlay(since_revision, block_count)
+            contents.append(content)
+            frame_count += count
+            size += len(content)
+            if complete_count < block_count:
+                kept_count, block_count = min(kept_count, complete_count), complete_count
+                vector_count = min(vector_count, complete_count)
+            if size > _MAX_OVERLAY_BYTES or complete_count < self.min_block_count:
+                return self.list_updates(0, 0, 0, max_count, fill_bytes)
+        return Updates(contents, (kept_count, block_count, vector_count, frame_count))
+
+    def _get_block(
+        self, cache: dict[int, Frames], encode: Callable[[int], Frames], block_index: int, since_revision: int
+    ) -> Frames:
+        frames = cache.get(block_index)
+        if frames is None or frames.revision < min(since_revision, self._block_revisions[block_index]):
+            frames = cache[block_index] = encode(block_index)
+        return frames
+
+    def _get_overlay(self, since_revision: int, block_count: int) -> Frames:
+        """Return an overlay from at most `since_revision` to a later revision."""
+        age = self.encoder.revision - since_revision
+        step = 1 << max(age.bit_length() - 1 - _PRECISION_BITS, 0)
+        rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
+        key = max(since_revision & -step, self._first_revision), rounded_count
+        frames = self._overlays.get(key)
+        if frames and self.encoder.revision - frames.revision <= age >> _PRECISION_BITS:
+            return frames
+        if frames and frames.revision >= self._changed_revision:
+            return frames
+        if self.budget.is_exhausted:
+            step = 1 << age.bit_length() - 1
+            key = max(since_revision & -step, self._first_revision), rounded_count
+            for candidate in (frames, self._overlays.get(key)):
+                if candidate and self.encoder.revision - candidate.revision <= age >> 1:
+                    return candidate
+        return self._encode_overlay(key)
+
+    def _encode_overlay(self, key: tuple[int, int]) -> Frames:
+        if key not in self._pending_overlays:
+            changed = self.encoder.find_changed_slots(*key)
+            encode = partial(self.budget.run_encoding, partial(self.encoder.encode_overlay, changed))
+            if (
+                not self.budget.executor
+                or sum(map(len, changed)) + 2 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
+            ):
+                return self._cache_overlay(key, encode())
+            future = asyncio.get_running_loop().run_in_executor(self.budget.executor, encode)
+            future.add_done_callback(
+                lambda _: self._cache_overlay(key, self._pending_overlays.pop(key).result())
+            )
+            self._pending_overlays[key] = future
+        raise EncodingPendingError(self._pending_overlays[key])
+
+    def _cache_overlay(self, key: tuple[int, int], frames: Frames) -> Frames:
+        while self._overlays and (key in self._overlays or self._overlay_bytes > _MAX_CACHED_OVERLAY_BYTES):
+            evicted = self._overlays.pop(key if key in self._overlays else next(iter(self._overlays)))
+            self._overlay_bytes -= len(evicted.content) + _ENTRY_BYTES
+        self._overlays[key] = frames
+        self._overlay_bytes += len(frames.content) + _ENTRY_BYTES
+        return frames

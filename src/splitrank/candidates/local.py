@@ -1,0 +1,169 @@
+"""A catalog in memory, without a store, that answers syncs with the same code as a gateway."""
+
+import time
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.index import CandidateIndex, CatalogState
+from splitrank.candidates.library import DEFAULT_FILL_BYTES
+from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.slates import CatalogCounts
+from splitrank.catalog import indexing
+from splitrank.catalog.differences import (
+    ChangeResult,
+    count_listing_changes,
+    has_descriptions,
+    number_items,
+    resolve_changes,
+)
+from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
+from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.orders import Orders, RelatedItems, index_orders, index_related_items
+from splitrank.catalog.pages import plan_pages
+from splitrank.catalog.patches import Upsert
+from splitrank.catalog.plans import plan_libraries
+from splitrank.catalog.revisions import find_merge_start
+from splitrank.catalog.segments import Segment, estimate_size, merge_segments
+from splitrank.catalog.source import apply_entries
+from splitrank.catalog.view import AVAILABILITIES, PLANS, CatalogView
+from splitrank.model.weights import decode_weights
+from splitrank.protocol.items import ItemArray
+from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.versions import Model
+from splitrank.protocol.wire import encode_fields
+
+
+class LocalCatalog:
+    """`slot_count` sets the size of a library, which otherwise follows from its bytes."""
+
+    def __init__(
+        self,
+        items: Sequence[CatalogItem],
+        *,
+        orders: Orders | None = None,
+        related_items: RelatedItems | None = None,
+        seed: bytes = b"",
+        slot_count: int | None = None,
+    ) -> None:
+        entries = number_items(items, 0)
+        self.entries = apply_entries({}, entries)
+        self.revision = 1
+        self.view = CatalogView([])
+        self._seed = seed
+        self._slot_count = slot_count
+        self._counts = CatalogCounts(count_listing_changes({}, entries), len(items), len(items))
+        self._encoders: dict[bytes, ItemEncoder] = {}
+        self._indexes: dict[bytes, CandidateIndex] = {}
+        self.feature_space = self._fit_encoder()
+        self._catalog_id = self.feature_space[:4]
+        segment = indexing.index_catalog(self._encoders, entries)
+        view = CatalogView([indexing.finish_segment(self.view, segment, 1)])
+        segments = [segment]
+        if orders := list(orders or ()):
+            segments.append(index_orders(orders, view, self.entries)[0])
+        if related_items:
+            segments.append(index_related_items(related_items, view, self.entries)[0])
+        self._append_segment(merge_segments(segments))
+        self._append_segment(plan_libraries(self.view, 1, slot_count=slot_count))
+
+    def _fit_encoder(self) -> bytes:
+        items = [entry.item for entry in self.entries.values() if entry.item]
+        encoder = fit_encoder(items, self._seed + bytes(len(self._encoders)))
+        feature_space = compute_feature_space(serialize_encoder(encoder))
+        self._encoders = {feature_space: encoder} | self._encoders
+        return feature_space
+
+    def _append_segment(self, segment: Segment) -> None:
+        segments = [*self.view.segments, indexing.finish_segment(self.view, segment, self.revision)]
+        start = find_merge_start([estimate_size(each) + 1 for each in segments])
+        self.view = CatalogView([*segments[:start], merge_segments(segments[start:])])
+
+    def get_index(self, feature_space: bytes | None = None) -> CandidateIndex:
+        feature_space = feature_space or self.feature_space
+        index = self._indexes.get(feature_space)
+        if index is None or index.state.view is not self.view:
+            assert feature_space in self._encoders
+            state = CatalogState(
+                self._catalog_id, self.revision, self.view, self._counts, OrderIndex(self.view)
+            )
+            index = index or CandidateIndex(feature_space, state, EncodingBudget(is_enforced=False))
+            index.adopt_state(state)
+        return self._indexes.setdefault(feature_space, index)
+
+    def answer_sync(
+        self,
+        request: SyncRequest,
+        claims: TokenClaims,
+        model: Model,
+        *,
+        fill_bytes: int = DEFAULT_FILL_BYTES,
+        unix_time: int | None = None,
+        **response_fields: object,
+    ) -> bytes:
+        """Return the body. The sampled groups of a slate depend on `unix_time`; fix it for repeatable runs."""
+        unix_time = int(time.time()) if unix_time is None else unix_time
+        defaults = {
+            "is_training_enabled": True,
+            "is_reranking_enabled": True,
+            "next_sync_ms": 60_000,
+            "server_time": unix_time,
+        }
+        fields = encode_fields(SyncResponse, unix_time=unix_time, **defaults | response_fields)
+        return self.get_index(model.feature_space).answer_sync(
+            request, claims, model, fields, unix_time, fill_bytes
+        )
+
+    def get_records(self, item_ids: Iterable[str]) -> ItemArray:
+        item_numbers = np.array([self.entries[item_id].item_number for item_id in item_ids], np.uint32)
+        return self.view.get_records(item_numbers, self.feature_space)
+
+    def apply_changes(
+        self,
+        upserts: Sequence[Upsert] = (),
+        removed_item_ids: Iterable[str] = (),
+        *,
+        plans_libraries: bool = True,
+    ) -> ChangeResult:
+        """Without `plans_libraries`, slots are left to a later `plan_libraries`, as in a large catalog."""
+        differences = resolve_changes(
+            self.entries,
+            upserts,
+            removed_item_ids,
+            requires_description=has_descriptions(self.entries.values()),
+        )
+        item_count, first_new_number, next_number = self._counts
+        if entries := differences.list_entries(next_number):
+            segment = indexing.index_changes(
+                self.view, self._encoders, indexing.list_changes(self.entries, entries)
+            )
+            self.revision += 1
+            self._append_segment(segment)
+            item_count += count_listing_changes(self.entries, entries)
+            self._counts = CatalogCounts(
+                item_count, first_new_number, next_number + len(differences.added_items)
+            )
+            apply_entries(self.entries, entries)
+            if plans_libraries and any(name.startswith(AVAILABILITIES) for name in segment):
+                self._append_segment(plan_libraries(self.view, self.revision, slot_count=self._slot_count))
+        return differences.create_result(self.revision)
+
+    def plan_libraries(self, swap_count: int = 0) -> None:
+        self.revision += 1
+        self._append_segment(plan_libraries(self.view, self.revision, swap_count, self._slot_count))
+
+    def reencode(self) -> bytes:
+        self.feature_space = self._fit_encoder()
+        self.revision += 1
+        encoder = self._encoders[self.feature_space]
+        vectors = indexing.index_vectors(self.feature_space, encoder, self.entries.values())
+        self._append_segment(vectors | indexing.index_typical_prices(self.view, encoder))
+        return self.feature_space
+
+    def apply_model(self, model: Model) -> None:
+        weights = decode_weights(model.weights)
+        self._append_segment(
+            plan_pages(self.view, model.feature_space, weights, self.view.list_suffixes(PLANS))
+        )

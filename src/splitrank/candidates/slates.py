@@ -1,0 +1,231 @@
+"""Assembling a region's slates from cached groups."""
+
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from splitrank.candidates.library import RegionLibrary
+from splitrank.candidates.ordered_items import OrderedItem
+from splitrank.catalog.pages import PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
+from splitrank.catalog.view import ITEMS, PAGES, SINGLE_KEY, Availability, ItemNumbers
+from splitrank.model.arrays import IndexArray
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+
+# Group scores, on the scale of popularity. A page has 0.
+RELATED_SCORE = 80
+CATEGORY_SCORE = 64
+NEW_ITEM_SCORE = 24
+EXPLORATION_SCORE = 24
+
+ORDERS_PER_SLATE = 3
+CATEGORY_GROUP_SIZE = 16
+CATEGORY_WALK_LENGTH = 8  # Groups of a category's best sellers that a device cycles through.
+MAX_INLINE_RELATED_COUNT = 2
+EXPLORATION_GROUP_SIZE = 2
+NEW_ITEM_EXPOSURE = 1.6  # The new items' share of slates, over their share of the catalog.
+MAX_NEW_ITEM_COUNT = 192
+_MIN_NEW_GROUP_SIZE = 4
+_MAX_INLINE_GROUP_BYTES = 100_000
+# At a time, all devices share this many groups of new and of explored items, so that they stay cached.
+_WINDOW_GROUP_COUNT = 32
+_WINDOW_SECONDS = 60
+_MAX_CACHED_GROUP_COUNT = 20_000
+_MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
+_LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
+_GOLDEN_RATIO_32 = 0x9E3779B1
+_CATEGORY_DTYPE = np.dtype([("category", "<u2")])
+_PREFIXES = [
+    PREFIX_BLOCK_COUNTS[max(bisect_right(PREFIX_BLOCK_COUNTS, count) - 1, 0)] for count in range(256)
+]
+
+_ListItems = Callable[["SlateBuilder", int, int], ItemNumbers]
+_GroupKey = tuple[_ListItems, int, int]  # A function, its argument, and the held block count.
+
+
+class CatalogCounts(NamedTuple):
+    item_count: int
+    first_new_item_number: int
+    next_item_number: int
+
+
+class _Group(NamedTuple):
+    content: bytes  # Up to two frames: references, and inline items.
+    scores: bytes  # One for each frame.
+
+
+_EMPTY_GROUP = _Group(b"", b"")
+
+
+class SlateBuilder:
+    def __init__(self, library: RegionLibrary, counts: CatalogCounts) -> None:
+        self._library = library
+        self._encoder = library.encoder
+        self._encoded_pages = b""
+        self._page_sets: PageSets = {}
+        self._pages: dict[tuple[int, int], tuple[_Group, IndexArray]] = {}
+        self._checked_pages: dict[tuple[int, int], _Group] = {}  # Those known to be full at this revision.
+        self._groups: dict[_GroupKey, _Group] = {}
+        self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
+        self._encoded_group_count = 0
+        self._categories: ItemNumbers | None = None  # By slot.
+        self._counts = counts
+        self.follow_library(counts)
+
+    def follow_library(self, counts: CatalogCounts) -> None:
+        """Discard what the library's new revision has outdated."""
+        old, encoder = self._encoder, self._library.encoder
+        self._encoder, self._checked_pages = encoder, {}
+        view = encoder.view
+        encoded_pages = view.get_chain(PAGES + view.get_plan_region(encoder.region)).get_contents(SINGLE_KEY)[
+            0
+        ]
+        if encoded_pages != self._encoded_pages or encoder.plan is not old.plan:
+            self._encoded_pages, self._pages = encoded_pages, {}
+            self._page_sets = msgspec.msgpack.decode(encoded_pages, type=PageSets)
+        changed_items = np.concatenate(encoder.list_changed_items(old.revision))
+        if encoder.plan is not old.plan or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
+            self._discard_groups()
+        else:
+            for item_number in self._group_keys.keys() & changed_items.tolist():
+                for key in self._group_keys.pop(item_number):
+                    self._groups.pop(key, None)
+
+        # Groups of new items are keyed by their range. It is renewed when it has grown by a quarter.
+        new_count = counts.next_item_number - counts.first_new_item_number
+        self._counts = counts
+        self._new_range_key = counts.first_new_item_number + int(np.log1p(new_count) / np.log(1.25))
+        new_share = min(NEW_ITEM_EXPOSURE * new_count / max(counts.item_count, 1), 0.5)
+        mean_count = min(PAGE_SIZE * new_share / (1 - new_share), MAX_NEW_ITEM_COUNT)
+        self._new_group_size = min(max(int(np.ceil(mean_count)), _MIN_NEW_GROUP_SIZE), new_count)
+        self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
+
+    def _discard_groups(self) -> None:
+        self._groups, self._group_keys, self._encoded_group_count, self._categories = {}, {}, 0, None
+
+    def build_slate(
+        self, step: int, block_count: int, ordered_items: Sequence[OrderedItem] | None, server_time: int
+    ) -> list[_Group]:
+        """`step` grows by 1 with each slate of a device. Without `ordered_items`, a slate is a page alone."""
+        is_whole = block_count >= self._encoder.plan.block_count
+        prefix = MAX_BLOCK_COUNT if is_whole else _PREFIXES[block_count]
+        held_count = prefix if is_whole else min(max(prefix, self._library.min_block_count), block_count)
+        pages = self._page_sets.get(prefix) or self._page_sets[MAX_BLOCK_COUNT]
+        page_key = held_count, step % len(pages)
+        groups = [self._checked_pages.get(page_key) or self._check_page(page_key, pages[page_key[1]])]
+        if ordered_items is None:
+            return groups
+        turn = server_time // _WINDOW_SECONDS * _WINDOW_GROUP_COUNT + step % _WINDOW_GROUP_COUNT
+        keys: list[_GroupKey] = [(SlateBuilder._list_explored_items, turn, prefix * is_whole)]
+        if step * _GOLDEN_RATIO_32 & 0xFFFFFFFF < self._new_group_threshold:
+            keys.append((SlateBuilder._list_new_items, self._new_range_key << 40 | turn, prefix * is_whole))
+        order_count = len(ordered_items)
+        for index in range(min(order_count, ORDERS_PER_SLATE)):
+            item_number, category, has_related_items = ordered_items[
+                (step * ORDERS_PER_SLATE + index) % order_count
+            ]
+            if has_related_items:
+                keys.append((SlateBuilder._list_related_items, item_number, held_count))
+            if category:
+                position = (step + index) % CATEGORY_WALK_LENGTH
+                keys.append((SlateBuilder._list_category_items, position << 16 | category, held_count))
+        groups += [self._groups.get(key) or self._create_group(key) for key in keys]
+        return groups
+
+    def _check_page(self, key: tuple[int, int], page: Page) -> _Group:
+        """Encode `page` again, with other items added, if too few of its own are held and available."""
+        is_available = self._library.is_available[: key[0] * BLOCK_SIZE]
+        cached = self._pages.get(key)
+        if cached is None or np.count_nonzero(is_available[cached[1]]) < SLATE_SIZE:
+            slots, scores = (
+                np.frombuffer(page.slots, "<u2").astype(np.intp),
+                np.frombuffer(page.scores, np.uint8),
+            )
+            is_usable = (slots < len(is_available)) & is_available.take(slots, mode="clip")
+            slots, scores = slots[is_usable], scores[is_usable]
+            if len(slots) < SLATE_SIZE:
+                others = np.setdiff1d(np.flatnonzero(is_available)[: 2 * PAGE_SIZE], slots)[
+                    : PAGE_SIZE - len(slots)
+                ]
+                slots = np.append(slots, others)
+                scores = np.append(
+                    scores, self._encoder.get_popularities(self._encoder.plan.item_numbers[others])
+                )
+            group = (
+                _Group(self._encoder.encode_references(slots, scores), b"\0") if len(slots) else _EMPTY_GROUP
+            )
+            cached = self._pages[key] = group, slots
+        self._checked_pages[key] = cached[0]
+        return cached[0]
+
+    def _create_group(self, key: _GroupKey) -> _Group:
+        budget = self._library.budget
+        if key[0] is not SlateBuilder._list_new_items and budget.is_exhausted:
+            return _EMPTY_GROUP
+        if self._encoded_group_count >= _MAX_CACHED_GROUP_COUNT:
+            self._discard_groups()
+        self._encoded_group_count += 1
+        group = self._groups[key] = budget.run_encoding(lambda: self._encode_group(key))
+        return group
+
+    def _encode_group(self, key: _GroupKey) -> _Group:
+        (list_items, argument, held_count), encoder = key, self._encoder
+        score, max_inline_count = _GROUP_KINDS[list_items]
+        item_numbers = list_items(self, argument, held_count)
+        slots = encoder.plan.find_slots(item_numbers)
+        is_held = slots < held_count * BLOCK_SIZE
+        frames = []
+        if is_held.any():  # The device knows whether these are available.
+            frames.append(
+                encoder.encode_references(slots[is_held], encoder.get_popularities(item_numbers[is_held]))
+            )
+        others = item_numbers[~is_held]
+        for item_number in others.tolist() + [argument] * (list_items is SlateBuilder._list_related_items):
+            self._group_keys.setdefault(item_number, set()).add(key)
+        if len(others):
+            is_available = encoder.view.get_availabilities(encoder.region, others) == Availability.AVAILABLE
+            others = others[is_available][:max_inline_count]
+        while len(others) and len(frame := encoder.encode_inline_items(others)) > _MAX_INLINE_GROUP_BYTES:
+            others = others[: len(others) // 2]
+        if len(others):
+            frames.append(frame)
+        return _Group(b"".join(frames), bytes([score] * len(frames)))
+
+    def _list_explored_items(self, turn: int, _held_count: int) -> ItemNumbers:
+        return _sample_range(0, self._counts.first_new_item_number, turn, EXPLORATION_GROUP_SIZE)
+
+    def _list_new_items(self, turn: int, _held_count: int) -> ItemNumbers:
+        _, first_number, next_number = self._counts
+        return _sample_range(first_number, next_number, turn, self._new_group_size)
+
+    def _list_related_items(self, item_number: int, _held_count: int) -> ItemNumbers:
+        related_items = self._encoder.view.get_related_items(np.array([item_number], np.uint32))[0]
+        return np.asarray(related_items[related_items < self._counts.next_item_number])
+
+    def _list_category_items(self, position_and_category: int, held_count: int) -> ItemNumbers:
+        position, category = divmod(position_and_category, 1 << 16)
+        plan = self._encoder.plan
+        if self._categories is None:
+            self._categories = self._encoder.view.get_chain(ITEMS).get_rows(
+                plan.item_numbers, _CATEGORY_DTYPE
+            )["category"]
+        slots = np.flatnonzero(self._categories[: held_count * BLOCK_SIZE] == category)
+        start = position % max(-(-len(slots) // CATEGORY_GROUP_SIZE), 1) * CATEGORY_GROUP_SIZE
+        return plan.item_numbers[slots[start : start + CATEGORY_GROUP_SIZE]]
+
+
+def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:
+    """Consecutive turns cover the item numbers in [start, end) before any repeats."""
+    indexes = range(turn * count, turn * count + min(count, end - start))
+    return np.array([start + index * _LARGE_PRIME % (end - start) for index in indexes], np.uint32)
+
+
+# The group score, and the most items that are sent inline.
+_GROUP_KINDS: dict[_ListItems, tuple[int, int]] = {
+    SlateBuilder._list_explored_items: (EXPLORATION_SCORE, EXPLORATION_GROUP_SIZE),
+    SlateBuilder._list_new_items: (NEW_ITEM_SCORE, MAX_NEW_ITEM_COUNT),
+    SlateBuilder._list_related_items: (RELATED_SCORE, MAX_INLINE_RELATED_COUNT),
+    SlateBuilder._list_category_items: (CATEGORY_SCORE, 0),
+}

@@ -1,0 +1,65 @@
+"""Merging the large blobs of a chain, while changes continue."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from splitrank.catalog.blobs import BlobStore
+from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.revisions import (
+    SMALL_DELTA_BYTES,
+    Chain,
+    find_merge_start,
+    merge_index_blobs,
+    merge_source_blobs,
+)
+from splitrank.catalog.segments import decode_segment, encode_segment
+from splitrank.catalog.source import compact_sources, decode_source
+from splitrank.catalog.view import compact_segments
+
+MAX_DELTA_FRACTION = 0.3  # Of the snapshot's size.
+
+Merge = Callable[[Sequence[memoryview]], bytes]
+
+
+class MergedChain(NamedTuple):
+    original: Chain
+    merged: Chain
+
+    def append_later_deltas(self, chain: Chain) -> Chain:
+        """Rows are states, so it is harmless if a later delta repeats rows of a merged one."""
+        if self.merged == self.original:
+            return chain
+        return self.merged + tuple(blob for blob in chain if blob not in self.original)
+
+
+def find_compaction_start(chain: Chain) -> int | None:
+    """Return the index from which on `chain` should be merged, or None if it needs no compaction."""
+    sizes = [blob.size for blob in chain]
+    if sum(sizes[1:]) > MAX_DELTA_FRACTION * sum(sizes[:1]) + SMALL_DELTA_BYTES:
+        return 0
+    while sizes and sizes[-1] < SMALL_DELTA_BYTES:
+        sizes.pop()
+    return start if (start := find_merge_start(sizes)) < len(sizes) - 1 else None
+
+
+async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tuple[MergedChain, MergedChain]:
+    """Return the source and the index. Only a merge that includes the snapshot drops removed items."""
+
+    async def merge_chain(chain: Chain, merge_deltas: Merge, merge_all: Merge) -> MergedChain:
+        start = 0 if is_full else find_compaction_start(chain)
+        if start is None:
+            return MergedChain(chain, chain)
+        contents = [await blobs.get_blob(blob) for blob in chain[start:]]
+        content = await asyncio.to_thread(merge_deltas if start else merge_all, contents)
+        return MergedChain(chain, (*chain[:start], await blobs.put_blob(content)))
+
+    def compact_index(contents: Sequence[memoryview]) -> bytes:
+        return encode_segment(compact_segments([*map(decode_segment, contents)], head.feature_spaces))
+
+    return (
+        await merge_chain(
+            head.source, merge_source_blobs, lambda each: compact_sources([*map(decode_source, each)])
+        ),
+        await merge_chain(head.index, merge_index_blobs, compact_index),
+    )
