@@ -63,7 +63,8 @@ class Nemesis:
             "kill all nodes": partial(self._kill_nodes, len(self._cluster.nodes)),
             "restore a backup": self._restore_backup,
         }
-        roles = ["gateway", "aggregator", "control", "supervisor"] + ["etcd"] * bool(self._minority_count)
+        roles = ["gateway", "follower", "aggregator", "control", "supervisor"]
+        roles += ["etcd"] * bool(self._minority_count)
         for role in roles:
             faults[f"kill {role}"] = partial(self._signal_processes, role, signal.SIGKILL)
             faults[f"pause {role}"] = partial(self._signal_processes, role, signal.SIGSTOP)

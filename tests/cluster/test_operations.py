@@ -115,7 +115,7 @@ async def test_supervisor_restarts_killed_processes_and_locks_its_directory(tmp_
             traffic = asyncio.create_task(add_uploading_devices(stack, cluster, operator, observer))
             await wait_for_new_acknowledgments(observer)
             traffic.cancel()
-        assert node.log_path.read_text().count("exited with code -9") == 3
+        assert node.log_path.read_text().count("exited with code -9") == 4
 
 
 async def test_processes_restart_after_the_metrics_directory_is_deleted(tmp_path):
@@ -124,5 +124,5 @@ async def test_processes_restart_after_the_metrics_directory_is_deleted(tmp_path
         shutil.rmtree(get_metrics_directory(node.config))
         for process in node.list_processes()[1:]:
             process.send_signal(signal.SIGKILL)
-        await wait_until(lambda: node.log_path.read_text().count("exited with code -9") == 3)
+        await wait_until(lambda: node.log_path.read_text().count("exited with code -9") == 4)
         await cluster.wait_until_ready(30)

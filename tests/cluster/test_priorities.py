@@ -12,5 +12,5 @@ async def test_niceness_applies_to_gateways_only(tmp_path):
             return {get_process_role(each): each.nice() for each in cluster.nodes[0].list_processes()}
 
         base_value = os.nice(0)
-        expected_values = dict.fromkeys(("supervisor", "control", "aggregator"), base_value)
+        expected_values = dict.fromkeys(("supervisor", "follower", "control", "aggregator"), base_value)
         await wait_until(lambda: get_nice_values() == expected_values | {"gateway": min(base_value + 3, 19)})

@@ -12,7 +12,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.protocol.digests import compute_digest
 
 SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
-# OpenSSL's state for a connection is scattered over the heap, so huge pages save a tenth of a handshake.
+# The TLS state of a connection is scattered over the heap, so huge pages save a tenth of a handshake.
 _HUGE_PAGE_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 
 
@@ -21,6 +21,7 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     AGGREGATOR = "aggregator"
     CONTROL = "control"
+    FOLLOWER = "follower"  # Reads and watches the store for the gateway workers.
 
 
 def get_pinning_prefix(cores: Sequence[int]) -> list[str]:
@@ -32,8 +33,9 @@ def get_metrics_directory(config: NodeConfig) -> Path:
     """Return the directory of the files that the node's processes map to share their metrics.
 
     It is in memory, because a write to a mapped file on a full disk kills the writer with SIGBUS.
+    It also holds the follower's socket, whose path must be short.
     """
-    parent = Path("/dev/shm") if sys.platform == "linux" else config.data_directory
+    parent = Path("/dev/shm") if sys.platform == "linux" else Path("/tmp")
     return parent / f"splitrank-metrics-{compute_digest(bytes(config.data_directory)).hex()}"
 
 

@@ -3,6 +3,7 @@
 Each role imports only its own modules, which keeps start-up time and memory low.
 """
 
+import asyncio
 import contextlib
 import gc
 import logging
@@ -12,12 +13,14 @@ from pathlib import Path
 
 import uvloop
 
-from splitrank.cluster.children import Role
+from splitrank.cluster.children import Role, get_metrics_directory
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.signals import run_until_terminated
+from splitrank.store.relay import RelayedStore, StoreRelay
+from splitrank.store.stores import Stores
 
 logger = logging.getLogger(__name__)
 
@@ -27,13 +30,18 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
         from splitrank.cluster.supervisor import run_node
 
         return await run_node(config, config_path)
+    relay_path = get_metrics_directory(config) / "store.sock"
+    if role is Role.GATEWAY:
+        from splitrank.gateway.worker import run_gateway_worker
+
+        while not relay_path.exists():
+            await asyncio.sleep(0.05)
+        return await run_gateway_worker(config, Stores((RelayedStore(relay_path),)))
     async with contextlib.AsyncExitStack() as stack:
         stores = await open_stores(config)
         stack.push_async_callback(stores.close)
-        if role is Role.GATEWAY:
-            from splitrank.gateway.worker import run_gateway_worker
-
-            return await run_gateway_worker(config, stores)
+        if role is Role.FOLLOWER:
+            return await StoreRelay(stores.control).serve(relay_path)
         if role is Role.AGGREGATOR:
             from splitrank.aggregation.service import run_aggregator
             from splitrank.versions.follower import VersionFollower

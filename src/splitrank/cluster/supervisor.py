@@ -59,7 +59,7 @@ async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
     _create_metrics_directory(metrics_directory)
     try:
         async with asyncio.TaskGroup() as group:
-            for role in [Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
+            for role in [Role.FOLLOWER, Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
                 group.create_task(_supervise_child(role, config_path, metrics_directory))
     finally:
         shutil.rmtree(metrics_directory, ignore_errors=True)
