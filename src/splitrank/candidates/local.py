@@ -103,7 +103,7 @@ class LocalCatalog:
         unix_time: int | None = None,
         **response_fields: object,
     ) -> bytes:
-        """Return the body. The sampled groups of a slate depend on `unix_time`; fix it for repeatable runs."""
+        """Return the body. A slate's sampled groups depend on `unix_time`; fix it for repeatable runs."""
         unix_time = int(time.time()) if unix_time is None else unix_time
         defaults = {
             "is_training_enabled": True,

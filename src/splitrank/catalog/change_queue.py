@@ -89,7 +89,8 @@ class ChangeQueue:
         except Exception as error:
             if type(error) is CatalogError and len(batch) > 1:  # Bisect to the request that caused it.
                 await self._commit_batch(batch[: len(batch) // 2])
-                return await self._commit_batch(batch[len(batch) // 2 :])
+                await self._commit_batch(batch[len(batch) // 2 :])
+                return
             results = [error] * len(batch)
         for (_, future), result in zip(batch, results, strict=True):
             if future.cancelled():

@@ -126,7 +126,7 @@ def index_vectors(feature_space: bytes, encoder: ItemEncoder, entries: Iterable[
 
 
 def index_priors(view: CatalogView, encoder: ItemEncoder, changes: Sequence[ItemChange]) -> Segment:
-    """An item that has no sales rank, before and after, keeps the popularity that an order history gave it."""
+    """An item without a sales rank, before and after, keeps the popularity that an order history gave it."""
     item_numbers, items = _split_entries(entry for _, entry in changes)
     unranked_numbers = {entry.item_number for old, entry in changes if old and old.sales_rank is None}
     rows = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
@@ -181,7 +181,7 @@ def _index_regional_rows(
     list_rows: Callable[[CatalogItem], _RegionalRows],
     changes: Iterable[ItemChange],
 ) -> Segment:
-    unset_row = np.zeros(1, dtype).tolist()[0]
+    unset_row = tuple(np.zeros(1, dtype).tolist()[0])
     tables: dict[str, dict[int, tuple[object, ...]]] = defaultdict(dict)
     for old_item, entry in changes:
         old_rows = list_rows(old_item) if old_item else {}

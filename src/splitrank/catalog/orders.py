@@ -73,7 +73,7 @@ def index_orders(
     ]
     buyer_indexes, purchased_numbers = np.array(purchases).T
     item_numbers = np.sort(np.array([entry.item_number for entry in stored.values()], np.uint32))
-    item_indexes = item_numbers.searchsorted(purchased_numbers)
+    item_indexes = item_numbers.searchsorted(np.asarray(purchased_numbers, np.uint32))
     related_indexes = find_related_items(buyer_indexes, item_indexes, len(item_numbers))
     references = np.where(related_indexes < 0, 0, item_numbers[related_indexes] + 1)
     segment, counts = _replace_related_rows(view, RELATED, item_numbers, references, numbers_by_id)

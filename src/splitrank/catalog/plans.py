@@ -138,8 +138,8 @@ def _assign_slots(
     ranks[slot_order[old_plan[slot_order].searchsorted(ideal_order[is_held])]] = np.flatnonzero(is_held)
 
     missing_ranks = np.flatnonzero(~is_held)
-    free_count = min(np.count_nonzero(ranks == free_rank), len(missing_ranks))
-    admitted_count = np.count_nonzero(missing_ranks < _ADMISSION_FRACTION * capacity)
+    free_count = min(int(np.sum(ranks == free_rank)), len(missing_ranks))
+    admitted_count = int(np.sum(missing_ranks < _ADMISSION_FRACTION * capacity))
     count = max(free_count, min(admitted_count, free_count + swap_count))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
 

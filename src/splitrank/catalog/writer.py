@@ -299,7 +299,7 @@ class CatalogWriter:
         return replace(head, spaces=spaces, served_feature_spaces=served)
 
     async def start_epoch(self, epoch: int) -> None:
-        """After a restore, continue above every revision of earlier epochs. Devices refill their libraries."""
+        """After a restore, continue above every revision of earlier epochs. Every device then refills."""
 
         async def raise_revision(head: CatalogHead) -> CatalogHead:
             if head.epoch >= epoch:
