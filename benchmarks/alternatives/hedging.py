@@ -17,9 +17,9 @@ from fixtures.cluster import run_cluster
 from splitrank.device.connection import Connection
 from splitrank.device.exchange import Request
 from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
 
 DEVICE_COUNT = 300
 ROUND_SECONDS = 2.0
@@ -31,18 +31,20 @@ class NeverHedging(Transport):
 
 
 class AlwaysHedging(Transport):
-    def record_sync(self, *, is_on_time, is_hedged):
+    def update_hedge_credit(self, request, *, has_repeated_work):
         pass
 
 
-class CreditHedging(Transport):
-    """A token bucket: a hedge that does not help costs one credit, and ten responses earn one."""
+class OneBitHedging(Transport):
+    """Hedges at once only if the previous sync was on time."""
 
-    credit = 1.0
-
-    def record_sync(self, *, is_on_time, is_hedged):
-        self.credit = min(self.credit + 0.1 - (is_hedged and not is_on_time), 2.0)
-        self.is_hedging_allowed = self.credit >= 1
+    async def send(self, request):
+        start_time = asyncio.get_running_loop().time()
+        try:
+            return await super().send(request)
+        finally:
+            seconds = asyncio.get_running_loop().time() - start_time
+            self.hedge_credit = float(seconds < 2 * self.config.hedge_margin_seconds)
 
 
 class CountingConnection(Connection):
@@ -56,7 +58,7 @@ class CountingConnection(Connection):
 class SimulatedDevice:
     def __init__(self, transport, gateways, token):
         self.transport, self.gateways = transport, gateways
-        self.body = encode_frame(SyncRequest(parse_token(token), 0, b"", 0, 0, ()))
+        self.body = encode_message(SyncRequest(token=parse_token(token)))
 
     async def measure_sync(self, delay_seconds):
         await asyncio.sleep(delay_seconds)
@@ -131,7 +133,7 @@ async def main():
     with tempfile.TemporaryDirectory() as directory:
         settings = {"gateway": {"tls_enabled": True}}
         async with run_cluster(Path(directory), node_count=3, settings=settings) as (cluster, operator):
-            for policy in [NeverHedging, AlwaysHedging, CreditHedging, Transport] * 3:
+            for policy in [NeverHedging, AlwaysHedging, OneBitHedging, Transport] * 3:
                 await measure_policy(policy, cluster, operator)
 
 

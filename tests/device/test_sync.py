@@ -67,17 +67,6 @@ def test_overload_refusal_is_never_retried_before_retry_after():
     assert all(20 <= gap <= 30 for gap in get_gaps(phone)) and len(phone.sent) >= 10
 
 
-@pytest.mark.parametrize(("has_slate", "min_delay", "max_delay"), [(True, 10, 110), (False, 0.5, 1)])
-def test_reset_before_tls_postpones_only_a_device_with_a_slate(has_slate, min_delay, max_delay):
-    phone = VirtualPhone()
-    client = phone.device.client
-    if has_slate:
-        phone.open_feed()
-    client.request_sync()
-    client.handle_failure(client.poll_request(), is_overload=True)
-    assert min_delay <= client.get_due_time() - client.clock.get_monotonic_time() <= max_delay
-
-
 def test_response_to_an_abandoned_request_is_ignored():
     phone = VirtualPhone()
     phone.device.start_session()

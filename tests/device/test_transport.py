@@ -57,7 +57,7 @@ async def start_server():
         listener = await asyncio.start_server(server.serve_connection, "127.0.0.1", ssl=tls_context)
         listeners.append((server, listener))
         url = f"{'https' if tls_context else 'http'}://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
-        server.address = GatewayAddress(url, url)
+        server.address = GatewayAddress(url)
         return server
 
     yield start
@@ -82,7 +82,7 @@ def secret_files(tmp_path):
 
 def get_address(bound_socket, scheme="http"):
     url = f"{scheme}://127.0.0.1:{bound_socket.getsockname()[1]}"
-    return GatewayAddress(url, url)
+    return GatewayAddress(url)
 
 
 def create_request(*gateways, is_first_slate=False):
@@ -105,7 +105,7 @@ async def test_requests_share_one_connection_and_have_constant_headers(start_ser
     transport.close_idle_connection()
     authority = server.address.url.partition("//")[2]
     expected_request = (
-        f"POST /v1/sync HTTP/1.1\r\nHost: {authority}\r\nContent-Type: application/x-splitrank\r\n"
+        f"POST /v2/sync HTTP/1.1\r\nHost: {authority}\r\nContent-Type: application/x-splitrank\r\n"
         "Content-Length: 4\r\n\r\nbody"
     )
     assert server.connection_count == 1 and server.requests == [expected_request.encode()] * 3
@@ -143,7 +143,7 @@ async def test_reset_of_one_handshake_ends_the_other_attempts_at_that_gateway(un
 async def test_first_slate_uses_its_own_port_and_honours_connection_close(start_server):
     regular, first = await start_server(), await start_server()
     first.response = OK_RESPONSE.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
-    gateway = GatewayAddress(regular.address.url, first.address.url)
+    gateway = GatewayAddress(regular.address.url, int(first.address.url.rpartition(":")[2]))
     transport = Transport(config=NO_HEDGING)
     await transport.send(create_request(gateway, is_first_slate=True))
     await transport.send(create_request(gateway))
@@ -204,8 +204,35 @@ async def test_timeout_is_overload_only_if_some_connects_are_admitted_and_some_d
     config = TransportConfig(timeout_seconds=0.5, hedge_margin_seconds=0.001, slow_hedge_seconds=120)
     transport = Transport(config=config, create_connection=ScriptedConnection)
     with pytest.raises(TransportError, match="no response") as raised:
-        await transport.send(create_request(GatewayAddress("https://127.0.0.1:1", "https://127.0.0.1:1")))
+        await transport.send(create_request(GatewayAddress("https://127.0.0.1:1")))
     assert raised.value.is_overload == is_overload
+
+
+async def test_request_that_the_main_port_drops_moves_to_the_background_port_and_then_ends():
+    events = []
+
+    class DroppedConnection(Connection):
+        async def connect(self):
+            events.append(("connect", self.endpoint.port))
+            await asyncio.Future()
+
+        def close(self):
+            events.append(("close", self.endpoint.port))
+
+    config = TransportConfig(timeout_seconds=120, slow_hedge_seconds=0.01, background_connect_seconds=0.01)
+    transport = Transport(config=config, create_connection=DroppedConnection)
+    with pytest.raises(TransportError, match="background port"):
+        await transport.send(create_request(GatewayAddress("https://127.0.0.1:1", 2, 3)))
+    assert events == [("connect", 1), ("close", 1), ("connect", 3), ("close", 3)]
+
+
+async def test_lost_response_does_not_prevent_hedging_the_next_request(start_server):
+    silent, healthy = await start_server(), await start_server()
+    silent.is_answering.clear()
+    transport = Transport(config=TransportConfig(timeout_seconds=60, slow_hedge_seconds=120))
+    for _ in range(2):
+        response = await transport.send(create_request(silent.address, healthy.address))
+        assert response.gateway == healthy.address
 
 
 async def test_paused_gateway_is_hedged_during_the_handshake(start_server, secret_files, unserved_socket):
@@ -243,11 +270,11 @@ async def test_response_that_beats_the_early_connect_causes_no_second_request(st
     assert (len(first.requests), second.requests) == (1, [])
 
 
-async def test_silent_gateway_is_hedged_slowly_after_a_late_response(start_server):
+async def test_silent_gateway_is_hedged_slowly_without_credit(start_server):
     silent, healthy = await start_server(), await start_server()
     silent.is_answering.clear()
     transport = Transport(config=TransportConfig(timeout_seconds=120, slow_hedge_seconds=0.1))
-    transport.is_hedging_allowed = False
+    transport.hedge_credit = 0
     assert (await transport.send(create_request(silent.address, healthy.address))).gateway == healthy.address
 
 
@@ -304,7 +331,7 @@ async def test_hedging_stops_when_every_gateway_is_slow(start_server):
     for _ in range(6):
         with pytest.raises(TransportError, match="no response within"):
             await transport.send(create_request(*(server.address for server in servers)))
-    assert len(sent_requests) <= 6 + 1
+    assert len(sent_requests) <= 6 + 2  # The initial hedge credit.
 
 
 async def test_connection_that_the_server_closed_is_replaced(start_server):

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from splitrank.config.section import PositiveFloat, PositiveInt, Section
+from splitrank.protocol.messages import Port
 
 _CONNECTIONS_PER_CORE = 60_000
 _MAX_WORKERS_PER_CORE = 3
@@ -24,6 +25,9 @@ class GatewayConfig(Section, frozen=True):
     tls_enabled: bool = True  # Turn off only behind a TLS-terminating load balancer, or on loopback.
     # If set, responses list this URL instead of the live nodes.
     load_balancer_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""
+    # The balancer's own ports for these kinds of request, so that it can limit each separately. 0 is none.
+    load_balancer_first_slate_port: Port = 0
+    load_balancer_background_port: Port = 0
     sync_interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 60.0
     idle_timeout_seconds: PositiveFloat | None = None  # Wall time. Default: see `get_idle_timeout_seconds`.
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.

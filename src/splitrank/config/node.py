@@ -117,7 +117,7 @@ class NodeConfig(Section, frozen=True):
 
     def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
         origin = f"{self.gateway_scheme}://{node.public_host or node.host}"
-        return GatewayAddress(f"{origin}:{node.gateway_port}", f"{origin}:{node.first_slate_port}")
+        return GatewayAddress(f"{origin}:{node.gateway_port}", node.first_slate_port, node.background_port)
 
     def list_gateway_addresses(self) -> list[GatewayAddress]:
         return list(map(self.get_gateway_address, self.nodes))

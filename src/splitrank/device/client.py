@@ -227,7 +227,7 @@ class ProtocolClient:
     def handle_failure(
         self, request: Request, *, is_overload: bool = False, cause: str = "no response"
     ) -> None:
-        """No response arrived. With `is_overload`, the retry and any upload are postponed."""
+        """No response arrived. With `is_overload`, the retry backs off and any upload is postponed."""
         if self.is_in_flight(request):
             self._log_error(cause)
             self.policy.record_failure(request, is_overload=is_overload)
@@ -267,6 +267,7 @@ class ProtocolClient:
             listed_gateways=message.gateways,
             interval_seconds=message.next_sync_ms / 1000,
             arrival_time=arrival_time,
+            retry_parameters=message.retry,
             has_upload=bool(self.uploader.queue.queued),
         )
         self.on_install(self.cache)

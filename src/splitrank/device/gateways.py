@@ -48,8 +48,13 @@ class GatewayList:
         self.ordered = tuple(self._configured)
 
     def set_listed(self, listed: Iterable[GatewayAddress], current: GatewayAddress | None = None) -> None:
-        """Adopt a server's list. `current` stays first while it is listed, which keeps its connection."""
-        self.listed = tuple(filter(self._is_usable, listed))[:MAX_GATEWAY_COUNT]
+        """Adopt a server's list. `current` stays first while it is listed, which keeps its connection.
+
+        But a changed first entry is followed at once, so that a gateway that joins gets its share.
+        """
+        previous, self.listed = self.listed, tuple(filter(self._is_usable, listed))[:MAX_GATEWAY_COUNT]
+        if previous and previous[:1] != self.listed[:1]:
+            current = None
         listed_urls = {gateway.url for gateway in self.listed}
         unlisted = [gateway for gateway in self._configured if gateway.url not in listed_urls]
         current_url = current.url if current else None

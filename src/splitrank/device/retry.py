@@ -5,10 +5,10 @@ from collections.abc import Iterable, Sequence
 from random import Random
 
 from splitrank.device.clock import Clock
-from splitrank.device.exchange import Request
+from splitrank.device.exchange import DEFAULT_RETRY_SETTINGS, Request, bound_retry_parameters
 from splitrank.device.gateways import GatewayList
-from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, MAX_UPLOAD_POSTPONEMENT_SECONDS, Schedule
-from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
+from splitrank.device.schedule import MAX_UPLOAD_POSTPONEMENT_SECONDS, Schedule
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress, RetryParameters
 from splitrank.protocol.refusals import Refusal, RefusalCode
 
 # Wall seconds from the start of training or installing to the next request, so that no send time reveals how
@@ -16,7 +16,11 @@ from splitrank.protocol.refusals import Refusal, RefusalCode
 QUIET_PERIOD_SECONDS = 0.25
 MAX_BACKGROUND_FAILURE_COUNT = 6  # After this many, a request waits for the next sync or opportunity.
 
-_MAX_BACKOFF_SECONDS = 16.0
+_STORAGE_RETRY_SECONDS = 16.0
+# A sync and its retries use the main port only at the start of each interval, and otherwise the background
+# port. So a backlog of refused devices never delays the others. See journal/overload.md.
+_MAIN_PORT_SECONDS = 0.5
+_MAIN_PORT_INTERVAL_SECONDS = 60.0
 _MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
 
 
@@ -30,7 +34,9 @@ class RetryPolicy:
         "_clock",
         "_is_sync_requested",
         "_is_upload_window_open",
+        "_main_port_time",
         "_overload_hold",
+        "_settings",
         "_syncs",
         "_uploads",
         "gateways",
@@ -46,6 +52,8 @@ class RetryPolicy:
         self._syncs = Schedule(clock, random_source)
         self._uploads = Schedule(clock, random_source)
         self._overload_hold = Schedule(clock, random_source)  # Of uploads; a sync ends it.
+        self._settings = DEFAULT_RETRY_SETTINGS
+        self._main_port_time = -math.inf
         self._is_sync_requested = False
         self._is_upload_window_open = False
 
@@ -95,10 +103,22 @@ class RetryPolicy:
         return max(self._uploads.due_time, self._overload_hold.due_time, self.quiet_until)
 
     def start_sync(self, body: bytes, *, is_first_slate: bool) -> Request:
-        return self._start_request(SYNC_PATH, body, self.get_sync_due_time(), is_first_slate=is_first_slate)
+        now = self._clock.get_monotonic_time()
+        if not self._syncs.failure_count or now - self._main_port_time >= _MAIN_PORT_INTERVAL_SECONDS:
+            self._main_port_time = now
+        is_overdue = now - self._main_port_time >= _MAIN_PORT_SECONDS * self._clock.time_scale
+        return self._start_request(
+            SYNC_PATH,
+            body,
+            self.get_sync_due_time(),
+            is_first_slate=is_first_slate,
+            is_background=is_overdue or not self.is_in_session,
+        )
 
     def start_upload(self, body: bytes) -> Request:
-        return self._start_request(UPLOADS_PATH, body, self.get_upload_due_time(), is_first_slate=False)
+        return self._start_request(
+            UPLOADS_PATH, body, self.get_upload_due_time(), is_first_slate=False, is_background=True
+        )
 
     def is_in_flight(self, request: Request) -> bool:
         return request is self._get_schedule(request.path).in_flight
@@ -114,11 +134,13 @@ class RetryPolicy:
         interval_seconds: float,
         arrival_time: float,
         has_upload: bool,
+        retry_parameters: RetryParameters | None = None,
     ) -> None:
         """`arrival_time` is the monotonic time before the response of `gateway` was installed."""
         # A response that arrives during training is handled after it, so the quiet periods add up.
         start_time = max(arrival_time, self.quiet_until)
         upload_time = self._get_quiet_period_end(start_time)
+        self._settings = bound_retry_parameters(retry_parameters or RetryParameters())
         self.gateways.set_listed(listed_gateways, gateway)
         self._syncs.record_success(interval_seconds, start_time)
         self._is_sync_requested = False
@@ -134,13 +156,10 @@ class RetryPolicy:
         self.open_upload_window(has_upload=has_upload)
 
     def record_failure(self, request: Request, *, is_overload: bool = False) -> None:
-        """No response arrived. With `is_overload`, the retry and any upload are postponed."""
+        """No response arrived. With `is_overload`, the retry backs off and any upload is postponed."""
         self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
         if is_overload:
-            # Before TLS a gateway cannot tell an upload from a sync, so the device sheds uploads first.
             self._overload_hold.postpone_request(MAX_UPLOAD_POSTPONEMENT_SECONDS)
-            if request.path == SYNC_PATH and not request.is_first_slate:
-                self._syncs.postpone_request(MAX_SYNC_POSTPONEMENT_SECONDS)
 
     def record_refusal(self, request: Request, gateway: GatewayAddress, refusal: Refusal | None) -> None:
         """`gateway` refused for now. `refusal` is None for an error page that no gateway wrote."""
@@ -157,7 +176,7 @@ class RetryPolicy:
         self._schedule_retry(request, gateway, None)
 
     def record_storage_failure(self, request: Request) -> None:
-        self._schedule_retry(request, None, _MAX_BACKOFF_SECONDS)
+        self._schedule_retry(request, None, _STORAGE_RETRY_SECONDS)
 
     def _get_schedule(self, path: str) -> Schedule:
         return self._syncs if path == SYNC_PATH else self._uploads
@@ -165,7 +184,9 @@ class RetryPolicy:
     def _get_quiet_period_end(self, start_time: float) -> float:
         return start_time + QUIET_PERIOD_SECONDS * self._clock.time_scale
 
-    def _start_request(self, path: str, body: bytes, due_time: float, *, is_first_slate: bool) -> Request:
+    def _start_request(
+        self, path: str, body: bytes, due_time: float, *, is_first_slate: bool, is_background: bool
+    ) -> Request:
         schedule = self._get_schedule(path)
         earliest_time = max(schedule.due_time, self.quiet_until)
         schedule.in_flight = Request(
@@ -176,6 +197,8 @@ class RetryPolicy:
             due_time=due_time,
             failure_count=schedule.failure_count,
             is_after_backoff=schedule.is_after_backoff,
+            is_background=is_background,
+            retry_settings=self._settings,
             held_seconds=due_time - earliest_time,
         )
         return schedule.in_flight
@@ -185,9 +208,10 @@ class RetryPolicy:
     ) -> None:
         schedule = self._get_schedule(request.path)
         schedule.record_failure(
+            initial_backoff_seconds=self._settings.initial_backoff_seconds,
             max_backoff_seconds=_MAX_FIRST_SLATE_BACKOFF_SECONDS
             if request.is_first_slate
-            else _MAX_BACKOFF_SECONDS,
+            else self._settings.max_backoff_seconds,
             retry_after_seconds=retry_after_seconds,
         )
         if failed_gateway is not None:

@@ -9,11 +9,9 @@ from splitrank.device.exchange import Request
 SYNC_JITTER_FRACTION = 0.25
 MIN_SYNC_INTERVAL_SECONDS = 1.0
 MAX_SYNC_INTERVAL_SECONDS = 3600.0
-# On average a refused device asks no more often than a served one. See journal/overload.md.
-MAX_SYNC_POSTPONEMENT_SECONDS = 110.0
 MAX_UPLOAD_POSTPONEMENT_SECONDS = 600.0
 
-_FIRST_BACKOFF_SECONDS = 1.0
+_MAX_RECONNECTION_DELAY_SECONDS = 1.0
 _MAX_RETRY_AFTER_SECONDS = 3600.0
 _MIN_POSTPONEMENT_SECONDS = 10.0
 
@@ -53,7 +51,9 @@ class Schedule:
                 1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION
             )
 
-    def record_failure(self, *, max_backoff_seconds: float, retry_after_seconds: float | None) -> None:
+    def record_failure(
+        self, *, initial_backoff_seconds: float, max_backoff_seconds: float, retry_after_seconds: float | None
+    ) -> None:
         """Schedule a retry, with exponential backoff in wall seconds.
 
         `retry_after_seconds` is None if another gateway may succeed; then the first retry is immediate.
@@ -65,7 +65,7 @@ class Schedule:
             delay_seconds = 0.0
         else:
             exponent = min(self.failure_count - (2 if retry_after_seconds is None else 1), 16)
-            backoff_seconds = min(_FIRST_BACKOFF_SECONDS * 2**exponent, max_backoff_seconds)
+            backoff_seconds = min(initial_backoff_seconds * 2**exponent, max_backoff_seconds)
             delay_seconds = max(
                 backoff_seconds * self._random.uniform(0.5, 1.0),
                 min(retry_after_seconds or 0.0, _MAX_RETRY_AFTER_SECONDS) * self._random.uniform(1.0, 1.5),
@@ -81,6 +81,8 @@ class Schedule:
     def shorten_backoff(self) -> None:
         """Retry within a second. The jitter spreads out devices that leave a tunnel together."""
         if self.failure_count:
-            delay_seconds = self._random.uniform(0.0, _FIRST_BACKOFF_SECONDS) * self._clock.time_scale
+            delay_seconds = (
+                self._random.uniform(0.0, _MAX_RECONNECTION_DELAY_SECONDS) * self._clock.time_scale
+            )
             self.due_time = min(self.due_time, self._clock.get_monotonic_time() + delay_seconds)
             self.failure_count = 0

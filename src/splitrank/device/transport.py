@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from functools import cache
 from pathlib import Path
@@ -15,6 +15,8 @@ from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
 
 _MAX_ATTEMPT_COUNT = 3
+_INITIAL_HEDGE_CREDIT = 2.0
+_MAX_HEDGE_CREDIT = 3.0
 _ROUND_TRIP_FACTOR = 1.2
 _SYN_RETRANSMISSION_SECONDS = 0.99
 _MAX_CONNECT_LEAD_FRACTION = 0.8  # Of the time by which a step may exceed the round trip.
@@ -37,6 +39,7 @@ class TransportConfig:
     acknowledgment_seconds: float = 0.9  # How much longer an upload may take, for batching and replication.
     slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
     first_slate_hedge_seconds: float = 0.4  # The same, for a device with an empty feed.
+    background_connect_seconds: float = 2.8  # The further wait for a step before TLS on the background port.
 
 
 class _Stage(IntEnum):
@@ -51,13 +54,9 @@ class _Attempt:
     connection: Connection
     stage: _Stage
     start_time: float
-    is_late: bool = False
 
     def is_waiting_in(self, stage: _Stage) -> bool:
         return self.stage is stage and not (stage is _Stage.SENT and self.connection.has_response_started)
-
-    def mark_if_late(self, stage: _Stage) -> None:
-        self.is_late |= self.is_waiting_in(stage)
 
 
 @cache
@@ -73,7 +72,7 @@ class Transport:
     """Sends a request to the first gateway, and to the next one too if a step of the first is late.
 
     Only the attempt that is furthest along continues, so a second connect rarely leads to a second request.
-    Lateness may also mean overload. So a request is hedged at once only if the previous sync was on time and
+    Lateness may also mean overload. So a request is hedged at once only within a small budget, and if
     it is not a retry after backoff: once for the connect and once for the rest. See journal/hedging.md.
     """
 
@@ -86,7 +85,7 @@ class Transport:
     ) -> None:
         self.config = config
         self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
-        self.is_hedging_allowed = True
+        self.hedge_credit = _INITIAL_HEDGE_CREDIT  # A hedge that repeats a gateway's work costs 1.
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
@@ -101,11 +100,11 @@ class Transport:
             raise TransportError(message, is_overload=race.has_seen_overload()) from None
         finally:
             race.cancel()
-            if request.path == SYNC_PATH:
-                self.record_sync(is_on_time=race.is_on_time, is_hedged=race.is_hedged)
+            self.update_hedge_credit(request, has_repeated_work=race.has_repeated_work)
 
-    def record_sync(self, *, is_on_time: bool, is_hedged: bool) -> None:
-        self.is_hedging_allowed = is_on_time
+    def update_hedge_credit(self, request: Request, *, has_repeated_work: bool) -> None:
+        earned_credit = request.retry_settings.hedge_budget_fraction if request.path == SYNC_PATH else 0
+        self.hedge_credit = min(self.hedge_credit - has_repeated_work + earned_credit, _MAX_HEDGE_CREDIT)
 
     def close_idle_connection(self) -> None:
         if self._idle is not None:
@@ -113,7 +112,7 @@ class Transport:
             self._idle = None
 
     def acquire_connection(self, request: Request, gateway: GatewayAddress) -> Connection:
-        """Return the idle connection if it leads to either port of `gateway`, or one not yet connected."""
+        """Return the idle connection if it leads to any port of `gateway`, or one not yet connected."""
         idle, self._idle = self._idle, None
         if idle is not None:
             if idle[0] == gateway.url and idle[1].is_open:
@@ -160,8 +159,8 @@ class _Race:
         self._is_connect_hedged = False
         self._was_reset = False  # A gateway closed a connection during the handshake.
         self._was_syn_lost = False
-        self.is_hedged = False  # A handshake or response was hedged at once.
-        self.is_on_time = False  # The attempt that ended the race had no late step.
+        self._is_hedged = False  # A handshake or response was hedged at once.
+        self.has_repeated_work = False  # Such a hedge got beyond its connect.
         self.result: asyncio.Future[Response] = self._loop.create_future()
         self._start_attempt()
 
@@ -201,6 +200,7 @@ class _Race:
     def _enter_stage(self, attempt: _Attempt, stage: _Stage) -> None:
         if attempt.stage is _Stage.CONNECTING:
             self._was_syn_lost |= self._loop.time() - attempt.start_time > _SYN_RETRANSMISSION_SECONDS
+            self.has_repeated_work = self._is_hedged
         attempt.stage = stage
         for other in [other for other in self._tasks if other.stage < stage]:
             self._cancel_attempt(other)
@@ -210,7 +210,8 @@ class _Race:
         if self._timer is not None:
             self._timer.cancel()
         config, round_trip_seconds = self._transport.config, self._transport.round_trip_seconds
-        delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + config.hedge_margin_seconds
+        margin_seconds = self._request.retry_settings.hedge_delay_seconds or config.hedge_margin_seconds
+        delay_seconds = _ROUND_TRIP_FACTOR * round_trip_seconds + margin_seconds
         # A hedge spends its first round trip on a TCP connect, which costs a gateway little. So it can start
         # that much before the step is late, and still cause no handshake if the step is on time.
         lead_seconds = min(
@@ -218,34 +219,45 @@ class _Race:
         )
         if attempt.stage is _Stage.SENT and self._request.path == UPLOADS_PATH:
             delay_seconds += config.acknowledgment_seconds
-        self._timer = self._loop.call_later(
-            delay_seconds - lead_seconds, self._hedge_step, attempt, lead_seconds
-        )
+        self._timer = self._loop.call_later(delay_seconds - lead_seconds, self._hedge_step, attempt)
 
-    def _hedge_step(self, attempt: _Attempt, lead_seconds: float) -> None:
-        is_connecting = attempt.stage is _Stage.CONNECTING
+    def _hedge_step(self, attempt: _Attempt) -> None:
         if not attempt.is_waiting_in(attempt.stage):
             return
-        if not is_connecting:
-            self._loop.call_later(lead_seconds, attempt.mark_if_late, attempt.stage)
-        can_hedge = not is_connecting or self._has_untried_gateway()
-        is_repeat = self._is_connect_hedged if is_connecting else self.is_hedged
-        if (
-            can_hedge
-            and self._transport.is_hedging_allowed
-            and not (self._request.is_after_backoff or is_repeat)
-        ):
+        request, config = self._request, self._transport.config
+        is_connecting = attempt.stage is _Stage.CONNECTING
+        can_hedge = (
+            self._has_untried_gateway() and not self._is_connect_hedged
+            if is_connecting
+            else not self._is_hedged
+        )
+        if can_hedge and self._transport.hedge_credit >= 1 and not request.is_after_backoff:
             self._is_connect_hedged |= is_connecting
-            self.is_hedged |= not is_connecting
+            self._is_hedged |= not is_connecting
             self._start_attempt()
+        elif request.is_background and not request.is_first_slate and not self._has_sent_request():
+            self._timer = self._loop.call_later(config.background_connect_seconds, self._abandon_request)
         else:
-            config = self._transport.config
-            is_urgent = self._request.is_first_slate and not self._request.is_after_backoff
+            is_urgent = request.is_first_slate and not request.is_after_backoff
             delay_seconds = config.first_slate_hedge_seconds if is_urgent else config.slow_hedge_seconds
             self._timer = self._loop.call_later(delay_seconds, self._hedge_slowly)
 
+    def _has_sent_request(self) -> bool:
+        return any(attempt.stage is _Stage.SENT for attempt in self._tasks)
+
+    def _abandon_request(self) -> None:
+        """A full background port drops SYNs, and backing off sends fewer than the kernel's retries."""
+        if not self.result.done():
+            message = "no gateway accepted a connection on its background port"
+            self.result.set_exception(TransportError(message, is_overload=self.has_seen_overload()))
+
     def _hedge_slowly(self) -> None:
         """At the limit of open attempts, a silent connect gives way; a sent request may yet be answered."""
+        if not (self._request.is_first_slate or self._has_sent_request()):
+            # The main port may be dropping packets, whose retransmissions would prolong its overload.
+            self._was_syn_lost |= any(attempt.stage is _Stage.CONNECTING for attempt in self._tasks)
+            self.cancel()
+            self._request = replace(self._request, is_background=True)
         connecting = [attempt for attempt in self._tasks if attempt.stage is _Stage.CONNECTING]
         if len(self._tasks) >= _MAX_ATTEMPT_COUNT and connecting:
             self._cancel_attempt(connecting[0])
@@ -262,7 +274,6 @@ class _Race:
         else:
             del self._tasks[attempt]
             if not self.result.done():
-                self.is_on_time = not attempt.is_late
                 self.result.set_result(response)
 
     def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
@@ -278,6 +289,5 @@ class _Race:
         elif attempt.stage is _Stage.CONNECTING and self._has_untried_gateway():
             self._start_attempt()
         elif not self._tasks:
-            self.is_on_time = not attempt.is_late
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
             self.result.set_exception(TransportError(message, is_overload=self._was_reset))

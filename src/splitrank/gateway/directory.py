@@ -75,7 +75,9 @@ class GatewayDirectory:
         return gateways
 
     def _order_gateways(self, ranking: int) -> tuple[GatewayAddress, ...]:
-        if url := self._config.gateway.load_balancer_url:
-            return (GatewayAddress(url, url),)
+        gateway = self._config.gateway
+        if gateway.load_balancer_url:
+            ports = gateway.load_balancer_first_slate_port, gateway.load_balancer_background_port
+            return (GatewayAddress(gateway.load_balancer_url, *ports),)
         indexes = dict.fromkeys([*struct.unpack("4H", struct.pack("Q", ranking)), *self._own_indexes])
         return tuple([self._addresses[index] for index in indexes]) if self._addresses else ()
