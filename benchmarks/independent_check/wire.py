@@ -25,7 +25,7 @@ Model = namedtuple(
 Manifest = namedtuple(
     "Manifest",
     "model kind parent_version source_version epoch min_base_version log_ends tallies update_rule "
-    "optimizer_state published_at",
+    "optimizer_state published_at dimensions",
 )
 Item = namedtuple("Item", "item_number vector item_id")
 

@@ -141,11 +141,19 @@ async def test_bad_backup_or_floor_changes_nothing(tmp_path):
         assert (await restore_backup(operator, backup_path, 10, ignore_progress)).model.version == 11
 
 
-async def test_devices_sync_after_a_restore_with_the_highest_floor(tmp_path):
-    backup_path, version_floor = tmp_path / "good.backup", 2**31 - 2
+@pytest.mark.slow
+async def test_backup_after_the_highest_floor_can_be_restored_and_devices_sync(tmp_path):
+    backup_path, version_floor = tmp_path / "first.backup", 2**31 - 2
     async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
         await operator.import_catalog(ITEMS)
         await create_backup(operator, backup_path, ignore_progress)
+    for name in ("second", "third", "fourth"):
+        async with open_operator(LocalCluster.create(tmp_path / name).config) as operator:
+            with pytest.raises(SplitRankError, match="version_floor must be"):
+                await restore_backup(operator, backup_path, version_floor + 20_000_000, ignore_progress)
+            await restore_backup(operator, backup_path, version_floor, ignore_progress)
+            backup_path = tmp_path / f"{name}.backup"
+            version_floor = (await create_backup(operator, backup_path, ignore_progress)).version + 10_000_000
     async with LocalCluster.create(tmp_path / "new") as cluster, open_operator(cluster.config) as operator:
         await restore_backup(operator, backup_path, version_floor, ignore_progress)
         await cluster.wait_until_ready()

@@ -13,12 +13,14 @@ from fixtures.aggregation import (
     InterceptedStore,
     create_device_id,
     create_upload,
+    erase_stores,
 )
 from fixtures.waiting import wait_until
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.status import get_shard_statuses
-from splitrank.aggregation.version_records import LATEST_KEY, RESTORED_KEY, VersionError, read_latest_record
+from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
+from splitrank.model.shapes import ShapeError
 from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
@@ -26,12 +28,14 @@ from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import BaseTally
+from splitrank.store.fencing import start_incarnation
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.follower import VersionFollower
-from splitrank.versions.manifests import get_manifest_key
+from splitrank.versions.lineage import Version
+from splitrank.versions.manifests import get_manifest_key, require_manifest
 from splitrank.versions.publisher import publish_if_due, run_publisher
 from splitrank.versions.releases import (
     publish_feature_space,
@@ -196,8 +200,6 @@ async def test_invalid_actions_publish_nothing(start_harness):
             await roll_back(config, stores, version)
     with pytest.raises(VersionError, match="created with 4"):
         await publish_now(replace(config, aggregation=replace(config.aggregation, shard_count=2)), stores)
-    with pytest.raises(VersionError, match="no restored versions"):
-        await publish_restore(config, stores, 10)
     latest = await publish_initial_version(config, stores, os.urandom(16))
     assert (latest.model.version, latest.model.feature_space) == (1, FEATURE_SPACE)
 
@@ -208,7 +210,7 @@ async def test_version_of_another_feature_schema_is_neither_continued_nor_audite
     manifest = replace(manifest, model=replace(manifest.model, feature_schema=99))
     await harness.stores.control.commit(expected={}, puts={get_manifest_key(2): encode_message(manifest)})
     for action in (harness.publish(), audit_version(harness.stores, 2)):
-        with pytest.raises(VersionError, match="feature schema 99"):
+        with pytest.raises(ShapeError, match="feature schema 99"):
             await action
 
 
@@ -241,10 +243,12 @@ async def test_outcome_of_an_uncached_version_is_pending_until_it_is_loaded(star
 async def restore_backup(harness, shard_entries, version_floor, version_entries=None):
     store = harness.stores.control
     entries = {**shard_entries, **(version_entries or await read_entries(store, "versions/"))}
-    entries[RESTORED_KEY] = entries.pop(LATEST_KEY)
-    await store.commit(expected={}, puts={}, deleted_ranges=[("a", "z")])
+    await erase_stores(harness.stores)
+    stores = await start_incarnation(harness.stores, {})
+    record = decode_message(entries.pop(LATEST_KEY), VersionRecord)
     await store.commit(expected={}, puts=entries)
-    return await publish_restore(harness.config, harness.stores, version_floor)
+    parent = Version(await require_manifest(store, record.version), record)
+    return await publish_restore(harness.config, stores, parent, version_floor + 1)
 
 
 async def test_restore_counts_what_the_backup_holds_and_reports_the_rest_as_lost(start_harness):
@@ -298,9 +302,7 @@ async def test_restore_accepts_logs_that_are_older_than_the_versions(start_harne
     counted = await harness.submit(create_upload())
     manifest = await harness.publish()
     await harness.stop_aggregator()
-    with pytest.raises(VersionError, match="version_floor must be"):
-        await restore_backup(harness, {}, 1)
-    restored = await publish_restore(harness.config, harness.stores, 2)
+    restored = await restore_backup(harness, {}, 2)
     assert (decode_weights(restored.model.weights) == decode_weights(manifest.model.weights)).all()
     harness.start_aggregator()
     fresh = await harness.submit(create_upload(3))

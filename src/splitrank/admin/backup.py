@@ -7,19 +7,27 @@ from pathlib import Path
 import msgspec
 
 from splitrank.admin.operator import Operator, ProgressCallback
-from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, RESTORED_KEY
-from splitrank.catalog.blobs import MARKER_PREFIX
+from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
+from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.head import HEAD_KEY
+from splitrank.catalog.writer import CatalogWriter
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
+from splitrank.store.fencing import FENCE_PREFIX, fence_store, start_incarnation
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
+from splitrank.store.stores import Stores
 from splitrank.versions.lineage import read_parent
 from splitrank.versions.releases import publish_restore
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
+_VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
+_HAS_VERSIONS_MESSAGE = (
+    "this cluster already has versions; to replace them, stop every node, erase its data directory, "
+    "start the nodes and restore again"
+)
 
 
 class BackupSummary(msgspec.Struct, frozen=True):
@@ -43,8 +51,10 @@ async def _write_entries(store: Store, entries: Iterable[tuple[str, bytes]]) -> 
 async def create_backup(operator: Operator, path: Path, report_progress: ProgressCallback) -> BackupSummary:
     """Copy one snapshot of each group while the cluster runs. `path` appears only once it is complete."""
     config, stores = operator.config, operator.stores
+    exists_error = SplitRankError(f"{path} exists; choose another name for the backup")
     if path.exists():
-        raise SplitRankError(f"{path} exists; choose another name for the backup")
+        raise exists_error
+    fenced_stores = [await fence_store(store) for store in stores.groups]
     await read_parent(config.aggregation, stores.control)  # Raises if nothing is published.
     usages = [await store.get_usage_fraction() for store in stores.groups]
     expected_bytes = sum(usages) * config.store.quota_bytes
@@ -55,15 +65,22 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
             # The control group goes last, so that its versions cover every base version in the logs.
             for store in reversed(stores.groups):
                 async for page in store.read_snapshot():
-                    await _write_entries(backup, page)
-                    record_count += len(page)
-                    byte_count += sum(len(value) for _, value in page)
+                    entries = [entry for entry in page if not entry[0].startswith(FENCE_PREFIX)]
+                    await _write_entries(backup, entries)
+                    record_count += len(entries)
+                    byte_count += sum(len(value) for _, value in entries)
                     report_progress("Copying records", byte_count / expected_bytes)
+            for fenced_store in fenced_stores:  # Snapshots from both sides of a restore do not match.
+                await fenced_store.check_incarnation()
             version = (await read_parent(config.aggregation, backup)).record.version
             summary = BackupSummary(version, record_count, byte_count)
             await backup.commit(expected={}, puts={_SUMMARY_KEY: msgspec.json.encode(summary)})
         temporary_path.chmod(0o600)
-        temporary_path.rename(path)
+        try:
+            path.touch(0o600, exist_ok=False)  # Another backup may have taken the name meanwhile.
+        except FileExistsError:
+            raise exists_error from None
+        temporary_path.replace(path)
     sync_directory(path.parent)
     return summary
 
@@ -83,45 +100,54 @@ async def _verify_backup(backup: Store, path: Path, report_progress: ProgressCal
     return summary
 
 
+def _check_version_floor(version_floor: int, backup_version: int) -> None:
+    """The limit follows the backup's version, so that one restore leaves version numbers for the next."""
+    max_floor = min(
+        max(backup_version, MAX_VERSION // 2) + _VERSION_HEADROOM, (backup_version + 3 * MAX_VERSION) // 4
+    )
+    if not backup_version <= version_floor <= max_floor:
+        raise SplitRankError(f"version_floor must be in [{backup_version}, {max_floor}], got {version_floor}")
+
+
+async def _copy_records(
+    backup: Store, stores: Stores, summary: BackupSummary, report_progress: ProgressCallback
+) -> None:
+    for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
+        ranges = [get_prefix_range(prefix) for prefix in (_SHARD_PREFIX, "versions/", "catalog/")]
+        await store.commit(expected={}, puts={}, deleted_ranges=ranges)
+    record_count = 0
+    async for page in backup.read_snapshot():
+        entries_by_store: dict[Store, list[tuple[str, bytes]]] = {store: [] for store in stores.groups}
+        for key, value in page:
+            if key.startswith(_SHARD_PREFIX):
+                entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
+            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY):
+                entries_by_store[stores.control].append((key, value))
+        for store, entries in entries_by_store.items():
+            await _write_entries(store, entries)
+        record_count += len(page)
+        report_progress("Restoring records", record_count / summary.record_count)
+    # Gateways follow the catalog's head, so it comes after everything that it refers to.
+    await _write_entries(stores.control, await backup.get_range(HEAD_KEY, f"{HEAD_KEY}\0", 1))
+
+
 async def restore_backup(
     operator: Operator, path: Path, version_floor: int, report_progress: ProgressCallback
 ) -> Manifest:
     """Load `path` into a running cluster that has no version yet, and publish `version_floor + 1`.
 
-    Nothing is served or acknowledged before that version, and an interrupted restore can be repeated.
+    Nothing is served or acknowledged before that version. An interrupted restore can be repeated, and the
+    repetition fences it.
     """
-    config, stores = operator.config, operator.stores
-    if await stores.control.get_value(LATEST_KEY) is not None:
-        raise SplitRankError(
-            "this cluster already has versions; to replace them, stop every node, erase its data directory, "
-            "start the nodes and restore again"
-        )
+    config = operator.config
+    if await operator.get_latest_version():
+        raise SplitRankError(_HAS_VERSIONS_MESSAGE)
     async with SqliteStore(path, is_read_only=True) as backup:
         summary = await _verify_backup(backup, path, report_progress)
-        await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
-        if not summary.version <= version_floor < MAX_VERSION // 2:
-            raise SplitRankError(
-                f"version_floor must be in [{summary.version}, {MAX_VERSION // 2}), got {version_floor}"
-            )
-        for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
-            ranges = [get_prefix_range(prefix) for prefix in (_SHARD_PREFIX, "versions/", "catalog/")]
-            await store.commit(expected={}, puts={}, deleted_ranges=ranges)
-        # The nodes act on these keys, so they come after everything that they refer to.
-        final_entries: dict[str, bytes] = {}
-        record_count = 0
-        async for page in backup.read_snapshot():
-            entries_by_store: dict[Store, list[tuple[str, bytes]]] = {store: [] for store in stores.groups}
-            for key, value in page:
-                if key.startswith(_SHARD_PREFIX):
-                    entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
-                elif key.startswith(MARKER_PREFIX) or key in (HEAD_KEY, LATEST_KEY):
-                    final_entries[RESTORED_KEY if key == LATEST_KEY else key] = value
-                elif key not in (_SUMMARY_KEY, RESTORED_KEY):
-                    entries_by_store[stores.control].append((key, value))
-            for store, entries in entries_by_store.items():
-                await _write_entries(store, entries)
-            record_count += len(page)
-            report_progress("Restoring records", record_count / summary.record_count)
-    await _write_entries(stores.control, final_entries.items())
-    await operator.catalog.start_epoch(version_floor + 1)
-    return await publish_restore(config, stores, version_floor)
+        parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
+        _check_version_floor(version_floor, summary.version)
+        if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
+            raise SplitRankError(_HAS_VERSIONS_MESSAGE)
+        await _copy_records(backup, stores, summary, report_progress)
+    await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(version_floor + 1)
+    return await publish_restore(config, stores, parent, version_floor + 1)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,16 +13,18 @@ from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult
+from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import Upsert
-from splitrank.catalog.writer import CatalogWriter
+from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
 from splitrank.protocol.tokens import issue_token
-from splitrank.protocol.versions import Manifest
+from splitrank.protocol.versions import Manifest, ModelShape
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.store.fencing import fence_store
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
@@ -34,11 +37,28 @@ _PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
 _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
 
 
+class CommandContext(NamedTuple):
+    """What a command writes through, so that it cannot continue after a restore."""
+
+    stores: Stores
+    catalog: CatalogWriter
+    incarnation: bytes
+
+
 class Operator:
     def __init__(self, config: NodeConfig, stores: Stores) -> None:
         self.config = config
         self.stores = stores
-        self.catalog = CatalogWriter(stores.control, get_cache_directory(config))
+        self.catalog = CatalogWriter(stores.control, get_cache_directory(config))  # Not fenced: for reads.
+        self._context: CommandContext | None = None
+
+    async def start_command(self) -> CommandContext:
+        """Only the control group is fenced: commands write to no other, and must work while one is down."""
+        control = await fence_store(self.stores.control)
+        if self._context is None or self._context.incarnation != control.incarnation:
+            catalog = CatalogWriter(control, get_cache_directory(self.config))
+            self._context = CommandContext(self.stores.replace_control(control), catalog, control.incarnation)
+        return self._context
 
     async def import_catalog(
         self,
@@ -49,32 +69,31 @@ class Operator:
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
         """See `CatalogWriter.import_items`. The first import also publishes version 1."""
-        result = await self.catalog.import_items(
+        stores, catalog, _ = await self.start_command()
+        result = await catalog.import_items(
             items, report_progress, field_paths=field_paths, check_replacement=check_replacement
         )
-        summary = await self.catalog.get_summary()
-        assert summary is not None
-        await releases.publish_initial_version(self.config, self.stores, summary.feature_spaces[0])
+        feature_space = (await _require_summary(catalog)).feature_spaces[0]
+        await releases.publish_initial_version(self.config, stores, feature_space, read_space_condition)
         return result
 
     async def apply_catalog_changes(
         self, upserts: Sequence[Upsert] = (), removed_item_ids: Sequence[str] = ()
     ) -> ChangeResult:
-        return await self.catalog.apply_changes(upserts, removed_item_ids)
+        return await (await self.start_command()).catalog.apply_changes(upserts, removed_item_ids)
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it once the nodes have loaded it."""
-        feature_space = await self.catalog.reencode(report_progress)
-        summary = await self.catalog.get_summary()
-        assert summary is not None
+        stores, catalog, _ = await self.start_command()
+        feature_space = await catalog.reencode(report_progress)
+        summary = await _require_summary(catalog)
         if report_progress:
             report_progress("Waiting for the nodes to load the feature space", 0.0)
         timeout_seconds = _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
         await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
-        await self.publish()  # Counts the buffered uploads, which the new space would make stale.
-        if not await self._has_feature_space(feature_space):
-            raise SplitRankError(f"feature space {feature_space.hex()} was superseded by another re-encoding")
-        return await releases.publish_feature_space(self.config, self.stores, feature_space)
+        # Counts the buffered uploads, which the new space would make stale.
+        await releases.publish_now(self.config, stores)
+        return await releases.publish_feature_space(self.config, stores, feature_space, read_space_condition)
 
     async def get_latest_version(self) -> int:
         """Return 0 before the first import."""
@@ -82,31 +101,26 @@ class Operator:
         return 0 if record is None else record.version
 
     async def publish(self) -> Manifest:
-        return await releases.publish_now(self.config, self.stores)
+        return await releases.publish_now(self.config, (await self.start_command()).stores)
 
     async def publish_weights(self, weights: NDArray[np.floating]) -> Manifest:
-        return await releases.publish_weights(self.config, self.stores, weights)
+        return await releases.publish_weights(self.config, (await self.start_command()).stores, weights)
+
+    async def publish_shape(self, shape: ModelShape) -> Manifest:
+        return await releases.publish_shape(self.config, (await self.start_command()).stores, shape)
 
     async def roll_back(self, version: int) -> Manifest:
-        feature_space = (await require_manifest(self.stores.control, version)).model.feature_space
-        latest = await require_manifest(self.stores.control, await self.get_latest_version())
-        if feature_space != latest.model.feature_space and await self._has_feature_space(feature_space):
+        stores = (await self.start_command()).stores
+        feature_space = (await require_manifest(stores.control, version)).model.feature_space
+        is_served = feature_space == await read_served_space(stores.control)
+        if not is_served and await read_space_condition(stores.control, feature_space) is not None:
             await wait_for_preloading(
-                self.config, self.stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
+                self.config, stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
             )
-        if not await self._has_feature_space(feature_space):
-            raise SplitRankError(
-                f"version {version} has feature space {feature_space.hex()}, which the catalog no longer "
-                "keeps; choose a version in the current or the previous space from `splitrank versions`"
-            )
-        return await releases.roll_back(self.config, self.stores, version)
-
-    async def _has_feature_space(self, feature_space: bytes) -> bool:
-        summary = await self.catalog.get_summary()
-        return summary is not None and feature_space in summary.feature_spaces
+        return await releases.roll_back(self.config, stores, version, read_space_condition)
 
     async def set_controls(self, **changes: bool) -> Controls:
-        return await update_controls(self.stores.control, **changes)
+        return await update_controls(await fence_store(self.stores.control), **changes)
 
     async def get_status(self) -> ClusterStatus:
         return await StatusReader(self.config, self.stores, self.catalog).read_status()
@@ -115,6 +129,12 @@ class Operator:
         """Reads the key file on each call. For many tokens, call `protocol.tokens.issue_token`."""
         token_keys = load_token_keys(SecretFiles(self.config.secrets_directory).token_keys)
         return issue_token(token_keys, device, region=region, recent_orders=recent_orders)
+
+
+async def _require_summary(catalog: CatalogWriter) -> CatalogSummary:
+    if (summary := await catalog.get_summary()) is None:
+        raise SplitRankError("the catalog was erased while this command ran; check `splitrank status`")
+    return summary
 
 
 async def _wait_for_store(stores: Stores, timeout: float) -> None:

@@ -13,12 +13,13 @@ from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
-from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
+from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_manifests
+from splitrank.versions.quality import read_quality_signal
 
 _RECENT_VERSION_COUNT = 12
 
@@ -169,6 +170,6 @@ class StatusReader:
             shards=shards,
             store_usage_fractions=await asyncio.gather(*map(_get_usage_fraction, self._stores.groups)),
             recent_versions=[summarize_version(manifest) for manifest in manifests[-_RECENT_VERSION_COUNT:]],
-            quality=assess_quality(manifests) if manifests else None,
+            quality=await read_quality_signal(store, manifests) if manifests else None,
         )
         return msgspec.structs.replace(status, warnings=tuple(_list_warnings(status)))

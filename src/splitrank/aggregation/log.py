@@ -12,6 +12,7 @@ from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
+from splitrank.store.fencing import fence_store
 from splitrank.store.stores import Stores
 
 MAX_SEGMENT_BATCH_COUNT = 1024
@@ -95,9 +96,13 @@ def merge_segments(segments: Sequence[Segment]) -> Segment:
 class ShardLog:
     def __init__(self, stores: Stores, shard: int) -> None:
         self.shard = shard
-        self.store = stores.get_shard_store(shard)
+        self.store = self._unfenced_store = stores.get_shard_store(shard)
         self._prefix = f"shards/{shard:04}/"
         self._head_key = f"{self._prefix}head"
+
+    async def renew_fence(self) -> None:
+        """Make later commits fail if the store group is erased or restored after this call."""
+        self.store = await fence_store(self._unfenced_store)
 
     def _get_segment_key(self, sequence: int) -> str:
         return f"{self._prefix}segments/{sequence:016}"
@@ -184,8 +189,8 @@ class ShardLog:
         next_head = msgspec.structs.replace(head, sealed_sequence=last)
         return await self._commit(head, next_head, puts, replaced_ranges)
 
-    async def start_epoch(self, epoch: int, folded_sequence: int) -> Head:
-        """Reset the head of a restored log to its last contiguous batch. No aggregator may be appending.
+    async def start_epoch(self, epoch: int, folded_sequence: int, folded_count: int) -> Head:
+        """Reset the head of a restored log to its last contiguous batch. Every aggregator must be fenced.
 
         A backup is not one snapshot, so its head may be ahead of its segments or behind `folded_sequence`.
         """
@@ -196,7 +201,7 @@ class ShardLog:
                 end = segment.last_sequence
         except MissingBatchError:
             pass
-        next_head = Head(epoch, end, end, end, head.upload_count, epoch, epoch)
+        next_head = Head(epoch, end, end, end, max(head.upload_count, folded_count), epoch, epoch)
         await self.store.commit(
             expected={},
             puts={self._head_key: encode_message(next_head)},

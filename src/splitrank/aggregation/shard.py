@@ -26,12 +26,19 @@ from splitrank.aggregation.log import (
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
-from splitrank.aggregation.verdicts import Classification, Policy, Quota, Verdict, classify_uploads
+from splitrank.aggregation.verdicts import (
+    Classification,
+    PayloadFormat,
+    Policy,
+    Quota,
+    Verdict,
+    classify_uploads,
+)
 from splitrank.aggregation.version_records import VersionError, VersionRecord, VersionSource
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
-from splitrank.protocol.versions import PrivacyParameters
 from splitrank.runtime.events import wait_for_event
+from splitrank.store.fencing import FencedError
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +70,7 @@ class ShardAggregator:
         self._appended_at = self._usage_read_at = -np.inf
         self._is_store_full = False
         self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
+        self._has_fence = False
         self._last_error = ""
 
     def _reset_state(self, epoch: int) -> None:
@@ -102,6 +110,7 @@ class ShardAggregator:
                     await self._seal_if_due()
                 self._last_error = ""
             except SplitRankError as error:
+                self._has_fence &= not isinstance(error, FencedError)
                 self._fail_requests(requests + self._take_requests(), str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             await self._wait_for_requests()
@@ -138,8 +147,13 @@ class ShardAggregator:
 
     async def _catch_up(self) -> None:
         """Index the batches that other aggregators, or an append without an answer, added to the log."""
-        if not self._is_loaded and not await self._versions.refresh():
-            raise VersionError("no version is published yet, or a restore is unfinished")
+        if not self._has_fence or not self._is_loaded:
+            self._has_fence = False
+            # In this order, a version proves that the fence is not that of an erased or half-restored group.
+            await self._log.renew_fence()
+            if not await self._versions.refresh():
+                raise VersionError("no version is published yet, or a restore is unfinished")
+            self._has_fence = True
         record = self._get_latest_record()
         check_shard_count(self._settings, record)
         head = await self._log.read_head()
@@ -196,16 +210,17 @@ class ShardAggregator:
             await self._versions.refresh()
         record = self._get_latest_record()
         head = self._plan_head(record)
-        privacy_by_version: dict[int, PrivacyParameters] = {}
+        format_by_version: dict[int, PayloadFormat] = {}
         for version in base_versions:
             # No number is skipped above the staleness floor, because a restore raises it.
             if head.staleness_floor <= version <= record.version:
-                privacy_by_version[version] = (await self._versions.records.require_record(version)).privacy
+                base = await self._versions.records.require_record(version)
+                format_by_version[version] = PayloadFormat(base.privacy, base.weight_count)
         quotas = (
             Quota(record.log_ends[self._log.shard], self._settings.max_pending_uploads_per_device),
             Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
         )
-        return Policy(head, privacy_by_version, quotas, self._is_store_full)
+        return Policy(head, format_by_version, quotas, self._is_store_full)
 
     async def _serve_requests(self, requests: list[_Request]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""

@@ -1,19 +1,15 @@
-"""Integer totals of uploads by base version, and the fold that turns them into weights."""
+"""Integer totals of uploads by base version."""
 
 from collections import defaultdict
 from collections.abc import Iterable
 from operator import add
 
-import numpy as np
-
 from splitrank.aggregation.log import BaseSum, ShardLog
 from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import RecordCache
-from splitrank.model.update_rule import DeltaSum, FoldResult, fold_deltas
-from splitrank.model.weights import WEIGHT_COUNT, decode_weights
-from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
+from splitrank.privacy.randomizer import sum_payloads
 from splitrank.protocol.messages import UploadKind
-from splitrank.protocol.versions import BaseTally, Manifest, UpdateRule
+from splitrank.protocol.versions import BaseTally
 
 
 async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSum]:
@@ -28,8 +24,8 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
             groups[base_version, UploadKind.DELTA],
             groups[base_version, UploadKind.COMPARISON],
         )
-        privacy = (await records.require_record(base_version)).privacy
-        integer_sum = sum_payloads(deltas, privacy, base_version, WEIGHT_COUNT).tolist()
+        record = await records.require_record(base_version)
+        integer_sum = sum_payloads(deltas, record.privacy, base_version, record.weight_count).tolist()
         win_count = sum(payload[0] for _, payload in comparisons)
         base_sums.append(BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum))
     return base_sums
@@ -66,20 +62,6 @@ class Totals:
             )
             for total in self.list_sums()
         )
-
-    async def fold_into(self, parent: Manifest, rule: UpdateRule, records: RecordCache) -> FoldResult:
-        """Return the weights after `parent`, leaving out the uploads below its `min_base_version`."""
-        delta_sums = [
-            DeltaSum(
-                lag=parent.model.version - total.base_version,
-                delta_count=total.delta_count,
-                integer_sum=np.array(total.integer_sum, np.int64),
-                scale=compute_delta_scale((await records.require_record(total.base_version)).privacy),
-            )
-            for total in self.list_sums()
-            if parent.min_base_version <= total.base_version <= parent.model.version
-        ]
-        return fold_deltas(decode_weights(parent.model.weights), parent.optimizer_state, delta_sums, rule)
 
 
 async def sum_log_range(log: ShardLog, after: int, through: int, records: RecordCache) -> list[BaseSum]:

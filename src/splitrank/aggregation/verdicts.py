@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import Head
 from splitrank.aggregation.uploads import RowArray, UploadTable, compute_device_keys
-from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.privacy.randomizer import validate_payload
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -39,9 +38,14 @@ class Quota(NamedTuple):
     upload_count: int
 
 
+class PayloadFormat(NamedTuple):
+    privacy: PrivacyParameters
+    weight_count: int
+
+
 class Policy(NamedTuple):
     head: Head  # With the floors under which the verdicts will be committed.
-    privacy_by_version: Mapping[int, PrivacyParameters]  # Holds each published base version of the table.
+    format_by_version: Mapping[int, PayloadFormat]  # Holds each published base version of the table.
     quotas: tuple[Quota, ...]
     is_store_full: bool
 
@@ -51,9 +55,9 @@ class Classification(NamedTuple):
     sequences: NDArray[np.int64]  # The batch of an accepted upload, or of a duplicate's original.
 
 
-def _is_payload_valid(kind: int, payload: bytes, privacy: PrivacyParameters) -> bool:
+def _is_payload_valid(kind: int, payload: bytes, payload_format: PayloadFormat) -> bool:
     try:
-        validate_payload(UploadKind(kind), payload, privacy, WEIGHT_COUNT)
+        validate_payload(UploadKind(kind), payload, *payload_format)
     except (ProtocolError, ValueError):
         return False
     return True
@@ -63,17 +67,19 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     """Return the verdicts that follow from base version and payload alone."""
     rows = uploads.rows
     base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
-    privacies = [policy.privacy_by_version.get(version) for version in base_versions.tolist()]
-    privacy_numbers = {privacy: number for number, privacy in enumerate(set(privacies))}
-    row_numbers = np.array([privacy_numbers[privacy] for privacy in privacies], np.intp)[base_indices]
+    formats = [policy.format_by_version.get(version) for version in base_versions.tolist()]
+    format_numbers = {payload_format: number for number, payload_format in enumerate(set(formats))}
+    row_numbers = np.array([format_numbers[each] for each in formats], np.intp)[base_indices]
     verdicts = np.zeros(len(rows), np.uint8)
-    for privacy, number in privacy_numbers.items():
+    for payload_format, number in format_numbers.items():
         mask = row_numbers == number
-        if privacy is None:
+        if payload_format is None:
             verdicts[mask] = Verdict.UNKNOWN_VERSION
             continue
         contents = list(zip(rows["kind"][mask].tolist(), uploads.select_rows(mask).payloads, strict=True))
-        if invalid := {content for content in set(contents) if not _is_payload_valid(*content, privacy)}:
+        if invalid := {
+            content for content in set(contents) if not _is_payload_valid(*content, payload_format)
+        }:
             verdicts[mask] = [Verdict.MALFORMED * (content in invalid) for content in contents]
     # Version numbers start at 1, so base version 0 is unknown whatever the floors are.
     is_positive = rows["base_version"] > 0

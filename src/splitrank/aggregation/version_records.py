@@ -7,11 +7,10 @@ from typing import Protocol
 from splitrank.aggregation.encoding import decode_message
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
-from splitrank.protocol.versions import PrivacyParameters
+from splitrank.protocol.versions import ModelShape, PrivacyParameters
 from splitrank.store.interface import Store
 
 LATEST_KEY = "versions/latest"  # A copy of the latest record.
-RESTORED_KEY = "versions/restored"  # Where a restore puts the backup's LATEST_KEY.
 MAX_VERSION = 2**32 - 1
 PAGE_LENGTH = 256
 _MAX_CACHED_PAGE_COUNT = 64
@@ -35,6 +34,9 @@ class VersionRecord(Message, frozen=True):
     staleness_floor: int
     expiry_floor: int
     expired_log_ends: tuple[int, ...]  # Batches up to these are folded and hold only expired base versions.
+    # The records of release 0.1.0 lack these two fields.
+    shape: ModelShape = ModelShape(1)
+    weight_count: int = 162
 
 
 def get_record_key(version: int) -> str:

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
+from splitrank.store.fencing import FencedError
 from splitrank.store.interface import Store, StoreUnavailableError
 
 LEASE_TIMEOUT_SECONDS = 10.0
@@ -28,7 +29,9 @@ async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]
     async def replace_value(new_value: bytes) -> bool:
         value = await store.get_value(key)
         is_held = value is not None and value.startswith(holder)
-        return is_held and await store.commit(expected={key: value}, puts={key: new_value})
+        with suppress(FencedError):
+            return is_held and await store.commit(expected={key: value}, puts={key: new_value})
+        return False
 
     async def renew_lease() -> None:
         while True:

@@ -13,6 +13,7 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Model
+from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.stores import Stores
 
@@ -75,6 +76,7 @@ async def run_catalog_maintenance(
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
 
     async def lead_maintenance() -> None:
+        store = await fence_store(stores.control)
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), planning_interval)
             steps = (

@@ -75,7 +75,8 @@ def back_up_store(
 def restore_store(
     file: Annotated[Path, typer.Argument(help="A file from `splitrank store backup`.")],
     version_floor: Annotated[
-        int, typer.Option(help="At least the highest version that any device has seen. Too high is harmless.")
+        int,
+        typer.Option(help="At least the highest version that any device has seen. If unsure, add 1000000."),
     ],
     as_json: JsonOption = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,

@@ -17,12 +17,13 @@ from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
-from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
+from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.publisher import run_publisher
+from splitrank.versions.quality import read_quality_signal
 
 _REPORT_INTERVAL_SECONDS = 2.0
 _MAINTENANCE_INTERVAL_SECONDS = 15.0
@@ -94,7 +95,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         nonlocal assessed_version
         latest = await versions.wait_for_version(assessed_version + 1)
         LAST_PUBLICATION_TIME.set(latest.published_at)
-        alert = assess_quality(await read_recent_manifests(stores.control, QUALITY_WINDOW)).alert
+        manifests = await read_recent_manifests(stores.control, QUALITY_WINDOW)
+        alert = (await read_quality_signal(stores.control, manifests)).alert if manifests else None
         assessed_version = latest.model.version
         QUALITY_ROLLBACK_VERSION.set(alert.rollback_version if alert else 0)
         if alert:

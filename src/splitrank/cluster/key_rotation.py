@@ -1,5 +1,6 @@
 """Rotation of token keys in three steps, so that no gateway meets a token whose key it lacks."""
 
+import fcntl
 import secrets
 from collections.abc import Callable
 from pathlib import Path
@@ -51,7 +52,15 @@ def update_key_files(
     paths = [SecretFiles(path).token_keys for path in sorted(directory.glob("*/secrets"))]
     if not paths:
         raise SplitRankError(f"{directory} holds no cluster; pass the directory of `cluster init` or `up`")
-    token_keys = update(load_token_keys(paths[0]))
-    for path in reversed(paths):
-        write_atomically(path, msgspec.json.encode(token_keys))
+    with (directory / "keys.lock").open("w") as lock_file:
+        try:
+            # Without the lock, a suspended step would later overwrite the keys of the steps that followed it.
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise SplitRankError(
+                f"another `splitrank keys` command is running on {directory}; wait for it, or end it"
+            ) from None
+        token_keys = update(load_token_keys(paths[0]))
+        for path in reversed(paths):
+            write_atomically(path, msgspec.json.encode(token_keys))
     return token_keys, paths

@@ -1,6 +1,8 @@
 """The private quality signal: an alert rule and the choice of the reference version.
 
 Both are pure functions of the latest manifests, so every process reaches the same verdict without state.
+Their `packed_reports` name the devices behind some of the tallied reports, as rows of REPORT_DTYPE from
+oldest to newest. Only a device's last report counts, so an alert needs reports from at least 76 devices.
 """
 
 import math
@@ -8,11 +10,13 @@ from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from splitrank.protocol.versions import Manifest, VersionKind
 
 QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
 COMPARISON_FRACTION = 0.1  # For a version that has a reference; otherwise 0.
+REPORT_DTYPE = np.dtype([("device_key", "<u4"), ("base_version", "<u4"), ("is_win", "?")])
 
 # Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
 _HEALTHY_WIN_RATE = 0.42
@@ -21,6 +25,7 @@ _ALERT_THRESHOLD = 12.0
 _WIN_EVIDENCE = math.log(_DEGRADED_WIN_RATE / _HEALTHY_WIN_RATE)
 _LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))
 _PROMOTION_Z_SCORE = 3.5
+_MIN_PROMOTION_REPORT_COUNT = math.ceil(_ALERT_THRESHOLD / _LOSS_EVIDENCE)  # As many as an alert needs.
 
 
 class QualityAlert(msgspec.Struct, frozen=True):
@@ -38,7 +43,7 @@ class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
     alert: QualityAlert | None
 
 
-def _count_reports(manifests: Sequence[Manifest]) -> list[tuple[int, int, int]]:
+def _count_reports(manifests: Sequence[Manifest], packed_reports: bytes) -> list[tuple[int, int, int]]:
     """Return (version, report count, win count) of the versions that share the latest one's reference."""
     reference_version = manifests[-1].model.reference_version
     report_counts: Counter[int] = Counter()
@@ -47,6 +52,10 @@ def _count_reports(manifests: Sequence[Manifest]) -> list[tuple[int, int, int]]:
         for tally in manifest.tallies:
             report_counts[tally.base_version] += tally.comparison_count
             win_counts[tally.base_version] += tally.comparison_win_count
+    reports = np.frombuffer(packed_reports, REPORT_DTYPE)[::-1]
+    superseded = np.delete(reports, np.unique(reports["device_key"], return_index=True)[1])
+    report_counts.subtract(Counter(superseded["base_version"].tolist()))
+    win_counts.subtract(Counter(superseded["base_version"][superseded["is_win"]].tolist()))
     return [
         (model.version, report_counts[model.version], win_counts[model.version])
         for model in (manifest.model for manifest in manifests)
@@ -54,10 +63,10 @@ def _count_reports(manifests: Sequence[Manifest]) -> list[tuple[int, int, int]]:
     ]
 
 
-def assess_quality(manifests: Sequence[Manifest]) -> QualitySignal:
+def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -> QualitySignal:
     """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
     reference_version = manifests[-1].model.reference_version
-    reports = _count_reports(manifests)
+    reports = _count_reports(manifests, packed_reports)
     evidence, first_degraded_version = 0.0, 0
     for version, report_count, win_count in reports:
         if evidence == 0:
@@ -76,21 +85,25 @@ def assess_quality(manifests: Sequence[Manifest]) -> QualitySignal:
     )
 
 
-def select_reference_version(kind: VersionKind, manifests: Sequence[Manifest]) -> int:
+def select_reference_version(
+    kind: VersionKind, manifests: Sequence[Manifest], packed_reports: bytes = b""
+) -> int:
     """Return the reference for a new version of `kind` whose parent is the last of `manifests`; 0 for none.
 
     The reference advances only to a version that, with its successors, beat it significantly. So a slow
     decline accumulates against one reference and cannot hide in small steps.
     """
-    if kind not in (VersionKind.FOLD, VersionKind.OVERRIDE):
+    if kind not in (VersionKind.FOLD, VersionKind.OVERRIDE) or not manifests:
         return 0
     parent = manifests[-1].model
     if parent.reference_version == 0:
         return parent.version
     total_report_count = total_win_count = 0
-    for version, report_count, win_count in reversed(_count_reports(manifests)):
+    for version, report_count, win_count in reversed(_count_reports(manifests, packed_reports)):
         total_report_count += report_count
         total_win_count += win_count
-        if 2 * total_win_count - total_report_count >= _PROMOTION_Z_SCORE * math.sqrt(total_report_count):
-            return version if assess_quality(manifests).evidence == 0 else parent.reference_version
+        z_score = (2 * total_win_count - total_report_count) / math.sqrt(total_report_count)
+        if z_score >= _PROMOTION_Z_SCORE and total_report_count >= _MIN_PROMOTION_REPORT_COUNT:
+            is_healthy = assess_quality(manifests, packed_reports).evidence == 0
+            return version if is_healthy else parent.reference_version
     return parent.reference_version

@@ -11,8 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, Weights, create_initial_weights
-from splitrank.protocol.versions import UpdateRule
+from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
+from splitrank.model.weights import Weights
+from splitrank.protocol.versions import ModelShape, UpdateRule
 
 INITIAL_OPTIMIZER_STATE = b""  # For every version that is not a fold.
 _STEP_DIVISOR = struct.Struct("<d")
@@ -50,7 +51,11 @@ def compute_staleness_weight(lag: int, step_divisor: float) -> float:
 
 
 def fold_deltas(
-    weights: Weights, optimizer_state: bytes, delta_sums: Iterable[DeltaSum], rule: UpdateRule
+    weights: Weights,
+    optimizer_state: bytes,
+    delta_sums: Iterable[DeltaSum],
+    rule: UpdateRule,
+    shape: ModelShape = DEFAULT_SHAPE,
 ) -> FoldResult:
     """Return the successor of the parent's `weights`. `delta_sums` has one entry per base version."""
     (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
@@ -63,9 +68,11 @@ def fold_deltas(
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
     upload_divisor = max(delta_count, rule.buffer_size)
-    parent = weights.astype(np.float64)
-    step = rule.learning_rate * total - rule.weight_decay * delta_count * (parent - create_initial_weights())
-    updated = np.clip(parent + step / (upload_divisor * step_divisor), LOWER_BOUNDS, UPPER_BOUNDS)
+    parent, layout = weights.astype(np.float64), get_layout(shape)
+    step = rule.learning_rate * total - rule.weight_decay * delta_count * (parent - layout.priors)
+    updated = np.clip(
+        parent + step / (upload_divisor * step_divisor), layout.lower_bounds, layout.upper_bounds
+    )
     step_divisor = min(
         step_divisor + rule.annealing_rate * delta_count / upload_divisor, rule.max_step_divisor
     )

@@ -1,5 +1,6 @@
 """The weight vector: its layout, prior, bounds and wire form."""
 
+from collections.abc import Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -67,26 +68,26 @@ LOWER_BOUNDS = np.array([max(spec.lower_bound, -MAX_WEIGHT_MAGNITUDE) for spec i
 UPPER_BOUNDS = np.array([min(spec.upper_bound, MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
 
 
-def create_initial_weights() -> Weights:
-    return np.array([spec.prior for spec in WEIGHT_SPECS], np.float32)
+def create_initial_weights(specs: Sequence[WeightSpec] = WEIGHT_SPECS) -> Weights:
+    return np.array([spec.prior for spec in specs], np.float32)
 
 
-def carry_over_weights(weights: Weights) -> Weights:
+def carry_over_weights(weights: Weights, specs: Sequence[WeightSpec] = WEIGHT_SPECS) -> Weights:
     """Return the weights for a new feature space: those that depend on item vectors return to the prior."""
-    depends_on_vectors = ["similarity" in spec.name for spec in WEIGHT_SPECS]
-    return np.where(depends_on_vectors, create_initial_weights(), weights)
+    depends_on_vectors = ["similarity" in spec.name for spec in specs]
+    return np.where(depends_on_vectors, create_initial_weights(specs), weights)
 
 
-def encode_weights(weights: NDArray[np.floating]) -> bytes:
+def encode_weights(weights: NDArray[np.floating], weight_count: int = WEIGHT_COUNT) -> bytes:
     encoded = weights.astype("<f4").tobytes()
-    decode_weights(encoded)
+    decode_weights(encoded, weight_count)
     return encoded
 
 
-def decode_weights(encoded: bytes) -> Weights:
+def decode_weights(encoded: bytes, weight_count: int = WEIGHT_COUNT) -> Weights:
     """Return the read-only weights in `encoded`, after checking their count and magnitude."""
-    if len(encoded) != 4 * WEIGHT_COUNT:
-        raise ProtocolError(f"weights must be {WEIGHT_COUNT} float32 values, got {len(encoded)} bytes")
+    if len(encoded) != 4 * weight_count:
+        raise ProtocolError(f"weights must be {weight_count} float32 values, got {len(encoded)} bytes")
     weights = np.frombuffer(encoded, "<f4")
     if not (np.abs(weights) <= MAX_WEIGHT_MAGNITUDE).all():
         raise ProtocolError(f"weights must be finite and of magnitude at most {MAX_WEIGHT_MAGNITUDE:g}")

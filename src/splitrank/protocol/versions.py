@@ -20,6 +20,13 @@ class PrivacyParameters(Message, frozen=True):
     clip_norm: float
 
 
+class ModelShape(Message, frozen=True):
+    """Determines a model's weights: their count, order, priors and bounds."""
+
+    feature_schema: UInt32
+    dimensions: tuple[UInt32, ...] = ()  # Sizes that the schema leaves open, such as a layer's width.
+
+
 class Model(Message, frozen=True):
     """Everything that a device needs from one version."""
 
@@ -39,6 +46,7 @@ class VersionKind(StrEnum):
     FOLD = "fold"
     ROLLBACK = "rollback"
     FEATURE_SPACE = "feature_space"
+    SHAPE = "shape"  # The parent's weights, converted to another `ModelShape`.
     OVERRIDE = "override"  # Weights supplied by the operator.
     RESTORE = "restore"  # The first version of a new epoch.
 
@@ -80,3 +88,8 @@ class Manifest(Message, frozen=True):
     update_rule: UpdateRule
     optimizer_state: bytes
     published_at: float  # Unix time of the publisher's clock.
+    dimensions: tuple[UInt32, ...] = ()  # Absent from the manifests of release 0.1.0.
+
+    @property
+    def shape(self) -> ModelShape:
+        return ModelShape(self.model.feature_schema, self.dimensions)

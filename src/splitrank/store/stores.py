@@ -14,6 +14,9 @@ class Stores:
         """The group that holds versions, the catalog and membership."""
         return self.groups[0]
 
+    def replace_control(self, control: Store) -> "Stores":
+        return Stores((control, *self.groups[1:]))
+
     def get_shard_store(self, shard: int) -> Store:
         log_groups = self.groups[1:] or self.groups
         return log_groups[shard % len(log_groups)]

@@ -9,13 +9,14 @@ from splitrank.aggregation.log import MissingBatchError, ShardLog
 from splitrank.aggregation.sums import Totals, sum_uploads
 from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, compute_device_keys
 from splitrank.aggregation.version_records import RecordCache
+from splitrank.model.shapes import convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
-from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
+from splitrank.model.weights import carry_over_weights, encode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
-from splitrank.versions.lineage import check_feature_schema
+from splitrank.versions.folding import fold_totals
 from splitrank.versions.manifests import require_manifest
 
 
@@ -42,17 +43,19 @@ def _count_duplicates(rows: RowArray) -> int:
 async def _recompute_weights(
     store: Store, manifest: Manifest, parent: Manifest, totals: Totals, records: RecordCache
 ) -> FoldResult:
+    layout = get_layout(manifest.shape)
     match manifest.kind:
         case VersionKind.FOLD | VersionKind.RESTORE:
-            return await totals.fold_into(parent, manifest.update_rule, records)
+            return await fold_totals(totals, parent, manifest.update_rule, records)
         case VersionKind.INITIAL:
-            weights = create_initial_weights()
+            weights = layout.priors
         case VersionKind.FEATURE_SPACE:
-            weights = carry_over_weights(decode_weights(parent.model.weights))
-        case VersionKind.ROLLBACK:
-            weights = decode_weights((await require_manifest(store, manifest.source_version)).model.weights)
+            weights = carry_over_weights(decode_manifest_weights(parent), layout.specs)
+        case VersionKind.ROLLBACK | VersionKind.SHAPE:
+            source = await require_manifest(store, manifest.source_version or manifest.parent_version)
+            weights = convert_weights(decode_manifest_weights(source), source.shape, manifest.shape)
         case VersionKind.OVERRIDE:
-            weights = decode_weights(manifest.model.weights)
+            weights = decode_manifest_weights(manifest)
     return FoldResult(weights, INITIAL_OPTIMIZER_STATE)
 
 
@@ -60,7 +63,7 @@ async def audit_version(
     stores: Stores, version: int, report_progress: Callable[[int, int], None] = lambda done, total: None
 ) -> AuditReport:
     """Compare `version` bit for bit with its recomputation. Progress is reported in uploads."""
-    manifest = check_feature_schema(await require_manifest(stores.control, version))
+    manifest = await require_manifest(stores.control, version)
     parent = await require_manifest(stores.control, manifest.parent_version or version)
     records, totals = RecordCache(stores.control), Totals()
     expected_count = sum(tally.delta_count + tally.comparison_count for tally in manifest.tallies)
@@ -83,7 +86,7 @@ async def audit_version(
         device_counts = np.unique(compute_device_keys(rows), return_counts=True)[1]
         max_device_count = max(max_device_count, int(device_counts.max(initial=0)))
     result = await _recompute_weights(stores.control, manifest, parent, totals, records)
-    weights = encode_weights(result.weights)
+    weights = encode_weights(result.weights, get_layout(manifest.shape).weight_count)
     checks = {
         "the weights differ": weights == manifest.model.weights,
         "the weights digest differs": compute_digest(weights) == manifest.model.weights_digest,

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation.log import BaseSum, Head, ShardLog
@@ -11,18 +12,36 @@ from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.update_rule import create_update_rule
-from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.model.shapes import convert_delta_sum, decode_manifest_weights
+from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
+from splitrank.privacy.randomizer import compute_delta_scale
+from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
 from splitrank.store.stores import Stores
-from splitrank.versions.lineage import Version, create_manifest
+from splitrank.versions.lineage import Draft, Version, create_manifest
+from splitrank.versions.quality import list_reports
 
 logger = logging.getLogger(__name__)
 
 
+async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, records: RecordCache) -> FoldResult:
+    """Return the weights after `parent`, leaving out the uploads below its `min_base_version`."""
+    delta_sums = []
+    for total in totals.list_sums():
+        if parent.min_base_version <= total.base_version <= parent.model.version:
+            base = await records.require_record(total.base_version)
+            integer_sum = convert_delta_sum(np.array(total.integer_sum, np.int64), base.shape, parent.shape)
+            lag = parent.model.version - base.version
+            delta_sums.append(
+                DeltaSum(lag, total.delta_count, integer_sum, compute_delta_scale(base.privacy))
+            )
+    weights = decode_manifest_weights(parent)
+    return fold_deltas(weights, parent.optimizer_state, delta_sums, rule, parent.shape)
+
+
 async def fold_logs(
     settings: AggregationConfig, stores: Stores, parent: Version, heads: Sequence[Head | None]
-) -> tuple[Manifest, tuple[int, ...]]:
-    """Return the manifest that covers each readable log up to its head, and its `upload_counts`."""
+) -> Draft:
+    """Return the version that covers each readable log up to its head."""
     records = RecordCache(stores.control)
     log_ends, upload_counts = list(parent.record.log_ends), list(parent.record.upload_counts)
 
@@ -40,7 +59,7 @@ async def fold_logs(
         *(sum_shard(shard, head) for shard, head in enumerate(heads) if head)
     ):
         totals.add_sums(base_sums)
-    result = await totals.fold_into(parent.manifest, create_update_rule(settings.buffer_size), records)
+    result = await fold_totals(totals, parent.manifest, create_update_rule(settings.buffer_size), records)
     manifest = create_manifest(
         settings, parent.manifest, VersionKind.FOLD, parent.manifest.model.feature_space, result.weights
     )
@@ -50,4 +69,4 @@ async def fold_logs(
         tallies=totals.list_tallies(),
         optimizer_state=result.optimizer_state,
     )
-    return manifest, tuple(upload_counts)
+    return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))

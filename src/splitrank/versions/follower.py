@@ -5,7 +5,7 @@ import contextlib
 import logging
 from bisect import bisect_left
 
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_message
 from splitrank.aggregation.version_records import LATEST_KEY, PAGE_LENGTH, RecordCache, VersionRecord
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
@@ -41,13 +41,13 @@ class VersionFollower:
 
     async def run(self) -> None:
         is_failing = False
+        known_value = None
         try:
             while True:
                 try:
-                    known_value = None if self.latest_record is None else encode_message(self.latest_record)
                     value = await self._store.wait_for_change(LATEST_KEY, known_value, _WATCH_TIMEOUT_SECONDS)
-                    if not await self._adopt_latest(value) and value != known_value:
-                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                    await self._adopt_latest(value)
+                    known_value = value
                     is_failing = False
                 except SplitRankError as error:
                     if not is_failing:
@@ -64,10 +64,10 @@ class VersionFollower:
         await self._adopt_latest(value)
         return value is not None
 
-    async def _adopt_latest(self, value: bytes | None) -> bool:
+    async def _adopt_latest(self, value: bytes | None) -> None:
         record = None if value is None else decode_message(value, VersionRecord)
         if record is None or record.version <= self.latest_version:
-            return False
+            return
         manifest = await require_manifest(self._store, record.version)
         first_version = max(self.latest_version, record.version - _PRELOADED_VERSION_COUNT)
         records = self.records
@@ -79,7 +79,6 @@ class VersionFollower:
             self.latest, self.latest_record, self.records = manifest, record, records
             self._changed.set()
             self._changed = asyncio.Event()
-        return True
 
     async def wait_for_version(self, version: int) -> Manifest:
         """Return `latest` once it is at least `version`."""

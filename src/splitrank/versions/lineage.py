@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,6 @@ from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
     LATEST_KEY,
-    RESTORED_KEY,
     RecordCache,
     VersionError,
     VersionRecord,
@@ -21,15 +21,20 @@ from splitrank.aggregation.version_records import (
     read_latest_record,
 )
 from splitrank.config.aggregation import AggregationConfig
-from splitrank.model.quality_signal import COMPARISON_FRACTION, QUALITY_WINDOW, select_reference_version
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_rule
-from splitrank.model.weights import FEATURE_SCHEMA, encode_weights
+from splitrank.model.weights import encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.versions import Manifest, Mechanism, Model, VersionKind
-from splitrank.store.interface import Store
+from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, VersionKind
+from splitrank.store.fencing import RESTORING_KEY
+from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
-from splitrank.versions.manifests import get_manifest_key, read_manifests, require_manifest
+from splitrank.versions.manifests import get_manifest_key, require_manifest
+from splitrank.versions.quality import attach_reference, get_reports_key, list_expired_ranges
+
+# Returns a commit condition that holds only while the catalog has a feature space; None if it lacks it.
+SpaceConditionReader = Callable[[Store, bytes], Awaitable[Mapping[str, bytes | None] | None]]
 
 logger = logging.getLogger(__name__)
 
@@ -39,21 +44,19 @@ class Version(NamedTuple):
     record: VersionRecord
 
 
-def check_feature_schema(manifest: Manifest) -> Manifest:
-    """Return `manifest` if this release has the priors, bounds and weight layout that it was made with."""
-    if manifest.model.feature_schema != FEATURE_SCHEMA:
-        raise VersionError(
-            f"version {manifest.model.version} has feature schema {manifest.model.feature_schema}, but this "
-            f"release has {FEATURE_SCHEMA}; run the SplitRank release that published it"
-        )
-    return manifest
+class Draft(NamedTuple):
+    """A version that awaits its publication."""
+
+    manifest: Manifest
+    upload_counts: tuple[int, ...]
+    packed_reports: bytes = b""
 
 
-async def read_parent(settings: AggregationConfig, store: Store, key: str = LATEST_KEY) -> Version:
-    if (record := await read_latest_record(store, key)) is None:
+async def read_parent(settings: AggregationConfig, store: Store) -> Version:
+    if (record := await read_latest_record(store)) is None:
         raise VersionError("no version is published yet; import a catalog with `splitrank catalog import`")
     check_shard_count(settings, record)
-    return Version(check_feature_schema(await require_manifest(store, record.version)), record)
+    return Version(await require_manifest(store, record.version), record)
 
 
 def create_manifest(
@@ -62,15 +65,17 @@ def create_manifest(
     kind: VersionKind,
     feature_space: bytes,
     weights: NDArray[np.floating],
+    shape: ModelShape | None = None,
 ) -> Manifest:
     """Return the successor of `parent` with an empty log range, which needs no shard to be available."""
     version = 1 if parent is None else parent.model.version + 1
-    encoded_weights = encode_weights(weights)
+    shape = shape or (parent.shape if parent else DEFAULT_SHAPE)
+    encoded_weights = encode_weights(weights, get_layout(shape).weight_count)
     raises_floor = kind in (VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
     model = Model(
         version=version,
         feature_space=feature_space,
-        feature_schema=FEATURE_SCHEMA,
+        feature_schema=shape.feature_schema,
         weights=encoded_weights,
         weights_digest=compute_digest(encoded_weights),
         privacy=replace(
@@ -92,7 +97,13 @@ def create_manifest(
         update_rule=create_update_rule(settings.buffer_size),
         optimizer_state=INITIAL_OPTIMIZER_STATE,
         published_at=time.time(),
+        dimensions=shape.dimensions,
     )
+
+
+def create_reshaped_manifest(settings: AggregationConfig, parent: Manifest, shape: ModelShape) -> Manifest:
+    weights = convert_weights(decode_manifest_weights(parent), parent.shape, shape)
+    return create_manifest(settings, parent, VersionKind.SHAPE, parent.model.feature_space, weights, shape)
 
 
 async def _advance_floors(record: VersionRecord, aged_before: float, records: RecordCache) -> VersionRecord:
@@ -138,56 +149,60 @@ def _create_record(
         ),
         expiry_floor=max(parent.expiry_floor if parent else 0, manifest.epoch),
         expired_log_ends=parent.expired_log_ends if parent else zeros,
+        shape=manifest.shape,
+        weight_count=get_layout(manifest.shape).weight_count,
     )
-
-
-async def _attach_reference(manifest: Manifest, store: Store) -> Manifest:
-    """Return `manifest` with the known-good version that devices compare it with, if it has one."""
-    first_version = max(manifest.parent_version - QUALITY_WINDOW + 1, 1)
-    window = await read_manifests(store, first_version, QUALITY_WINDOW)
-    if not (reference_version := select_reference_version(manifest.kind, window)):
-        return manifest
-    model = replace(
-        manifest.model,
-        reference_version=reference_version,
-        reference_weights=(await require_manifest(store, reference_version)).model.weights,
-        comparison_fraction=COMPARISON_FRACTION,
-    )
-    return replace(manifest, model=model)
 
 
 async def commit_version(
     settings: AggregationConfig,
     store: Store,
-    manifest: Manifest,
+    draft: Draft,
     parent: VersionRecord | None,
-    upload_counts: tuple[int, ...],
+    read_space_condition: SpaceConditionReader | None = None,
 ) -> Manifest | None:
-    """Return what was published, or None if `parent` is superseded. This is a version's only commit point."""
-    manifest = await _attach_reference(manifest, store)
-    version = manifest.model.version
+    """Return what was published, or None if `parent` is superseded. This is a version's only commit point.
+
+    The catalog never drops the latest version's feature space. Any other needs `read_space_condition`.
+    """
+    manifest = await attach_reference(store, draft.manifest)
+    version, feature_space = manifest.model.version, manifest.model.feature_space
     is_restore = manifest.kind is VersionKind.RESTORE
-    expected_latest = None if parent is None or is_restore else encode_message(parent)
     records = RecordCache(store)
-    while await store.get_value(LATEST_KEY) == expected_latest:
+    while True:
+        # The stored bytes are compared, because a record of an earlier release has fewer fields.
+        latest_value = await store.get_value(LATEST_KEY)
+        latest = None if latest_value is None else decode_message(latest_value, VersionRecord)
+        if latest != (None if is_restore else parent):
+            return None
+        space_condition = await read_space_condition(store, feature_space) if read_space_condition else {}
+        if space_condition is None:
+            raise VersionError(
+                f"the catalog no longer keeps feature space {feature_space.hex()}, because later "
+                "re-encodings superseded it; `splitrank versions` shows each version's space"
+            )
         clock_value = await store.get_value(CLOCK_KEY)
         clock_seconds = 0.0 if clock_value is None else decode_message(clock_value, ClusterTime).seconds
         cluster_time = max(clock_seconds, parent.cluster_time if parent else 0.0)
-        record = _create_record(manifest, parent, upload_counts, cluster_time)
+        record = _create_record(manifest, parent, draft.upload_counts, cluster_time)
         record = await _advance_floors(record, cluster_time - settings.staleness_limit_seconds, records)
+        puts = {
+            LATEST_KEY: encode_message(record),
+            CLOCK_KEY: encode_message(ClusterTime(cluster_time, version)),
+            get_record_key(version): encode_message(record),
+            get_manifest_key(version): encode_message(manifest),
+        }
+        if draft.packed_reports:
+            puts[get_reports_key(version)] = draft.packed_reports
+        expected = {LATEST_KEY: latest_value, CLOCK_KEY: clock_value, get_manifest_key(version): None}
+        deleted_ranges = list_expired_ranges(version)
+        if is_restore:
+            deleted_ranges.append(get_prefix_range(RESTORING_KEY))
         if await store.commit(
-            expected={LATEST_KEY: expected_latest, CLOCK_KEY: clock_value, get_manifest_key(version): None},
-            puts={
-                LATEST_KEY: encode_message(record),
-                CLOCK_KEY: encode_message(ClusterTime(cluster_time, version)),
-                get_record_key(version): encode_message(record),
-                get_manifest_key(version): encode_message(manifest),
-            },
-            deleted_ranges=[(RESTORED_KEY, f"{RESTORED_KEY}0")] if is_restore else [],
+            expected={**expected, **space_condition}, puts=puts, deleted_ranges=deleted_ranges
         ):
             metrics.count_publication(manifest)
             logger.info("published version %d (%s)", version, manifest.kind)
             return manifest
-        if expected_latest is None and await store.get_value(get_manifest_key(version)) is not None:
-            break
-    return None
+        if await store.get_value(get_manifest_key(version)) is not None:
+            return None

@@ -8,10 +8,12 @@ from splitrank.aggregation.heads import count_pending_uploads, read_heads
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.model.shapes import upgrade_shape
+from splitrank.store.fencing import fence_store
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.lineage import commit_version, read_parent
+from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
 
 logger = logging.getLogger(__name__)
 
@@ -33,15 +35,19 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
 async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
     """Return False if a shard was unavailable."""
     parent = await read_parent(settings, stores.control)
+    if (shape := upgrade_shape(parent.manifest.shape)) != parent.manifest.shape:
+        draft = Draft(create_reshaped_manifest(settings, parent.manifest, shape), parent.record.upload_counts)
+        await commit_version(settings, stores.control, draft, parent.record)
+        return True
     required_count = compute_required_count(settings, cluster_time - parent.record.cluster_time)
     if required_count is None:
         return True
     heads = await read_heads(stores, parent.record)
     if count_pending_uploads(heads, parent.record) >= required_count:
         with metrics.FOLD_SECONDS.time():
-            manifest, upload_counts = await fold_logs(settings, stores, parent, heads)
-        if manifest.tallies or not required_count:
-            await commit_version(settings, stores.control, manifest, parent.record, upload_counts)
+            draft = await fold_logs(settings, stores, parent, heads)
+        if draft.manifest.tallies or not required_count:
+            await commit_version(settings, stores.control, draft, parent.record)
     return None not in heads
 
 
@@ -49,15 +55,18 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
     """Only the process that advanced the clock folds. That saves work; safety does not depend on it."""
     tick_seconds = config.aggregation.min_publish_interval_seconds / config.time_scale / _TICKS_PER_INTERVAL
     tick_seconds = min(max(tick_seconds, _MIN_TICK_SECONDS), _MAX_TICK_SECONDS)
-    clock = ClockDriver(stores.control, config.time_scale)
     is_failing = False
     while True:
         try:
-            if (cluster_time := await clock.advance_clock()) is not None:
-                if not await publish_if_due(config.aggregation, stores, cluster_time):
-                    await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
-                await clock.observe_clock()
-            is_failing = False
+            fenced_stores = stores.replace_control(await fence_store(stores.control))
+            clock = ClockDriver(fenced_stores.control, config.time_scale)
+            while True:
+                if (cluster_time := await clock.advance_clock()) is not None:
+                    if not await publish_if_due(config.aggregation, fenced_stores, cluster_time):
+                        await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.
+                    await clock.observe_clock()
+                is_failing = False
+                await asyncio.sleep(tick_seconds)
         except SplitRankError as error:
             if not is_failing:
                 logger.warning("cannot publish: %s", error)

@@ -1,4 +1,7 @@
-"""The operator's actions on versions. Any process may call them, at the same time as any publisher."""
+"""The operator's actions on versions. Any process may call them, at the same time as any publisher.
+
+The control group of `stores` must be fenced, or an action could continue after a restore.
+"""
 
 from collections.abc import Callable
 
@@ -8,23 +11,42 @@ from numpy.typing import NDArray
 
 from splitrank.aggregation.heads import read_heads
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION, RESTORED_KEY, VersionError
+from splitrank.aggregation.version_records import VersionError
 from splitrank.config.node import NodeConfig
-from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights
-from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.model.shapes import (
+    DEFAULT_SHAPE,
+    convert_weights,
+    decode_manifest_weights,
+    get_layout,
+    upgrade_shape,
+)
+from splitrank.model.weights import carry_over_weights
+from splitrank.protocol.versions import Manifest, ModelShape, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.lineage import commit_version, create_manifest, read_parent
-from splitrank.versions.manifests import read_manifests, require_manifest
+from splitrank.versions.lineage import (
+    Draft,
+    SpaceConditionReader,
+    Version,
+    commit_version,
+    create_manifest,
+    create_reshaped_manifest,
+    read_parent,
+)
+from splitrank.versions.manifests import require_manifest
 
 
-async def publish_initial_version(config: NodeConfig, stores: Stores, feature_space: bytes) -> Manifest:
+async def publish_initial_version(
+    config: NodeConfig,
+    stores: Stores,
+    feature_space: bytes,
+    read_space_condition: SpaceConditionReader | None = None,
+) -> Manifest:
     """Publish version 1 if there is none, and return the latest version."""
-    settings = config.aggregation
-    manifest = create_manifest(settings, None, VersionKind.INITIAL, feature_space, create_initial_weights())
-    if published := await commit_version(
-        settings, stores.control, manifest, None, (0,) * settings.shard_count
-    ):
+    settings, weights = config.aggregation, get_layout(DEFAULT_SHAPE).priors
+    manifest = create_manifest(settings, None, VersionKind.INITIAL, feature_space, weights)
+    draft = Draft(manifest, (0,) * settings.shard_count)
+    if published := await commit_version(settings, stores.control, draft, None, read_space_condition):
         return published
     return (await read_parent(settings, stores.control)).manifest
 
@@ -34,96 +56,100 @@ async def publish_now(config: NodeConfig, stores: Stores) -> Manifest:
     while True:
         parent = await read_parent(config.aggregation, stores.control)
         heads = await read_heads(stores, parent.record)
-        manifest, upload_counts = await fold_logs(config.aggregation, stores, parent, heads)
-        if published := await commit_version(
-            config.aggregation, stores.control, manifest, parent.record, upload_counts
-        ):
+        draft = await fold_logs(config.aggregation, stores, parent, heads)
+        if published := await commit_version(config.aggregation, stores.control, draft, parent.record):
             return published
 
 
 async def _publish_successor(
-    config: NodeConfig, stores: Stores, create_successor: Callable[[Manifest], Manifest]
+    config: NodeConfig,
+    stores: Stores,
+    create_successor: Callable[[Manifest], Manifest],
+    read_space_condition: SpaceConditionReader | None = None,
 ) -> Manifest:
+    settings = config.aggregation
     while True:
-        parent, record = await read_parent(config.aggregation, stores.control)
-        manifest = create_successor(parent)
-        if published := await commit_version(
-            config.aggregation, stores.control, manifest, record, record.upload_counts
-        ):
+        parent, record = await read_parent(settings, stores.control)
+        draft = Draft(create_successor(parent), record.upload_counts)
+        if published := await commit_version(settings, stores.control, draft, record, read_space_condition):
             return published
 
 
-async def publish_feature_space(config: NodeConfig, stores: Stores, feature_space: bytes) -> Manifest:
+async def publish_feature_space(
+    config: NodeConfig,
+    stores: Stores,
+    feature_space: bytes,
+    read_space_condition: SpaceConditionReader | None = None,
+) -> Manifest:
     """Move to `feature_space`. Uploads on earlier versions that are not yet folded become stale."""
 
     def create_successor(parent: Manifest) -> Manifest:
-        weights = carry_over_weights(decode_weights(parent.model.weights))
+        weights = carry_over_weights(decode_manifest_weights(parent), get_layout(parent.shape).specs)
         return create_manifest(config.aggregation, parent, VersionKind.FEATURE_SPACE, feature_space, weights)
 
-    return await _publish_successor(config, stores, create_successor)
+    return await _publish_successor(config, stores, create_successor, read_space_condition)
+
+
+async def publish_shape(config: NodeConfig, stores: Stores, shape: ModelShape) -> Manifest:
+    """Convert the latest weights to `shape`. Uploads on earlier versions are still counted."""
+    if (upgraded := upgrade_shape(shape)) != shape:
+        raise VersionError(
+            f"feature_schema must be at least {upgraded.feature_schema}, got {shape.feature_schema}"
+        )
+    return await _publish_successor(
+        config, stores, lambda parent: create_reshaped_manifest(config.aggregation, parent, shape)
+    )
 
 
 async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[np.floating]) -> Manifest:
-    """Publish the operator's `weights` in the current feature space."""
-    return await _publish_successor(
-        config,
-        stores,
-        lambda parent: create_manifest(
-            config.aggregation, parent, VersionKind.OVERRIDE, parent.model.feature_space, weights
-        ),
-    )
-
-
-async def roll_back(config: NodeConfig, stores: Stores, version: int) -> Manifest:
-    """Publish the weights and the feature space of `version` under a new number.
-
-    The caller checks that the catalog still holds that feature space.
-    """
-    source = (await require_manifest(stores.control, version)).model
+    """Publish the operator's `weights`, which are for the current feature space and shape."""
+    current = (await read_parent(config.aggregation, stores.control)).manifest
+    feature_space = current.model.feature_space
 
     def create_successor(parent: Manifest) -> Manifest:
-        manifest = create_manifest(
-            config.aggregation,
-            parent,
-            VersionKind.ROLLBACK,
-            source.feature_space,
-            decode_weights(source.weights),
-        )
-        return replace(manifest, source_version=version)
+        if (parent.model.feature_space, parent.shape) != (feature_space, current.shape):
+            raise VersionError(
+                f"the weights are for version {current.model.version}, but version {parent.model.version} "
+                "has another feature space or shape"
+            )
+        return create_manifest(config.aggregation, parent, VersionKind.OVERRIDE, feature_space, weights)
 
     return await _publish_successor(config, stores, create_successor)
 
 
-async def publish_restore(config: NodeConfig, stores: Stores, version_floor: int) -> Manifest:
-    """Start the epoch `version_floor + 1` in a restored store, with the version of that number.
+async def roll_back(
+    config: NodeConfig, stores: Stores, version: int, read_space_condition: SpaceConditionReader | None = None
+) -> Manifest:
+    """Publish the weights, the shape and the feature space of `version` under a new number."""
+    source = await require_manifest(stores.control, version)
+    shape = upgrade_shape(source.shape)
+    weights = convert_weights(decode_manifest_weights(source), source.shape, shape)
 
-    `version_floor` is at least the highest version that any device may have seen. The new version folds the
-    uploads that the backup holds. An interrupted call can be repeated.
+    def create_successor(parent: Manifest) -> Manifest:
+        manifest = create_manifest(
+            config.aggregation, parent, VersionKind.ROLLBACK, source.model.feature_space, weights, shape
+        )
+        return replace(manifest, source_version=version)
+
+    return await _publish_successor(config, stores, create_successor, read_space_condition)
+
+
+async def publish_restore(config: NodeConfig, stores: Stores, parent: Version, epoch: int) -> Manifest:
+    """Start `epoch` with the version of that number, which folds the uploads that a backup holds.
+
+    `stores` come from `start_incarnation`, and hold the backup except for its pointer to `parent`.
     """
-    settings, store = config.aggregation, stores.control
-    if await store.get_value(LATEST_KEY) is not None or await store.get_value(RESTORED_KEY) is None:
-        raise VersionError("the store holds no restored versions that await a new epoch")
-    parent = await read_parent(settings, store, RESTORED_KEY)
-    if not parent.record.version <= version_floor < MAX_VERSION // 2:
-        raise VersionError(
-            f"version_floor must be in [{parent.record.version}, {MAX_VERSION // 2}), got {version_floor}"
-        )
-    if newer := await read_manifests(store, parent.record.version + 1, 1):
-        raise VersionError(
-            f"the backup holds version {newer[0].model.version} but names {parent.record.version} as the "
-            "latest; restore a backup whose control group is one snapshot"
-        )
-    epoch = version_floor + 1
     heads = [
-        await ShardLog(stores, shard).start_epoch(epoch, folded_sequence)
+        await ShardLog(stores, shard).start_epoch(epoch, folded_sequence, parent.record.upload_counts[shard])
         for shard, folded_sequence in enumerate(parent.record.log_ends)
     ]
-    manifest, upload_counts = await fold_logs(settings, stores, parent, heads)
-    manifest = replace(
-        manifest, model=replace(manifest.model, version=epoch), kind=VersionKind.RESTORE, epoch=epoch
+    draft = await fold_logs(config.aggregation, stores, parent, heads)
+    model = replace(draft.manifest.model, version=epoch)
+    draft = draft._replace(
+        manifest=replace(draft.manifest, model=model, kind=VersionKind.RESTORE, epoch=epoch)
     )
-    if manifest.log_ends == tuple(head.sequence for head in heads) and (
-        published := await commit_version(settings, store, manifest, parent.record, upload_counts)
+    if draft.manifest.log_ends == tuple(head.sequence for head in heads) and (
+        published := await commit_version(config.aggregation, stores.control, draft, parent.record)
     ):
         return published
     raise VersionError(f"epoch {epoch} was not started; check `splitrank status` and repeat the restore")

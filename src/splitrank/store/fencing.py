@@ -1,0 +1,110 @@
+"""Commits that fail once their store group has been erased or restored. See journal/fencing.md.
+
+A restore brings earlier values back, and an erased group lacks every key, so a comparison of values can
+succeed on state that the writer never read. Each group therefore has a random incarnation, which a restore
+replaces. A writer reads it before anything else, and makes every commit conditional on it.
+"""
+
+import os
+from collections.abc import AsyncIterator, Mapping, Sequence
+
+from splitrank.errors import SplitRankError
+from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.stores import Stores
+
+FENCE_PREFIX = "fence/"
+INCARNATION_KEY = f"{FENCE_PREFIX}incarnation"
+RESTORING_KEY = f"{FENCE_PREFIX}restoring"  # In the control group, until a restore publishes its version.
+
+
+class FencedError(SplitRankError):
+    """A restore or the loss of the store has invalidated an operation."""
+
+
+class FencedStore(Store):
+    """A view of `store` whose commits raise FencedError once `incarnation` has ended."""
+
+    def __init__(self, store: Store, incarnation: bytes) -> None:
+        self._store = store
+        self.incarnation = incarnation
+        self.quota_bytes = store.quota_bytes
+
+    async def check_incarnation(self) -> None:
+        if await self._store.get_value(INCARNATION_KEY) != self.incarnation:
+            raise FencedError(
+                "the store was erased or restored while this operation ran; "
+                "check `splitrank status` before you repeat it"
+            )
+
+    async def commit(
+        self,
+        *,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        deleted_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        expected = {**expected, INCARNATION_KEY: self.incarnation}
+        if await self._store.commit(expected=expected, puts=puts, deleted_ranges=deleted_ranges):
+            return True
+        await self.check_incarnation()
+        return False
+
+    async def get_value(self, key: str) -> bytes | None:
+        return await self._store.get_value(key)
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        return await self._store.get_range(start_key, end_key, limit)
+
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        return await self._store.wait_for_change(key, known_value, timeout)
+
+    def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
+        return self._store.read_snapshot()
+
+    async def get_usage_fraction(self) -> float:
+        return await self._store.get_usage_fraction()
+
+    async def get_file_size_fraction(self) -> float:
+        return await self._store.get_file_size_fraction()
+
+    async def reclaim_space(self) -> None:
+        await self._store.reclaim_space()
+
+    async def close(self) -> None:
+        """The owner of the underlying store closes it."""
+
+
+async def _read_fence(store: Store) -> tuple[FencedStore, bool]:
+    """Return the current incarnation, which is created if absent, and whether a restore is unfinished."""
+    while INCARNATION_KEY not in (entries := dict(await store.get_range(*get_prefix_range(FENCE_PREFIX), 2))):
+        await store.commit(expected={INCARNATION_KEY: None}, puts={INCARNATION_KEY: os.urandom(16)})
+    return FencedStore(store, entries[INCARNATION_KEY]), RESTORING_KEY in entries
+
+
+async def fence_store(store: Store) -> FencedStore:
+    """Call this before the first read of an operation."""
+    fenced_store, is_restoring = await _read_fence(store)
+    if is_restoring:
+        raise FencedError("a restore is unfinished; wait for it, or repeat `splitrank store restore`")
+    return fenced_store
+
+
+async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]) -> Stores | None:
+    """Fence every other writer, earlier restores included, unless the control group differs from `expected`.
+
+    No new operation starts until the caller deletes RESTORING_KEY.
+    """
+    incarnation = os.urandom(16)
+    puts = {INCARNATION_KEY: incarnation}
+    control, _ = await _read_fence(stores.control)
+    if not await control.commit(expected=expected, puts={**puts, RESTORING_KEY: b""}):
+        return None
+    control = FencedStore(stores.control, incarnation)
+    for store in stores.groups[1:]:
+        while True:
+            # A later restore takes the control group first, so a value read before this check is not its own.
+            previous, _ = await _read_fence(store)
+            await control.check_incarnation()
+            if await store.commit(expected={INCARNATION_KEY: previous.incarnation}, puts=puts):
+                break
+    return Stores(tuple(FencedStore(store, incarnation) for store in stores.groups))

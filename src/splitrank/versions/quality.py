@@ -1,0 +1,87 @@
+"""The quality signal's records in the store: which device sent each comparison report of a small version.
+
+They are kept apart from the manifests, which are public, and only for the signal's window.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.uploads import compute_device_keys
+from splitrank.model.quality_signal import (
+    COMPARISON_FRACTION,
+    QUALITY_WINDOW,
+    REPORT_DTYPE,
+    QualitySignal,
+    assess_quality,
+    select_reference_version,
+)
+from splitrank.protocol.messages import UploadKind
+from splitrank.protocol.versions import Manifest
+from splitrank.store.interface import Store
+from splitrank.store.stores import Stores
+from splitrank.versions.manifests import read_manifests, require_manifest
+
+# A larger version is not listed. The per-device quota already keeps a few devices to a small share of it.
+_MAX_LISTED_REPORT_COUNT = 512
+_MAX_LISTED_UPLOAD_COUNT = 50_000
+_RETAINED_VERSION_COUNT = QUALITY_WINDOW + 8  # A reader may be a few versions behind.
+
+
+def get_reports_key(version: int) -> str:
+    return f"versions/reports/{version:010}"
+
+
+def list_expired_ranges(version: int) -> list[tuple[str, str]]:
+    """Return the key ranges that the publication of `version` deletes."""
+    first_version = version - _RETAINED_VERSION_COUNT + 1
+    return [(get_reports_key(0), get_reports_key(first_version))] if first_version > 1 else []
+
+
+async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> bytes:
+    """Return the comparison reports in the log range of `manifest`, as rows of REPORT_DTYPE."""
+    report_count = sum(tally.comparison_count for tally in manifest.tallies)
+    delta_count = sum(tally.delta_count for tally in manifest.tallies)
+    if not 0 < report_count <= _MAX_LISTED_REPORT_COUNT or delta_count > _MAX_LISTED_UPLOAD_COUNT:
+        return b""
+    packed_reports = b""
+    for shard, (after, through) in enumerate(zip(parent.log_ends, manifest.log_ends, strict=True)):
+        async for segment in ShardLog(stores, shard).read_segments(after, through):
+            comparisons = segment.uploads.select_rows(segment.uploads.rows["kind"] == UploadKind.COMPARISON)
+            reports = np.empty(len(comparisons), REPORT_DTYPE)
+            reports["device_key"] = compute_device_keys(comparisons.rows)
+            reports["base_version"] = comparisons.rows["base_version"]
+            reports["is_win"] = [payload[0] for payload in comparisons.payloads]
+            packed_reports += reports.tobytes()
+    return packed_reports
+
+
+async def _read_reports(store: Store, manifests: Sequence[Manifest]) -> bytes:
+    if not manifests:
+        return b""
+    start_key = get_reports_key(manifests[0].model.version)
+    end_key = get_reports_key(manifests[-1].model.version + 1)
+    return b"".join(value for _, value in await store.get_range(start_key, end_key, len(manifests)))
+
+
+async def read_quality_signal(store: Store, manifests: Sequence[Manifest]) -> QualitySignal:
+    """Return the signal of the last of `manifests`, which are the latest QUALITY_WINDOW."""
+    return assess_quality(manifests, await _read_reports(store, manifests))
+
+
+async def attach_reference(store: Store, manifest: Manifest) -> Manifest:
+    """Return `manifest` with the known-good version that devices compare it with, if it has one."""
+    first_version = max(manifest.parent_version - QUALITY_WINDOW + 1, 1)
+    window = await read_manifests(store, first_version, QUALITY_WINDOW)
+    reference_version = select_reference_version(manifest.kind, window, await _read_reports(store, window))
+    if not reference_version:
+        return manifest
+    model = replace(
+        manifest.model,
+        reference_version=reference_version,
+        reference_weights=(await require_manifest(store, reference_version)).model.weights,
+        comparison_fraction=COMPARISON_FRACTION,
+    )
+    return replace(manifest, model=model)
