@@ -1,5 +1,6 @@
 """Versions of different model shapes in one lineage, and the versions that release 0.1.0 stored."""
 
+import zlib
 from pathlib import Path
 from random import Random
 
@@ -146,6 +147,10 @@ async def test_unknown_shape_is_refused(start_harness):
         await publish_shape(harness.config, harness.stores, ModelShape(99))
     with pytest.raises(ShapeError, match="no dimensions"):
         get_layout(ModelShape(1, (8,)))
+
+
+def test_schema_of_the_first_release_is_unchanged():
+    assert zlib.crc32(repr(list(map(tuple, get_layout(ModelShape(1)).specs))).encode()) == 0x186C57CB
 
 
 async def test_versions_of_the_first_release_are_audited_and_continued(start_harness):

@@ -105,7 +105,7 @@ def reshape_model(
 ) -> None:
     """Publish the latest weights in another model shape. New weights start at their prior.
 
-    Example: splitrank reshape 1
+    Example: splitrank reshape 2
     """
     from splitrank.protocol.versions import ModelShape
 

@@ -1,7 +1,7 @@
 """Model shapes: the weights that each one has, and how values move from one shape to another."""
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from splitrank.errors import SplitRankError
 from splitrank.model.weights import (
+    FEATURE_COUNT,
+    FEATURE_INDEXES,
     FEATURE_SCHEMA,
     MAX_WEIGHT_MAGNITUDE,
     WEIGHT_SPECS,
@@ -39,15 +41,31 @@ class WeightLayout(NamedTuple):
         return len(self.specs)
 
 
-def _list_linear_specs(dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
+_SCHEMA_1_REPLACEMENTS = {
+    "latest_identifier": WeightSpec("nearby_512"),
+    "recent_skipped_category": WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.25),
+}
+_SCHEMA_1_SPECS = (
+    *(
+        _SCHEMA_1_REPLACEMENTS.get(spec.name, spec)
+        for spec in WEIGHT_SPECS[: FEATURE_INDEXES["repeated_skips"]]
+    ),
+    *WEIGHT_SPECS[FEATURE_COUNT:],
+)
+
+
+def _list_fixed_specs(specs: Sequence[WeightSpec], dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
     if dimensions:
-        raise ShapeError(f"feature schema 1 has no dimensions, got {list(dimensions)}")
-    return WEIGHT_SPECS
+        raise ShapeError(f"this feature schema has no dimensions, got {list(dimensions)}")
+    return specs
 
 
 # Stored versions are audited with these, so an entry never changes: other features, priors or bounds take a
 # new number. A weight keeps its name in every shape in which it has the same meaning.
-SCHEMAS: dict[int, Callable[[tuple[int, ...]], Sequence[WeightSpec]]] = {1: _list_linear_specs}
+SCHEMAS: dict[int, Callable[[tuple[int, ...]], Sequence[WeightSpec]]] = {
+    1: partial(_list_fixed_specs, _SCHEMA_1_SPECS),
+    2: partial(_list_fixed_specs, WEIGHT_SPECS),
+}
 
 
 @lru_cache(maxsize=16)
