@@ -11,8 +11,9 @@ import logging
 import mmap
 import os
 import time
-from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from contextlib import asynccontextmanager, suppress
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import IO, TypeVar
@@ -63,12 +64,23 @@ class BlobReference(msgspec.Struct, frozen=True, array_like=True):
         return MARKER_PREFIX + self.name
 
 
+_uploaded_blobs: ContextVar[list[BlobReference]] = ContextVar("uploaded_blobs")
+
+
 def get_cache_directory(config: NodeConfig) -> Path:
     return config.data_directory / "catalog"
 
 
 def get_chunk_range(blob_name: str) -> tuple[str, str]:
     return get_prefix_range(f"catalog/chunks/{blob_name}/")
+
+
+async def delete_blob(store: Store, marker_key: str, expected_state: bytes) -> None:
+    deleted_ranges = [
+        (marker_key, marker_key + "\0"),
+        get_chunk_range(marker_key.removeprefix(MARKER_PREFIX)),
+    ]
+    await store.commit(expected={marker_key: expected_state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 def _get_chunk_key(reference: BlobReference, offset: int) -> str:
@@ -94,12 +106,28 @@ class BlobStore:
         self._store = store
         self._cache_directory = cache_directory
 
+    @asynccontextmanager
+    async def discard_blobs_on_failure(self) -> AsyncIterator[None]:
+        """If the block raises, delete the blobs that it uploaded and no head has adopted."""
+        references: list[BlobReference] = []
+        token = _uploaded_blobs.set(references)
+        try:
+            yield
+        except SplitRankError:
+            with suppress(SplitRankError):  # The garbage collector deletes the rest.
+                for reference in references:
+                    await delete_blob(self._store, reference.marker_key, PENDING)
+            raise
+        finally:
+            _uploaded_blobs.reset(token)
+
     async def put_blob(self, content: bytes) -> BlobReference:
         """Upload `content` as a pending blob."""
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, os.urandom(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
         await _retry_call(partial(wait_for_space, self._store, len(content)))
+        _uploaded_blobs.get([]).append(reference)
         # A failed comparison here means that an attempt with an unknown outcome has created the marker.
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         offsets = range(0, len(content), _CHUNK_BYTES)

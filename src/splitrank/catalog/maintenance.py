@@ -6,15 +6,16 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
-from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, get_cache_directory, get_chunk_range
+from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
-from splitrank.catalog.leases import hold_lease
-from splitrank.catalog.writer import CatalogWriter
+from splitrank.catalog.leases import LEASE_TIMEOUT_SECONDS, hold_lease
+from splitrank.catalog.writer import SNAPSHOT_LEASE_KEY, CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Model
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
 
 PLANNING_INTERVAL_SECONDS = 300.0
@@ -22,6 +23,7 @@ MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 COMPACTION_CHANGED_FRACTION = 0.1
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
+_CROWDED_REPLACED_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 5.0
 _MARKERS_PER_COLLECTION = 10_000
 _LEASE_KEY = "catalog/leases/maintenance"
@@ -42,6 +44,13 @@ class GarbageCollector:
         self._replaced_timeout_seconds = replaced_timeout_seconds
         self._pending_timeout_seconds = pending_timeout_seconds
         self._unreferenced_since: dict[tuple[str, bytes], float] = {}
+        self._snapshot_lease, self._snapshot_renewed_at = b"", -math.inf
+
+    async def collect_while_crowded(self) -> None:
+        await self.collect_garbage()
+        while await is_store_crowded(self._store):
+            await asyncio.sleep(_CROWDED_REPLACED_TIMEOUT_SECONDS / 2)
+            await self.collect_garbage()
 
     async def collect_garbage(self) -> None:
         # Markers are read first: a blob that was committed by then and is not in a later head never returns.
@@ -56,11 +65,18 @@ class GarbageCollector:
             for marker in markers
             if marker[0] not in referenced
         }
+        is_crowded = await is_store_crowded(self._store)
+        if (lease := await self._store.get_value(SNAPSHOT_LEASE_KEY)) and lease != self._snapshot_lease:
+            self._snapshot_lease, self._snapshot_renewed_at = lease, now
         for (key, state), since in self._unreferenced_since.items():
-            timeout = self._replaced_timeout_seconds if state == COMMITTED else self._pending_timeout_seconds
-            if now - since >= timeout:
-                deleted_ranges = [(key, key + "\0"), get_chunk_range(key.removeprefix(MARKER_PREFIX))]
-                await self._store.commit(expected={key: state}, puts={}, deleted_ranges=deleted_ranges)
+            if state == COMMITTED:
+                deadline = since + self._replaced_timeout_seconds
+                early_deadline = since + _CROWDED_REPLACED_TIMEOUT_SECONDS
+            else:
+                deadline = since + self._pending_timeout_seconds
+                early_deadline = max(since, self._snapshot_renewed_at) + LEASE_TIMEOUT_SECONDS
+            if now >= deadline or (is_crowded and now >= early_deadline):
+                await delete_blob(self._store, key, state)
 
 
 async def run_catalog_maintenance(
@@ -82,7 +98,7 @@ async def run_catalog_maintenance(
             steps = (
                 lambda: indexer.follow_model(get_served_model()),
                 indexer.compact_if_needed,
-                GarbageCollector(store).collect_garbage,
+                GarbageCollector(store).collect_while_crowded,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
             await renewal

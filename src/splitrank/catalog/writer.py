@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import ChainMap
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -38,14 +38,14 @@ from splitrank.catalog.source import SourceEntry, apply_entries, find_entries
 from splitrank.catalog.validation import check_unique_ids, clean_item_id
 from splitrank.model.weights import carry_over_weights, create_initial_weights, decode_weights, encode_weights
 from splitrank.store.interface import Store
+from splitrank.store.quota import allow_reserved_space, retry_when_full, wait_for_space
 
 MAX_DELTA_IMPORT_COUNT = 100_000
 
 _COMMIT_LEASE_KEY = "catalog/leases/commit"
-_SNAPSHOT_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
+SNAPSHOT_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 _MAX_ATTEMPT_COUNT = 5
 _DESCRIPTION_SAMPLE_SIZE = 256
-_MAX_USAGE_FRACTION = 0.7
 
 
 class CatalogSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -87,7 +87,8 @@ class CatalogWriter:
 
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
-        self._builder = RevisionBuilder(BlobStore(store, cache_directory))
+        self._blobs = BlobStore(store, cache_directory)
+        self._builder = RevisionBuilder(self._blobs)
         self._commit_lock = asyncio.Lock()
 
     async def get_summary(self) -> CatalogSummary | None:
@@ -113,8 +114,7 @@ class CatalogWriter:
             raise CatalogError("a catalog must have at least 1 item that is available, got 0")
         report_progress("Checking items", 0.0)
         await asyncio.to_thread(check_unique_ids, (item.item_id for item in items))
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
+        async with self._begin_snapshot():
             if await read_head(self._store) is None:
                 return await self._import_first_items(items, report_progress)
             report_progress("Comparing with the live catalog", 0.0)
@@ -146,13 +146,13 @@ class CatalogWriter:
             entries = await asyncio.to_thread(differences.list_entries, head.next_item_number)
             return await self._apply_entries(head, stored, entries)
 
-        head = await self._update_head(change_items)
+        with nullcontext() if upserts else allow_reserved_space():
+            head = await self._update_head(change_items)
         return differences.create_result(head.revision)
 
     async def reencode(self, report_progress: ReportProgress | None = None) -> bytes:
         """Add a feature space, which later changes keep current, and return its tag."""
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
+        async with self._begin_snapshot():
             base = await self._read_base()
             old_head = base.head
             served_spaces = filter(None, map(old_head.find_space, old_head.served_feature_spaces))
@@ -178,8 +178,7 @@ class CatalogWriter:
 
     async def compact(self) -> None:
         """Replace snapshots and deltas with new snapshots. Tags, item numbers and the revision are kept."""
-        await self._check_store_usage()
-        async with hold_lease(self._store, _SNAPSHOT_LEASE_KEY):
+        async with self._begin_snapshot():
             await self._replace_snapshots(await self._read_base(), [], _ignore_progress)
 
     async def apply_model(self, feature_space: bytes, weights: bytes) -> None:
@@ -225,7 +224,16 @@ class CatalogWriter:
         await self._update_head(raise_revision)
 
     async def _update_head(self, build_head: Callable[[CatalogHead], Awaitable[CatalogHead]]) -> CatalogHead:
-        async with self._commit_lock, hold_lease(self._store, _COMMIT_LEASE_KEY):
+        return await retry_when_full(self._store, lambda: self._commit_next_head(build_head))
+
+    async def _commit_next_head(
+        self, build_head: Callable[[CatalogHead], Awaitable[CatalogHead]]
+    ) -> CatalogHead:
+        async with (
+            self._commit_lock,
+            hold_lease(self._store, _COMMIT_LEASE_KEY),
+            self._blobs.discard_blobs_on_failure(),
+        ):
             for _ in range(_MAX_ATTEMPT_COUNT):
                 old_head = await self._require_head()
                 with suppress(MissingBlobError):
@@ -243,13 +251,11 @@ class CatalogWriter:
             raise CatalogError("the cluster has no catalog; run `splitrank catalog import` first")
         return head
 
-    async def _check_store_usage(self) -> None:
-        usage_fraction = await self._store.get_usage_fraction()
-        if usage_fraction > _MAX_USAGE_FRACTION:
-            raise CatalogError(
-                f"the store is {usage_fraction:.0%} full, and a catalog snapshot needs it below "
-                f"{_MAX_USAGE_FRACTION:.0%}; raise its quota"
-            )
+    @asynccontextmanager
+    async def _begin_snapshot(self) -> AsyncIterator[None]:
+        await wait_for_space(self._store, 0)  # Before minutes of work.
+        async with hold_lease(self._store, SNAPSHOT_LEASE_KEY), self._blobs.discard_blobs_on_failure():
+            yield
 
     async def _read_base(self) -> _Base:
         head = await self._require_head()

@@ -7,8 +7,9 @@ is always free for publications, rollbacks, switches, leases and deletions.
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextvars import ContextVar
+from typing import TypeVar
 
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
@@ -21,10 +22,15 @@ SPACE_TIMEOUT_SECONDS = 60.0
 _POLL_INTERVAL_SECONDS = 0.25
 
 _quota_share = ContextVar("quota_share", default=BULK_QUOTA_SHARE)
+_is_lock_held = ContextVar("is_lock_held", default=False)
+
+_Result = TypeVar("_Result")
 
 
 class StoreFullError(SplitRankError):
     """A bulk write was refused before it began."""
+
+    byte_count = 0
 
 
 @contextlib.contextmanager
@@ -46,10 +52,30 @@ async def wait_for_space(store: Store, byte_count: int) -> None:
     share, deadline = _quota_share.get(), time.monotonic() + SPACE_TIMEOUT_SECONDS
     max_usage_fraction = share - byte_count / store.quota_bytes
     while (usage_fraction := await store.get_usage_fraction()) > max_usage_fraction:
-        if max_usage_fraction <= 0 or time.monotonic() > deadline:
-            raise StoreFullError(
+        if max_usage_fraction <= 0 or _is_lock_held.get() or time.monotonic() > deadline:
+            error = StoreFullError(
                 f"the store is {usage_fraction:.0%} full, and {byte_count:,} more bytes would exceed "
-                f"{share:.0%} of store.quota_bytes ({store.quota_bytes:,}); raise that setting"
+                f"{share:.0%} of store.quota_bytes ({store.quota_bytes:,}); raise that setting. "
+                f"A request with only removals may use {RESERVED_QUOTA_SHARE:.0%}"
             )
+            error.byte_count = byte_count
+            raise error
         await store.reclaim_space()
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def retry_when_full(store: Store, write_under_lock: Callable[[], Awaitable[_Result]]) -> _Result:
+    """Wait for space between calls of `write_under_lock` only, so that its lock delays no removal."""
+    deadline = time.monotonic() + SPACE_TIMEOUT_SECONDS
+    while True:
+        token = _is_lock_held.set(True)
+        try:
+            return await write_under_lock()
+        except StoreFullError as error:
+            if time.monotonic() > deadline:
+                raise
+            byte_count = error.byte_count
+        finally:
+            _is_lock_held.reset(token)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await wait_for_space(store, byte_count)

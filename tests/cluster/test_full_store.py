@@ -1,0 +1,42 @@
+"""Whatever the catalog's writers do, the urgent commands keep working."""
+
+import asyncio
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fixtures.cluster import create_items, run_cluster
+from splitrank.errors import SplitRankError
+
+pytestmark = pytest.mark.slow
+QUOTA_BYTES = 8 << 20
+
+
+def add_random_images(items, rng):
+    """Each item gets 500 bytes that do not compress."""
+    return [replace(item, image=f"https://cdn.test/{rng.randbytes(500).hex()}.jpg") for item in items]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_changes_and_an_oversized_import_stop_no_urgent_command(tmp_path, node_count):
+    items, rng = create_items(2000), random.Random(0)
+    settings = {"store": {"quota_bytes": QUOTA_BYTES}}
+    async with run_cluster(tmp_path, items, node_count=node_count, settings=settings) as (_, operator):
+
+        async def overwrite_catalog():
+            with pytest.raises(SplitRankError, match=r"store\.quota_bytes"):
+                await operator.import_catalog(add_random_images(create_items(20_000), rng))
+            for _ in range(20):
+                await operator.apply_catalog_changes(add_random_images(items[:150], rng))
+
+        async with asyncio.TaskGroup() as tasks:
+            writer = tasks.create_task(overwrite_catalog())
+            while not (await asyncio.wait([writer], timeout=1))[0]:
+                await operator.publish()
+                await operator.roll_back(1)
+                await operator.set_controls(is_reranking_enabled=False)
+                await operator.apply_catalog_changes(removed_item_ids=[items.pop().item_id])
+        status = await operator.get_status()
+        assert status.catalog.item_count == len(items) < 2000
+        assert status.store_usage_fractions[0] < 1.25
