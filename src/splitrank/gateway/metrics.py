@@ -43,7 +43,10 @@ SYNC_LAGS = BufferedCounter(
     "lag",
 )
 UPLOADS = BufferedCounter(
-    "splitrank_gateway_uploads", "Forwarded uploads: acknowledged or refused.", "result"
+    "splitrank_gateway_uploads",
+    "Forwarded uploads: acknowledged or refused.",
+    "result",
+    ("acknowledged", "refused"),
 )
 REFUSALS = BufferedCounter(
     "splitrank_gateway_refusals", "Refused requests, by refusal code.", "code", RefusalCode
