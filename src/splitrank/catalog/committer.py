@@ -10,6 +10,7 @@ from splitrank.catalog.item import CatalogBusyError, CatalogError
 from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.store.interface import Store
+from splitrank.store.quota import retry_when_full
 
 _MAX_ATTEMPT_COUNT = 5
 
@@ -30,6 +31,9 @@ class Committer:
 
     async def update_head(self, build_head: BuildHead, *, is_optimistic: bool = False) -> CatalogHead:
         """With `is_optimistic`, the first attempt takes no lease, and commits only if nobody holds it."""
+        return await retry_when_full(self._store, lambda: self._commit_next_head(build_head, is_optimistic))
+
+    async def _commit_next_head(self, build_head: BuildHead, is_optimistic: bool) -> CatalogHead:
         async with self._lock:
             if is_optimistic and (head := await self._attempt_update(build_head, {COMMIT_LEASE_KEY: b""})):
                 return head

@@ -16,6 +16,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.protocol.versions import Model
+from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
@@ -27,10 +28,9 @@ SWAPS_PER_INTERVAL = 8  # With as many promotions, at most 40 KB a day for each 
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
-_CROWDED_BLOB_TIMEOUT_SECONDS = 2.0
+_CROWDED_REPLACED_TIMEOUT_SECONDS = 2.0
 _MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
-_COLLECTION_INTERVAL_SECONDS = 1.0
 _MARKERS_PER_COLLECTION = 10_000
 _LEASE_KEY = "catalog/leases/maintenance"
 
@@ -50,8 +50,13 @@ class GarbageCollector:
         self._replaced_timeout_seconds = replaced_timeout_seconds
         self._pending_timeout_seconds = pending_timeout_seconds
         self._unreferenced_since: dict[tuple[str, bytes], float] = {}
-        self._lease_value = b""
-        self._renewed_at = time.monotonic()
+        self._rebuild_lease, self._rebuild_renewed_at = b"", -math.inf
+
+    async def collect_while_crowded(self) -> None:
+        await self.collect_garbage()
+        while await is_store_crowded(self._store):
+            await asyncio.sleep(_CROWDED_REPLACED_TIMEOUT_SECONDS / 2)
+            await self.collect_garbage()
 
     async def collect_garbage(self) -> None:
         # Markers are read first: a blob that was committed by then and is not in a later head never returns.
@@ -66,19 +71,17 @@ class GarbageCollector:
             for marker in markers
             if marker[0] not in referenced
         }
-        if not self._unreferenced_since:
-            return
-        replaced_timeout, pending_timeout = self._replaced_timeout_seconds, self._pending_timeout_seconds
-        if await is_store_crowded(self._store):
-            replaced_timeout = min(replaced_timeout, _CROWDED_BLOB_TIMEOUT_SECONDS)
-        # Only a rebuild keeps blobs pending for long, and it renews its lease meanwhile.
-        lease_value = await self._store.get_value(REBUILD_LEASE_KEY)
-        if lease_value and lease_value != self._lease_value:
-            self._lease_value, self._renewed_at = lease_value, now
-        if now - self._renewed_at > LEASE_TIMEOUT_SECONDS:
-            pending_timeout = min(pending_timeout, REPLACED_BLOB_TIMEOUT_SECONDS)
+        is_crowded = await is_store_crowded(self._store)
+        if (lease := await self._store.get_value(REBUILD_LEASE_KEY)) and lease != self._rebuild_lease:
+            self._rebuild_lease, self._rebuild_renewed_at = lease, now
         for (key, state), since in self._unreferenced_since.items():
-            if now - since >= (replaced_timeout if state == COMMITTED else pending_timeout):
+            if state == COMMITTED:
+                deadline = since + self._replaced_timeout_seconds
+                early_deadline = since + _CROWDED_REPLACED_TIMEOUT_SECONDS
+            else:
+                deadline = since + self._pending_timeout_seconds
+                early_deadline = max(since, self._rebuild_renewed_at) + LEASE_TIMEOUT_SECONDS
+            if now >= deadline or (is_crowded and now >= early_deadline):
                 await delete_blob(self._store, key, state)
 
 
@@ -94,15 +97,15 @@ async def run_catalog_maintenance(
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
 
     async def lead_maintenance() -> None:
+        store = await fence_store(stores.control)
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), config.time_scale)
             steps = (
                 lambda: indexer.follow_model(get_served_model()),
                 indexer.compact_if_needed,
+                GarbageCollector(store).collect_while_crowded,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
-            collect_garbage = GarbageCollector(store).collect_garbage
-            step_tasks.append(tasks.create_task(_repeat_step(collect_garbage, _COLLECTION_INTERVAL_SECONDS)))
             await renewal
             for task in step_tasks:
                 task.cancel()
@@ -112,15 +115,13 @@ async def run_catalog_maintenance(
         tasks.create_task(_repeat_step(lead_maintenance))
 
 
-async def _repeat_step(
-    run_step: Callable[[], Awaitable[None]], interval_seconds: float = _POLL_INTERVAL_SECONDS
-) -> None:
+async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:
     while True:
         try:
             await run_step()
         except SplitRankError as error:
             logger.warning("catalog maintenance failed and will be retried: %s", error)
-        await asyncio.sleep(interval_seconds)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
 class _Indexer:

@@ -214,7 +214,7 @@ class CatalogWriter:
                     head, spaces=(space, *(s for s in head.spaces if s.feature_space in kept_tags))
                 )
 
-            await self._commit_rebuild(base, segment, add_space)
+            await self._commit_rebuild(base, add_space)
         return space.feature_space
 
     async def compact(self, is_full: bool = True) -> None:
@@ -251,7 +251,6 @@ class CatalogWriter:
             segment |= indexing.index_dictionary(dictionary)
             await self._commit_rebuild(
                 base,
-                segment,
                 lambda head, later: self._builder.append_revision(
                     head, merge_segments([segment, index_descriptions(later.values())])
                 ),
@@ -362,10 +361,9 @@ class CatalogWriter:
     async def _commit_rebuild(
         self,
         base: _Base,
-        segment: Segment,
         build_head: Callable[[CatalogHead, Mapping[str, SourceEntry]], Awaitable[CatalogHead]],
     ) -> None:
-        """`build_head` appends `segment`. It also gets the entries that have changed since `base`."""
+        """`build_head` also gets the entries that have changed since `base`."""
 
         async def add_later_entries(head: CatalogHead) -> CatalogHead:
             head = _count_rebuild(base.head, head)
@@ -377,10 +375,7 @@ class CatalogWriter:
             }
             return await build_head(head, later)
 
-        # Removals would be delayed if this waited for space while it holds the commit lease.
-        await wait_for_space(self._store, estimate_size(segment))
-        with allow_reserved_space():
-            await self._committer.update_head(add_later_entries)
+        await self._committer.update_head(add_later_entries)
 
     async def _append_plans(self, create_segment: Callable[[CatalogView, int], Segment]) -> CatalogHead:
         """A plan stays valid through changes of items. It is discarded if plans or related items changed."""
@@ -493,7 +488,7 @@ class CatalogWriter:
             rows = await asyncio.to_thread(merge_segments, [segment, *corrections])
             return await self._builder.append_revision(head, rows, rebased)
 
-        await self._commit_rebuild(base, segment, append_entries)
+        await self._commit_rebuild(base, append_entries)
 
     async def _import_relations(
         self,
@@ -503,7 +498,6 @@ class CatalogWriter:
             segment, counts = await asyncio.to_thread(index_relations, base.view, base.entries)
             await self._commit_rebuild(
                 base,
-                segment,
                 lambda head, later: self._builder.append_revision(head, _exclude_priors(segment, later)),
             )
         await self.plan_libraries()
