@@ -1,66 +1,83 @@
-"""Device costs: event to new order, install, training and memory. Run: python -m benchmarks.device"""
+"""Costs of a device with a full library. Run: python -m benchmarks.device [CATALOG_FILE]
+
+Without a file, it uses a synthetic catalog. The server offers as many items as the SDK's defaults accept.
+"""
 
 import gc
+import multiprocessing
+import sys
 import tempfile
 import time
 import tracemalloc
 from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
+from splitrank.candidates.local import LocalCatalog
 
 from fixtures.scripted_gateway import GATEWAYS, ScriptedGateway, VirtualClock, create_token
-from splitrank.device import Device, DeviceOptions, MemoryStorage, PrivacyLimits, SqliteStorage
-from splitrank.device.client import ProtocolClient
+from splitrank.catalog.readers.files import read_catalog
+from splitrank.device import Device, DeviceOptions, PrivacyLimits, SqliteStorage
 from splitrank.device.exchange import Response
-from splitrank.device.pool import MAX_SLATE_COUNT
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.tables import MAX_SLOT_COUNT
+from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.wire import decode_request
+from splitrank.simulation.shop.synthetic import SyntheticCatalog
+from splitrank.simulation.workload import CatalogConfig
 
-SESSION_COUNT = 200
-EVENTS_PER_SESSION = 100
+SESSION_COUNT = 60
+EVENTS_PER_SESSION = 250
 TILES_PER_ORDER = 2
 
-clock = VirtualClock()
-gateway = ScriptedGateway(clock)
-options = DeviceOptions(clock=clock, privacy_limits=PrivacyLimits(daily_epsilon=1e9))
+
+class CountingStorage(SqliteStorage):
+    written_bytes = 0
+
+    def commit(self, changes):
+        self.written_bytes += sum(map(len, filter(None, changes.values())))
+        super().commit(changes)
 
 
-def create_client(client_type, storage):
-    return client_type(
-        gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options
-    )
+def create_device(storage):
+    options = DeviceOptions(clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9))
+    return Device(gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options)
 
 
-def install_slate(client):
-    """Return the seconds that `client` takes to verify, store and activate its next slate."""
-    clock.now += 100
-    client.set_uploads_paused(True)
+def sync_device(device, catalog):
+    """Return the seconds that `device` takes to verify, store and activate the next response."""
+    client, gateway = device.client, ScriptedGateway(device.client.clock)
+    gateway.publish(feature_space=catalog.feature_space)
+    client.clock.now += 100
     client.request_sync()
     request = client.poll_request()
-    response = Response(*gateway.answer(request.path, request.body), GATEWAYS[0])
+    claims = TokenClaims(bytes(16), b"", b"")
+    body = catalog.answer_sync(decode_request(request.body, SyncRequest), claims, gateway.model)
     start_time = time.perf_counter()
-    client.handle_response(request, response)
+    client.handle_response(request, Response(200, body, GATEWAYS[0]))
+    assert not client.last_error, client.last_error
     return time.perf_counter() - start_time
 
 
 def print_durations(label, durations):
     median, p99, maximum = 1000 * np.percentile(durations, [50, 99, 100])
-    print(
-        f"{label:<48} median {median:7.3f} ms  p99 {p99:7.3f} ms  max {maximum:7.3f} ms  n={len(durations)}"
-    )
+    print(f"{label:<52} median {median:7.2f} ms  p99 {p99:7.2f}  max {maximum:7.2f}  n={len(durations)}")
 
 
-def measure_sessions():
+def measure_sessions(device, catalog):
     random = Random(0)
     order_durations, training_durations = [], []
+    while urls := device.get_prefetch_urls(is_metered=False):
+        for url in urls:
+            device.record_cached_image(url, 15_000)
+    for tile in device.get_next_tiles(64):  # Fills both sequences of the history.
+        device.record_tap(tile)
+        device.record_skip(tile)
     for _ in range(SESSION_COUNT):
-        device = create_client(Device, MemoryStorage())
-        for _ in range(MAX_SLATE_COUNT):
-            install_slate(device.client)
-        for tile in device.get_next_tiles(64):  # Fills both sequences of the history.
-            device.record_tap(tile)
-            device.record_skip(tile)
         device.start_session()
         tiles = device.get_next_tiles(TILES_PER_ORDER)
+        sync_device(device, catalog)
         for _ in range(EVENTS_PER_SESSION):
             dwell_ms = random.lognormvariate(6.8, 0.8)
             start_time = time.perf_counter()
@@ -70,37 +87,65 @@ def measure_sessions():
         start_time = time.perf_counter()
         device.end_session()
         training_durations.append(time.perf_counter() - start_time)
-        assert tiles[0].is_reranked and len(device.client.uploader.queue.queued) == 1
-    print_durations("event to new order (900 items, full history)", order_durations)
-    print_durations(f"train, randomize, queue ({EVENTS_PER_SESSION} events)", training_durations)
+    assert tiles[0].is_reranked and len(device.client.uploader.queue.queued) == SESSION_COUNT
+    print_durations("event to new order", order_durations)
+    print_durations(f"train, randomize and save after {EVENTS_PER_SESSION} events", training_durations)
 
 
-def measure_installs(directory):
-    for label, client in [
-        ("install, protocol client, memory", create_client(ProtocolClient, MemoryStorage())),
-        ("install, full device, memory", create_client(Device, MemoryStorage()).client),
-        (
-            "install, full device, SQLite",
-            create_client(Device, SqliteStorage(directory / "device.db")).client,
-        ),
-    ]:
-        print_durations(label, [install_slate(client) for _ in range(300)][MAX_SLATE_COUNT:])
+def measure_installs(device, storage, catalog, items):
+    random = Random(0)
+    for change_count in (10, 1000):
+        durations, storage.written_bytes = [], 0
+        for index in range(20):
+            changed_items = random.sample(items, min(change_count, len(items)))
+            catalog.apply_changes(
+                [msgspec.structs.replace(item, price=f"{index}.95") for item in changed_items]
+            )
+            durations.append(sync_device(device, catalog))
+        kilobytes = storage.written_bytes // len(durations) // 1000
+        print_durations(f"install after {change_count} price changes ({kilobytes} KB written)", durations)
 
 
-def measure_memory():
-    for client_type in (ProtocolClient, Device):
-        tracemalloc.start()
-        clients = [create_client(client_type, MemoryStorage()) for _ in range(20)]
-        for client in clients * MAX_SLATE_COUNT:
-            install_slate(getattr(client, "client", client))
-        gc.collect()
-        kib = tracemalloc.get_traced_memory()[0] / len(clients) / 1024
-        print(f"memory of a {client_type.__name__} with a full pool: {kib:.0f} KiB")
-        tracemalloc.stop()
+def time_first_tile(path):
+    start_time = time.perf_counter()
+    device = create_device(SqliteStorage(path))
+    device.start_session()
+    assert device.get_next_tiles(1)[0].is_reranked
+    return time.perf_counter() - start_time
+
+
+def measure_memory(path, catalog):
+    tracemalloc.start()
+    device = create_device(SqliteStorage(path))
+    device.get_next_tiles(100)
+    sync_device(device, catalog)
+    gc.collect()
+    print("memory: {:.1f} MB, at most {:.1f} MB".format(*np.divide(tracemalloc.get_traced_memory(), 1e6)))
+    tracemalloc.stop()
+
+
+def measure_device(items, path):
+    catalog, storage = LocalCatalog(items, slot_count=MAX_SLOT_COUNT), CountingStorage(path)
+    device = create_device(storage)
+    gc.freeze()  # The catalog's objects are not the device's, and would lengthen its garbage collections.
+    print_durations("install during the fill", [sync_device(device, catalog) for _ in range(150)][:40])
+    measure_sessions(device, catalog)
+    measure_installs(device, storage, catalog, items)
+    storage.close()
+    megabytes = sum(each.stat().st_size for each in path.parent.iterdir()) / 1e6
+    print(f"storage: {megabytes:.2f} MB for {device.client.cache.library.slot_count} slots")
+    with multiprocessing.get_context("spawn").Pool(1, maxtasksperchild=1) as pool:
+        print_durations(
+            "first tile in a new process, after imports", pool.map(time_first_tile, [path] * 9, 1)
+        )
+    measure_memory(path, catalog)
 
 
 if __name__ == "__main__":
-    measure_sessions()
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        measure_installs(Path(temporary_directory))
-    measure_memory()
+    with tempfile.TemporaryDirectory() as directory:
+        measure_device(
+            read_catalog(Path(sys.argv[1])).items
+            if sys.argv[1:]
+            else SyntheticCatalog(CatalogConfig(item_count=80_000, category_count=1000), 0).create_items(),
+            Path(directory) / "device.db",
+        )

@@ -7,12 +7,13 @@ import msgspec
 
 from splitrank.device.library import Library, create_library
 from splitrank.device.slate import Slate, create_slate
+from splitrank.model.shapes import ShapeError, convert_weights, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
 from splitrank.protocol.messages import BlockCount, LibraryId
 from splitrank.protocol.sync_body import SyncBody
-from splitrank.protocol.versions import Model
+from splitrank.protocol.versions import Model, ModelShape
 
 EMPTY_LIBRARY = create_library()
 EMPTY_SLATE = create_slate((), b"", b"")
@@ -79,13 +80,13 @@ class Cache:
 def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_schema: int) -> Weights | None:
     if model is None or not feature_space or model.feature_space != feature_space:
         return None
+    if model.feature_schema > min(max_feature_schema, FEATURE_SCHEMA):
+        return None
     try:
-        return (
-            decode_weights(model.weights)
-            if FEATURE_SCHEMA == model.feature_schema <= max_feature_schema
-            else None
-        )
-    except ProtocolError as error:
+        shape = ModelShape(model.feature_schema)
+        weights = decode_weights(model.weights, get_layout(shape).weight_count)
+        return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA))
+    except (ProtocolError, ShapeError) as error:
         _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
         return None
 

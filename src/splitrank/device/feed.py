@@ -23,6 +23,7 @@ from splitrank.protocol.items import NO_ITEM_NUMBER
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
+MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
 
@@ -114,7 +115,9 @@ class Feed:
         with self._lock:
             self._adopt_candidates()
             while len(tiles) < count and self._is_available.any():
-                ranking = self._rank_candidates(*self._limit_repeats(count - len(tiles)))
+                ranking = self._rank_candidates(
+                    *self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT))
+                )
                 rows, selected = ranking.selected_rows, self._create_tiles(ranking, len(tiles))
                 if excluded_rows := self._find_excluded_rows(rows, selected):
                     self._remove_rows(excluded_rows)
