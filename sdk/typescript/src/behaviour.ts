@@ -1,0 +1,133 @@
+/** The one stored record that depends on behaviour. Its size, compressed or not, never does. */
+
+import {
+  type BehaviourEvent,
+  EMPTY_HISTORY,
+  type History,
+  MAX_INTEREST_COUNT,
+  MAX_SKIP_COUNT,
+  addEvents,
+  createEvent,
+  listEvents,
+} from "./history.js";
+import { Item, SCALAR_NAMES, VECTOR_SIZE } from "./items.js";
+import { decodeFormat1History } from "./migration.js";
+import {
+  bytes,
+  computeDigest,
+  decodeFrame,
+  defineRecord,
+  encodeFrame,
+  formatHex,
+  readOrSkip,
+  text,
+} from "./schema.js";
+
+export const MAX_HIDDEN_COUNT = 256;
+export const MAX_ORDERED_COUNT = 16;
+export const TILE_BITMAP_LENGTH = 65536 / 32;
+
+// Offsets in the record's 32-bit words, which start with the history identifier and the number of events.
+const HIDDEN_OFFSET = 2;
+const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
+const TILES_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
+const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
+const EVENT_LENGTH = 1 + SCALAR_NAMES.length + VECTOR_SIZE;
+const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
+const WORD_COUNT = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
+const STRENGTH_SCALE = 2 ** 31;
+
+const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
+
+export interface Behaviour {
+  historyId: number;
+  featureSpace: string; // Of the history's vectors.
+  history: History;
+  hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
+  orderedItems: ReadonlySet<number>;
+  previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
+}
+
+export const NO_BEHAVIOUR: Behaviour = {
+  historyId: 0,
+  featureSpace: "",
+  history: EMPTY_HISTORY,
+  hiddenItems: new Set(),
+  orderedItems: new Set(),
+  previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
+};
+
+/** Return a name of fixed length for `tag`, whose own length the server chooses. */
+export const hashFeatureSpace = (tag: Uint8Array) => formatHex(computeDigest(tag));
+
+/** XOR `buffer` with a xorshift stream. Otherwise a storage that compresses, as IndexedDB does, undoes the padding. */
+function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
+  const words = new Int32Array(buffer);
+  let state = seed.reduce((value, byte) => (value << 8) | byte, 0) | 1;
+  for (let index = 0; index < words.length; index++) {
+    state ^= state << 13;
+    state ^= state >>> 17;
+    words[index] ^= state ^= state << 5;
+  }
+  return buffer;
+}
+
+export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
+  const events = listEvents(behaviour.history);
+  const words = new Uint32Array(WORD_COUNT);
+  words.set([behaviour.historyId, events.length]);
+  words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
+  words.set([...behaviour.orderedItems], ORDERED_OFFSET);
+  words.set(behaviour.previousTiles, TILES_OFFSET);
+  events.forEach(({ item, strength }, index) => {
+    const scalars = SCALAR_NAMES.map((name) => item[name]);
+    words.set([strength * STRENGTH_SCALE].concat(scalars, item.vector), EVENTS_OFFSET + index * EVENT_LENGTH);
+  });
+  const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
+  return encodeFrame(BehaviourRecord, {
+    ...behaviour,
+    seed,
+    words: new Uint8Array(applyMask(words.buffer, seed)),
+  });
+}
+
+const createHistory = (events: BehaviourEvent[]) =>
+  addEvents(
+    EMPTY_HISTORY,
+    events.filter(
+      ({ item, strength }) =>
+        strength >= 0 && strength <= 1 && readOrSkip(() => Item.parse(Item.format(item))),
+    ),
+  );
+
+/** Return undefined if `encoded` is corrupt. */
+export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
+  const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
+  if (record?.words.length !== 4 * WORD_COUNT) {
+    const old = readOrSkip(() => decodeFormat1History(encoded));
+    return (
+      old && {
+        ...NO_BEHAVIOUR,
+        featureSpace: hashFeatureSpace(old.featureSpace),
+        history: createHistory(old.events),
+      }
+    );
+  }
+  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  const events = Array.from({ length: Math.min(words[1], MAX_EVENT_COUNT) }, (_, index) => {
+    const [strength, ...values] = words
+      .subarray(EVENTS_OFFSET + index * EVENT_LENGTH)
+      .subarray(0, EVENT_LENGTH);
+    const item = { vector: values.slice(SCALAR_NAMES.length) } as Item;
+    SCALAR_NAMES.forEach((name, column) => (item[name] = values[column]));
+    return createEvent(item, "dwell", strength / STRENGTH_SCALE);
+  });
+  return {
+    historyId: words[0],
+    featureSpace: record.featureSpace,
+    history: createHistory(events),
+    hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
+    orderedItems: new Set(words.subarray(ORDERED_OFFSET, TILES_OFFSET).filter(Boolean)),
+    previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
+  };
+}
