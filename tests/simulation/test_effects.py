@@ -184,7 +184,7 @@ FLEET_CASES = [
     ("connectivity.rtt_median_ms = 80", summarize_delays(np.median), ""),
     ("connectivity.rtt_sigma = 0.5", summarize_delays(np.std), ""),
     ("connectivity.downlink_median_kbit_s = 200", summarize_delays(np.median), ""),
-    ("connectivity.uplink_median_kbit_s = 30", summarize_delays(np.median), ""),
+    ("connectivity.uplink_median_kbit_s = 30", summarize_delays(np.max), ""),
     ("connectivity.bandwidth_sigma = 2", summarize_delays(np.std), ""),
     ("connectivity.request_loss_fraction = 0.2", count_unreceived_requests, ""),
     ("connectivity.response_loss_fraction = 0.2", count_unanswered_requests, ""),
@@ -327,7 +327,7 @@ def test_every_parameter_kind_target_and_trigger_has_a_test():
 @pytest.mark.parametrize(("setting", "measure", "common_settings"), mark_cases(FLEET_CASES))
 def test_fleet_parameter_changes_the_history(setting, measure, common_settings):
     run = run_fleet(common_settings, setting)
-    assert measure(run) > 1.5 * measure(run_baseline(common_settings)) + 1e-3
+    assert measure(run) > 1.5 * measure(run_baseline(common_settings)) + 1e-3 > 0
     assert setting.split()[0] not in run.report.not_exercised_reasons
 
 

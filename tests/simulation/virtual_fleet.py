@@ -25,7 +25,7 @@ from splitrank.simulation.harness.report import Report, build_report
 from splitrank.simulation.harness.timeline import Timeline
 from splitrank.simulation.shop import shoppers
 
-GATEWAYS = tuple(GatewayAddress(f"http://{name}.test", f"http://{name}.test:81") for name in "ab")
+GATEWAYS = tuple(GatewayAddress(f"http://{name}.test", 81, 82) for name in "ab")
 ITEMS = [
     CatalogItem(f"item-{number}", category=f"Category {number // GROUP_SIZE % CATEGORY_COUNT + 1}")
     for number in (*range(5 * BLOCK_SIZE), *range(FIRST_INLINE_NUMBER, FIRST_INLINE_NUMBER + 500))

@@ -123,7 +123,9 @@ def corrupt_block(scenario, mutate):
     mutate(cache_records, "zlib", SimpleNamespace(crc32=lambda value: 0))
     scenario.fill_library()
     records = scenario.phone.storage.records
-    records["vectors/3"] = records["vectors/3"][:-1] + bytes([records["vectors/3"][-1] ^ 1])
+    record = bytearray(records["vectors/3"])
+    record[len(record) // 2] ^= 1
+    records["vectors/3"] = bytes(record)
     scenario.phone.restart()
     scenario.phone.show_tiles(4)
     scenario.change_catalog(0, price="1.00")

@@ -74,6 +74,7 @@ class DeviceState:
     capabilities: tuple[int, int] | None = None  # Of the last request.
     delivery: Delivery | None = None  # Until it is installed.
     region: str = ""
+    replacement_time: float = -math.inf  # When the harness last replaced its cache.
     catalog_revision: int = 0
     scroll_seconds: float = 0.0  # In completed sessions.
     fill_start_seconds: float | None = None  # `scroll_seconds` at the start of an unfinished fill.

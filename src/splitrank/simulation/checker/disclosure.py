@@ -80,7 +80,7 @@ def check_sync_fields(
 ) -> None:
     """Check that the cursor is that of the previous request or of a response to it.
 
-    The capabilities may change only together with the cursor.
+    The capabilities may change only after a response or a restart.
     """
     cursor = Cursor(*(getattr(request, name) for name in Cursor._fields))
     capabilities = request.max_block_count, request.max_feature_schema
@@ -88,7 +88,7 @@ def check_sync_fields(
         findings.expect(
             Check.P2,
             any(_is_cursor_explained(cursor, known) for known in device.cursors)
-            and (capabilities == device.capabilities or cursor != device.cursors[0]),
+            and (device.capabilities in (capabilities, None) or device.cursors != (cursor,)),
             "device %d sent %s and the capabilities %s, which follow from no earlier response",
             *(device.registration.device, cursor, capabilities),
         )

@@ -49,7 +49,7 @@ def _create_sample(ranking: Ranking, tiles: Sequence[Tile]) -> RankSample:
 
 
 class DeviceRecorder(Observer):
-    def __init__(self, checker: PartChecker, device: int, get_time: Callable[[], float] = time.time) -> None:
+    def __init__(self, checker: PartChecker, device: int, get_time: Callable[[], float]) -> None:
         self._checker = checker
         self._get_time = get_time
         self._device = device

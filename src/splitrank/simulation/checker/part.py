@@ -110,6 +110,7 @@ class PartChecker:
         self.libraries.replace_library(device_index, snapshot_id)
         device.version = device.paired_version = device.catalog_revision = 0
         device.cursors, device.delivery, device.active_time = (), None, None
+        device.replacement_time = time
 
     def _add_state_change(self, change: records.StateChange) -> None:
         device, time = self.devices[change.device], change.time
@@ -167,7 +168,8 @@ class PartChecker:
                     self._observe_version(outcome.version, exchange.end_time)
         if exchange.origin != Origin.DEVICE:
             return
-        check_sync_fields(device, request, response, self._findings)
+        if exchange.intended_time >= device.replacement_time:  # A cancelled attempt is recorded late.
+            check_sync_fields(device, request, response, self._findings)
         for receipt in request.receipts:
             is_issued = receipt in self.ledger.receipt_owners
             self._findings.expect(
@@ -209,7 +211,7 @@ class PartChecker:
             device.delivery = Delivery(
                 exchange.response,
                 request.slate_counter + 1,
-                response.kept_block_count == 0,
+                response.kept_block_count == 0 and response.model is not None,
                 device.region,
                 response.unix_time - exchange.end_time,
             )
@@ -232,7 +234,7 @@ class PartChecker:
             delivery = None  # The app was killed before it stored the response.
         if delivery is not None:
             self._meter.end_revision(device, install.time, install.catalog_revision)
-        device.catalog_revision = install.catalog_revision
+        device.catalog_revision, device.capabilities = install.catalog_revision, None
         self.libraries.add_install(install, delivery)
         allow_dropped_blocks(device, install.slate_counter, install.block_count)
         if install.version:

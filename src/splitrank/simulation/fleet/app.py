@@ -104,7 +104,7 @@ class App(DeviceRecorder):
     ) -> None:
         self._context = context = link.context
         self._traits = traits
-        super().__init__(context.checker, link.device_index)
+        super().__init__(context.checker, link.device_index, time.time)
         self.on_slate: Callable[[Cache], None] | None = None
         self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
         self.last_ranking: Ranking | None = None

@@ -291,7 +291,7 @@ class Installation:
     def restore_backup(self, backup: dict[str, bytes]) -> None:
         self._stop_app()
         self.storage.records = backup
-        self.cache = load_cache(backup, load_state_record(backup), DeviceOptions())
+        self.cache = load_cache(backup, load_state_record(backup), DeviceOptions(keeps_items=False))
         self.needs_upload = True
         self._record(Transition.STORAGE_REPLACED)
 
