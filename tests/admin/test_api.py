@@ -42,6 +42,17 @@ async def test_backend_changes_the_catalog_and_issues_tokens(tmp_path):
         catalog = (await get_ready_status(session))["catalog"]
         assert (catalog["item_count"], catalog["revision"]) == (399, revision)
 
+        sale = {"item_id": "new", "sale_price": "4.00", "offers": {"DE": {"available": False}}}
+        await session.post("/v1/catalog/changes", json={"upserts": [sale]})
+        stored = await (await session.get("/v1/catalog/items?item_id=new&item_id=item-1")).json()
+        assert stored == {"items": [sale | {"title": "New"}]}
+        for path, body, expected_count in [
+            ("orders", {"orders": [{"user_id": "a", "item_ids": ["new", "item-3"]}]}, 2),
+            ("related-items", {"related_items": {"new": ["item-4"]}}, 1),
+        ]:
+            counts = await (await session.put(f"/v1/catalog/{path}", json=body)).json()
+            assert counts["item_count"] == expected_count
+
         token = (await (await session.post("/v1/tokens", json={"device": "phone"})).json())["token"]
         device = Device(gateways=cluster.gateway_urls, token=token, storage=MemoryStorage())
         with BackgroundRunner(device):

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fixtures.catalog import create_item, open_catalog
-from splitrank.admin.catalog_changes import UpsertBody
+from splitrank.admin.catalog_api import UpsertBody
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import apply_patch, compute_patch
 from splitrank.catalog.validation import check_item, validate_item
@@ -99,7 +99,7 @@ def test_computed_patch_turns_one_item_into_the_other(old_item, new_item):
 async def test_partial_upsert_keeps_fields_across_a_stockout_and_reports_what_it_skipped(tmp_path):
     async with open_catalog(tmp_path, [KNIFE, create_item(1)]) as catalog:
         await catalog.writer.apply_changes([parse_upsert(available=False)], [])
-        assert "knife" not in await catalog.get_served_items(1, region="US")
+        assert "knife" not in await catalog.get_served_items(region="US")
         await catalog.writer.compact()
         upserts = [
             parse_upsert(available=True, price="35.00"),
@@ -109,9 +109,9 @@ async def test_partial_upsert_keeps_fields_across_a_stockout_and_reports_what_it
         result = await catalog.writer.apply_changes(upserts, ["absent"])
         assert (result.added_count, result.updated_count, result.unchanged_count) == (0, 1, 1)
         assert result.unknown_item_ids == ["absent", "draft"]
-        display = (await catalog.get_served_items(1, region="US"))["knife"].display
-        assert (display.title, display.price) == (KNIFE.title, "35.00")
-        assert (await catalog.get_served_items(1, region="DE")).keys() == {"item-1"}
+        knife = (await catalog.get_served_items(region="US"))["knife"]
+        assert (knife.display.title, knife.offer.price) == (KNIFE.title, "35.00")
+        assert (await catalog.get_served_items(region="DE")).keys() == {"item-1"}
 
 
 async def test_catalog_of_identifiers_accepts_an_item_without_a_description(tmp_path):
@@ -123,9 +123,9 @@ async def test_identifier_is_normalized_alike_in_upserts_removals_and_tokens(tmp
     spelling = " AB\N{NO-BREAK SPACE} 12\n"
     async with open_catalog(tmp_path, [KNIFE]) as catalog:
         await catalog.writer.apply_changes([parse_upsert(spelling, title="Recalled")], [])
-        assert "AB 12" in await catalog.get_served_items(1)
+        assert "AB 12" in await catalog.get_served_items()
         assert (await catalog.writer.apply_changes([], [spelling])).removed_count == 1
-        assert not await catalog.get_served_items(1)
+        assert not await catalog.get_served_items()
     keys = TokenKeys(1, {1: bytes(32)})
     tokens = [parse_token(issue_token(keys, "a", recent_orders=[item_id])) for item_id in (spelling, "AB 12")]
     assert len({TokenVerifier(keys).verify_token(token, 0) for token in tokens}) == 1

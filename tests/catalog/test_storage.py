@@ -1,25 +1,30 @@
 import asyncio
 import contextlib
 import os
+import random
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import create_item, create_items, open_catalog, pause_build
+from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog import leases
 from splitrank.catalog.blobs import BlobStore, MissingBlobError
-from splitrank.catalog.head import HEAD_KEY, commit_head, read_head, read_space_condition
+from splitrank.catalog.head import HEAD_KEY, commit_head, encode_head, read_head, read_space_condition
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.maintenance import GarbageCollector, run_catalog_maintenance
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.model.weights import FEATURE_SCHEMA, create_initial_weights, encode_weights
-from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.versions import Model
+from splitrank.device.cache import Cache
+from splitrank.model.weights import (
+    CATEGORY_BIAS_COUNT,
+    FEATURE_COUNT,
+    create_initial_weights,
+)
+from splitrank.protocol.items import compute_bucket
 from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
@@ -50,7 +55,7 @@ async def test_unwritable_cache_directory_does_not_stop_serving(tmp_path):
     for name in ("writer", "replica"):
         (tmp_path / name).write_bytes(b"not a directory")
     async with open_catalog(tmp_path, create_items(2000)) as catalog:
-        assert len((await catalog.get_slates())[0]) >= 300
+        assert len(await catalog.get_served_items()) == 2000
 
 
 async def test_processes_of_a_node_share_one_download(tmp_path):
@@ -67,11 +72,13 @@ async def test_head_cannot_commit_a_collected_blob(tmp_path):
     async with open_catalog(tmp_path, create_items(10)) as catalog:
         head = await read_head(catalog.store)
         blobs = BlobStore(catalog.store, tmp_path)
-        kept = await blobs.put_blob(b"kept")
+        kept = await blobs.put_blob(CONTENT)
         await GarbageCollector(catalog.store, replaced_timeout_seconds=0).collect_garbage()
-        assert await blobs.get_blob(kept) == b"kept"
+        assert await blobs.get_blob(kept) == CONTENT
         await GarbageCollector(catalog.store, 0, 0).collect_garbage()
-        assert not await commit_head(catalog.store, head, replace(head, source=(*head.source, kept)))
+        assert not await commit_head(
+            catalog.store, encode_head(head), replace(head, source=(*head.source, kept))
+        )
 
 
 async def test_store_and_cache_stay_flat_under_churn(tmp_path):
@@ -80,7 +87,7 @@ async def test_store_and_cache_stay_flat_under_churn(tmp_path):
         for index in range(60):
             await catalog.writer.apply_changes([create_item(1000 + index)], [f"item-{index}"])
         head = await read_head(catalog.store)
-        assert len(head.source) <= 8 and len(head.spaces[0].segments) <= 8
+        assert len(head.source) <= 8 and len(head.index) <= 8
         await catalog.writer.compact()
         await GarbageCollector(catalog.store, replaced_timeout_seconds=0).collect_garbage()
         assert await count_chunk_bytes(catalog.store) < 1.1 * initial_bytes
@@ -104,7 +111,7 @@ def create_config(directory):
 async def test_served_and_previous_spaces_outlive_unpublished_ones(tmp_path):
     async with open_catalog(tmp_path, create_items(10)) as catalog:
         writer, cluster = catalog.writer, (create_config(tmp_path), Stores((catalog.store,)))
-        first, _ = await catalog.wait_for_index()
+        first = (await catalog.wait_for_index()).feature_space
         await releases.publish_initial_version(*cluster, first)
         second = await writer.reencode()
         await releases.publish_feature_space(*cluster, second)
@@ -120,7 +127,6 @@ async def test_served_and_previous_spaces_outlive_unpublished_ones(tmp_path):
 
 
 async def test_paused_import_does_not_drop_a_space_that_was_published_meanwhile(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.catalog.writer.MAX_DELTA_IMPORT_COUNT", 1)
     # The lease of a paused process expires.
     monkeypatch.setattr("splitrank.catalog.writer.hold_lease", lambda *_: contextlib.nullcontext())
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
@@ -135,12 +141,12 @@ async def test_paused_import_does_not_drop_a_space_that_was_published_meanwhile(
 
 async def test_unknown_format_is_a_clear_error_and_the_replica_keeps_serving(tmp_path, caplog):
     async with open_catalog(tmp_path, create_items(10)) as catalog:
-        feature_space, index = await catalog.wait_for_index()
+        index = await catalog.wait_for_index()
         await catalog.store.commit(expected={}, puts={HEAD_KEY: b"\x63future"})
         with pytest.raises(CatalogError, match="has format 99"):
             await catalog.writer.apply_changes([], ["item-1"])
         await wait_until(lambda: "has format 99" in caplog.text)
-        assert catalog.replica.get_index(feature_space) is index
+        assert catalog.replica.get_index(index.feature_space) is index
 
 
 async def test_lease_of_a_dead_writer_expires(tmp_path, monkeypatch):
@@ -150,28 +156,44 @@ async def test_lease_of_a_dead_writer_expires(tmp_path, monkeypatch):
         assert (await catalog.writer.apply_changes([], ["item-1"])).revision == 2
 
 
-async def test_maintenance_follows_the_served_model_and_compacts(tmp_path):
+async def test_maintenance_plans_slots_and_pages_and_replaces_a_poor_dictionary(tmp_path, monkeypatch):
     config = create_config(tmp_path)
-    weights = encode_weights(2 * create_initial_weights())
-    async with open_catalog(tmp_path, create_items(400)) as catalog:
-        feature_space, _ = await catalog.wait_for_index()
-        await catalog.writer.apply_changes([], [f"item-{index}" for index in range(60)])
-        model = Model(1, feature_space, FEATURE_SCHEMA, weights, b"", DEFAULT_PRIVACY, 0, b"", 0.0)
-        await releases.publish_initial_version(config, Stores((catalog.store,)), feature_space)
-        task = asyncio.create_task(run_catalog_maintenance(config, Stores((catalog.store,)), lambda: model))
+    rng = random.Random(1)
+    async with open_catalog(tmp_path, create_items(3)) as catalog:
+        stores, client = Stores((catalog.store,)), IndexClient()
+        await releases.publish_initial_version(
+            config, stores, (await catalog.wait_for_index()).feature_space, read_space_condition
+        )
+        weights = create_initial_weights()
+        weights[FEATURE_COUNT + compute_bucket("Shop > Category 11") % CATEGORY_BIAS_COUNT] = 3
+        manifest = await releases.publish_weights(config, stores, weights)
+        # Neither the dictionary of three items nor the commit's own planning is enough for these.
+        monkeypatch.setattr("splitrank.catalog.plans._MAX_PLANNING_COST", 0)
+        url_prefix = rng.randbytes(100).hex()
+        added_items = [
+            create_item(index, url=f"{url_prefix}/{index}", sales_rank=None) for index in range(3000)
+        ]
+        await catalog.writer.apply_changes(added_items, [])
+        task = asyncio.create_task(run_catalog_maintenance(config, stores, lambda: manifest))
 
         async def is_maintained():
-            head = await read_head(catalog.store)
-            return (head.changed_item_count, head.served_feature_spaces, head.spaces[0].weights) == (
-                0,
-                (feature_space,),
-                weights,
+            client.cache = Cache()
+            await catalog.sync_client(client)
+            first_item = next(iter(client.get_slate().values()))
+            return (
+                client.cache.state.block_count == 12
+                and client.response_size < 300_000
+                and first_item.display.category == "Shop > Category 11"
             )
 
-        await wait_until(is_maintained)
-        task.cancel()
-        await asyncio.wait([task])
-        assert len(await catalog.get_served_items()) == 340
+        try:
+            await wait_until(is_maintained)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+        assert {item.display.url for item in client.get_items().values()} == {
+            item.url for item in added_items
+        }
 
 
 async def test_upload_on_etcd_outlasts_the_leader_and_slates_outlast_the_store(tmp_path):
@@ -188,7 +210,7 @@ async def test_upload_on_etcd_outlasts_the_leader_and_slates_outlast_the_store(t
             == CONTENT
         )
         await catalog.writer.apply_changes([], ["item-0"])
-        feature_space, index = await catalog.wait_for_index()
+        index = await catalog.wait_for_index()
         await cluster.kill(*{0, 1, 2} - {leader})
         await asyncio.sleep(1)
-        assert catalog.replica.get_index(feature_space) is index
+        assert catalog.replica.get_index(index.feature_space) is index

@@ -246,3 +246,6 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
     with run_up(tmp_path, "--catalog", "all.csv"):
         assert "Nothing changed" in apply_file("import", header + "knife,Knife,Acme,35,US,1\nmug,Mug,,5,,1\n")
         assert "Not in the catalog: 'cup'" in run_command(tmp_path, "catalog", "remove", "cup ").stdout
+        assert "2 items have" in apply_file("import-orders", "order_id,item_id\n1,mug\n1,knife\n")
+        assert "1 items have" in apply_file("import-related", "item_id,related_item_id\nmug,knife\n")
+        assert json.loads(run_command(tmp_path, "catalog", "show", "knife").stdout)[0]["regions"] == ["US"]

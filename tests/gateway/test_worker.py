@@ -14,8 +14,7 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
-from splitrank.protocol.groups import decode_groups
+from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.messages import (
     MODELS_PATH,
     SYNC_PATH,
@@ -23,15 +22,16 @@ from splitrank.protocol.messages import (
     Outcome,
     OutcomeStatus,
     SyncRequest,
-    SyncResponse,
     UploadKind,
     UploadRequest,
     UploadResponse,
 )
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, issue_token
 from splitrank.protocol.versions import Manifest
+from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -60,19 +60,21 @@ class GatewayClient:
             connection.close()
 
     async def send_sync(self, previous=None, **fields):
-        request = SyncRequest(self.issue_token(), 0, b"", 0, 0, ())
+        request = SyncRequest(token=self.issue_token())
         if previous:
-            names = ("model_version", "feature_space", "catalog_revision")
+            names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
+            fields["feature_space"] = previous.model.feature_space
             fields = {name: getattr(previous, name) for name in names} | fields
-        return await self.send(SYNC_PATH, encode_frame(msgspec.structs.replace(request, **fields)))
+        return await self.send(SYNC_PATH, encode_message(msgspec.structs.replace(request, **fields)))
 
     async def sync(self, previous=None, **fields):
         """Return the response, after checking that its slate is of the space that it names."""
         response = await self.send_sync(previous, **fields)
         assert response.status == 200, response.body
-        message, trailer = split_frame(response.body, SyncResponse)
-        assert len(decode_groups(message.feature_space, trailer, len(message.group_scores)).items) >= 300
-        assert message.model is None or message.model.feature_space == message.feature_space
+        message, updates, groups = decode_sync_body(response.body)
+        assert sum(group.row_count for group in groups) >= 300
+        tags = {table.feature_space for table in (*updates, *groups) if table.vectors is not None}
+        assert tags <= {(message.model or previous.model).feature_space}
         return message
 
     async def sync_until(self, condition, previous=None, **fields):
@@ -118,23 +120,28 @@ async def test_gateway_without_a_catalog_is_healthy_but_sends_devices_elsewhere(
 
 async def test_model_accompanies_the_slate_only_when_the_device_lacks_it(gateway):
     first = await gateway.sync_to_latest()
-    assert first.model.version == first.model_version and first.changes.replace_pool
+    assert first.model.version == first.model_version and not first.kept_block_count
     assert list(first.gateways) == gateway.cluster.gateways
     second = await gateway.sync(first)
-    assert second.model is None and not second.changes.replace_pool
+    assert second.model is None and second.kept_block_count == first.block_count
     await gateway.operator.publish()
     third = await gateway.sync_until(lambda message: message.model, first)
-    assert third.model.version == first.model_version + 1 and not third.changes.replace_pool
+    assert third.model.version == first.model_version + 1 and third.kept_block_count
 
 
 async def test_feature_space_change_and_rollback_deliver_model_and_slate_together(gateway):
     before = await gateway.sync_to_latest()
     release = asyncio.create_task(gateway.operator.reencode_catalog())
-    after = await gateway.sync_until(lambda message: message.feature_space != before.feature_space, before)
-    assert after.model == (await release).model and after.changes.replace_pool
+    after = await gateway.sync_until(
+        lambda message: (message.model or before.model).feature_space != before.model.feature_space, before
+    )
+    assert after.model == (await release).model and after.kept_block_count
     await gateway.operator.roll_back(before.model_version)
     restored = await gateway.sync_until(lambda message: message.model, after)
-    assert restored.feature_space == before.feature_space and restored.model_version > after.model_version
+    assert (
+        restored.model.feature_space == before.model.feature_space
+        and restored.model_version > after.model_version
+    )
 
 
 @pytest.mark.parametrize("field", ["model_version", "catalog_revision"])
@@ -146,11 +153,11 @@ async def test_device_that_is_ahead_is_sent_elsewhere(gateway, field):
 
 async def test_receipt_gives_the_outcome_to_its_device_only(gateway):
     token, current = gateway.issue_token(), await gateway.sync_to_latest()
-    upload = encode_frame(
+    upload = encode_message(
         UploadRequest(token, os.urandom(16), current.model_version, UploadKind.DELTA, b"\1")
     )
-    receipt = decode_frame((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt
-    assert decode_frame((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt == receipt
+    receipt = decode_response((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt
+    assert decode_response((await gateway.send(UPLOADS_PATH, upload)).body, UploadResponse).receipt == receipt
     pending = await gateway.sync(current, token=token, receipts=(receipt, b"forged"))
     assert [outcome.status for outcome in pending.outcomes] == [
         OutcomeStatus.PENDING,
@@ -169,7 +176,7 @@ async def test_invalid_requests_get_a_refusal_that_names_the_cause(gateway):
 
     def format_upload(**fields):
         upload = UploadRequest(gateway.issue_token(), os.urandom(16), version, UploadKind.DELTA, b"\1")
-        return encode_frame(msgspec.structs.replace(upload, **fields))
+        return encode_message(msgspec.structs.replace(upload, **fields))
 
     for path, body, expected_code, expected_text in [
         (SYNC_PATH, b"", RefusalCode.MALFORMED, "frame"),
@@ -179,7 +186,8 @@ async def test_invalid_requests_get_a_refusal_that_names_the_cause(gateway):
         (UPLOADS_PATH, format_upload(payload=bytes(9000)), RefusalCode.TOO_LARGE, "8192"),
         (UPLOADS_PATH, format_upload(token=bytes(126)), RefusalCode.INVALID_TOKEN, "token"),
         (UPLOADS_PATH, format_upload(base_version=9999), RefusalCode.UNKNOWN_VERSION, "9999"),
-        ("/v2/sync", b"", RefusalCode.NOT_FOUND, SYNC_PATH),
+        ("/v3/sync", b"", RefusalCode.NOT_FOUND, SYNC_PATH),
+        ("/v1/sync", b"", RefusalCode.NOT_FOUND, "upgrade the app"),
     ]:
         response = await gateway.send(path, body)
         assert response.refusal.code is expected_code and expected_text in response.refusal.message
@@ -224,7 +232,7 @@ async def test_token_keys_are_reloaded_and_a_damaged_file_is_ignored(gateway):
     old_token, old_keys = gateway.issue_token(), load_token_keys(path)
     write_atomically(path, b"{")
     await wait_until(lambda: "not a token key file" in gateway.cluster.nodes[0].log_path.read_text())
-    body = encode_frame(SyncRequest(old_token, 0, b"", 0, 0, ()))
+    body = encode_message(SyncRequest(token=old_token))
     assert (await gateway.send(SYNC_PATH, body)).status == 200
 
     new_keys = TokenKeys(old_keys.active_key_id + 1, {old_keys.active_key_id + 1: os.urandom(32)})

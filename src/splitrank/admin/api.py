@@ -4,21 +4,22 @@ import asyncio
 import hmac
 import ssl
 from importlib import resources
-from typing import TypeVar
 
 import msgspec
 from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from splitrank.admin.catalog_changes import CatalogChangesBody
+from splitrank.admin.catalog_api import create_catalog_routes
+from splitrank.admin.json_bodies import MAX_BODY_BYTES, create_json_response, read_body
 from splitrank.admin.operator import Operator
+from splitrank.catalog.item import CatalogBusyError
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.quota import StoreFullError
 
-MAX_BODY_BYTES = 8 << 20
 _DASHBOARD_FILES = {
     "/": ("index.html", "text/html"),
     "/dashboard.js": ("dashboard.js", "text/javascript"),
@@ -26,24 +27,13 @@ _DASHBOARD_FILES = {
 }
 _DASHBOARD_HEADERS = {"Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'"}
 
-BodyT = TypeVar("BodyT")
+_STATUS_BY_ERROR = {CatalogBusyError: 429, StoreUnavailableError: 503, StoreFullError: 507}
 
 
 class TokenBody(msgspec.Struct, forbid_unknown_fields=True):
     device: str
     region: str = ""
     recent_orders: list[str] = []
-
-
-def _create_json_response(content: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(content), status=status, content_type="application/json")
-
-
-async def _read_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
-    try:
-        return msgspec.json.decode(await request.read(), type=body_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise SplitRankError(f"invalid request body: {error}") from error
 
 
 def _get_presented_credential(request: web.Request) -> str:
@@ -61,14 +51,17 @@ def _create_middleware(credential: bytes) -> Middleware:
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         if not hmac.compare_digest(_get_presented_credential(request).encode(errors="replace"), credential):
-            response = _create_json_response({"error": "send the admin credential as a Bearer token"}, 401)
+            response = create_json_response({"error": "send the admin credential as a Bearer token"}, 401)
             response.headers[hdrs.WWW_AUTHENTICATE] = 'Basic realm="SplitRank"'
             return response
         try:
             return await handler(request)
         except SplitRankError as error:
-            status = 503 if isinstance(error, StoreUnavailableError) else 400
-            return _create_json_response({"error": str(error)}, status)
+            status = next((code for kind, code in _STATUS_BY_ERROR.items() if isinstance(error, kind)), 400)
+            response = create_json_response({"error": str(error)}, status)
+            if status in (429, 503):
+                response.headers[hdrs.RETRY_AFTER] = "1"
+            return response
 
     return authorize_and_report_errors
 
@@ -92,24 +85,18 @@ def _create_application(
 
     @routes.get("/v1/status")
     async def get_status(_: web.Request) -> web.Response:
-        return _create_json_response(await operator.get_status())
-
-    @routes.post("/v1/catalog/changes")
-    async def apply_catalog_changes(request: web.Request) -> web.Response:
-        body = await _read_body(request, CatalogChangesBody)
-        patches = await asyncio.to_thread(lambda: [upsert.create_patch() for upsert in body.upserts])
-        return _create_json_response(await operator.apply_catalog_changes(patches, body.removed_item_ids))
+        return create_json_response(await operator.get_status())
 
     @routes.post("/v1/tokens")
     async def issue_token(request: web.Request) -> web.Response:
-        body = await _read_body(request, TokenBody)
+        body = await read_body(request, TokenBody)
         token = operator.issue_token(body.device, region=body.region, recent_orders=body.recent_orders)
-        return _create_json_response({"token": token})
+        return create_json_response({"token": token})
 
     application = web.Application(
         middlewares=[_create_middleware(credential)], client_max_size=MAX_BODY_BYTES
     )
-    application.add_routes(routes)
+    application.add_routes([*routes, *create_catalog_routes(operator)])
     return application
 
 

@@ -15,6 +15,7 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
@@ -81,6 +82,12 @@ class Operator:
         self, upserts: Sequence[Upsert] = (), removed_item_ids: Sequence[str] = ()
     ) -> ChangeResult:
         return await (await self.start_command()).catalog.apply_changes(upserts, removed_item_ids)
+
+    async def import_orders(self, orders: Orders) -> RelationCounts:
+        return await (await self.start_command()).catalog.import_orders(orders)
+
+    async def import_related_items(self, related_items: RelatedItems) -> RelationCounts:
+        return await (await self.start_command()).catalog.import_related_items(related_items)
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it once the nodes have loaded it."""

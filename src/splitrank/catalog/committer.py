@@ -29,11 +29,11 @@ class Committer:
             raise CatalogError("the cluster has no catalog; run `splitrank catalog import` first")
         return encoded, decode_head(encoded)
 
-    async def update_head(self, build_head: BuildHead, *, is_optimistic: bool = False) -> CatalogHead:
-        """With `is_optimistic`, the first attempt takes no lease, and commits only if nobody holds it."""
-        return await retry_when_full(self._store, lambda: self._commit_next_head(build_head, is_optimistic))
+    async def update_head(self, build_head: BuildHead) -> CatalogHead:
+        return await retry_when_full(self._store, lambda: self.commit_next_head(build_head))
 
-    async def _commit_next_head(self, build_head: BuildHead, is_optimistic: bool) -> CatalogHead:
+    async def commit_next_head(self, build_head: BuildHead, *, is_optimistic: bool = False) -> CatalogHead:
+        """With `is_optimistic`, the first attempt takes no lease, and commits only if nobody holds it."""
         async with self._lock:
             if is_optimistic and (head := await self._attempt_update(build_head, {COMMIT_LEASE_KEY: b""})):
                 return head

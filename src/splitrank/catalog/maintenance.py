@@ -14,8 +14,8 @@ from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
-from splitrank.protocol.versions import Model
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
+from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.quota import is_store_crowded
@@ -86,7 +86,7 @@ class GarbageCollector:
 
 
 async def run_catalog_maintenance(
-    config: NodeConfig, stores: Stores, get_served_model: Callable[[], Model | None]
+    config: NodeConfig, stores: Stores, get_latest_manifest: Callable[[], Manifest | None]
 ) -> None:
     """Run on every node. Each prunes its own cache; the one that holds the lease does the rest."""
     store = stores.control
@@ -101,7 +101,7 @@ async def run_catalog_maintenance(
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), config.time_scale)
             steps = (
-                lambda: indexer.follow_model(get_served_model()),
+                lambda: indexer.follow_model(get_latest_manifest()),
                 indexer.compact_if_needed,
                 GarbageCollector(store).collect_while_crowded,
             )
@@ -133,17 +133,18 @@ class _Indexer:
         self._plans_due_at = self._pages_due_at = -math.inf
         self._swaps_due_at = time.monotonic() + SWAP_INTERVAL_SECONDS / time_scale
 
-    async def follow_model(self, model: Model | None) -> None:
-        if model is None or await read_head(self._store) is None:
+    async def follow_model(self, manifest: Manifest | None) -> None:
+        if manifest is None or await read_head(self._store) is None:
             return
         head, view = await self._writer.load_view()
-        if head.served_feature_spaces[:1] != (model.feature_space,):
+        if head.served_feature_spaces[:1] != (manifest.model.feature_space,):
             await self._writer.record_served_space()
         if abs(time.time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
             await self._writer.start_new_item_period()
         await self._plan_libraries(view.get_max_revision(AVAILABILITIES, ITEMS, PRIORS))
-        if time.monotonic() >= self._pages_due_at and model.feature_schema == FEATURE_SCHEMA:
-            await self._writer.apply_model(model.feature_space, decode_weights(model.weights))
+        if time.monotonic() >= self._pages_due_at:
+            weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, DEFAULT_SHAPE)
+            await self._writer.apply_model(manifest.model.feature_space, weights)
             interval = max(PLANNING_INTERVAL_SECONDS / self._time_scale, MIN_PLANNING_INTERVAL_WALL_SECONDS)
             self._pages_due_at = time.monotonic() + interval
 

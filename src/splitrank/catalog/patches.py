@@ -77,3 +77,13 @@ def _flatten_item(item: CatalogItem) -> set[tuple[str, object]]:
         region = offer_values.pop("region")
         values |= {f"offers.{region}.{name}": value for name, value in offer_values.items()}
     return set(values.items())
+
+
+def describe_item(item: CatalogItem) -> dict[str, Any]:
+    """Return the fields that are set, in the form of an upsert."""
+    values: dict[str, Any] = msgspec.to_builtins(item)
+    if item.attributes:
+        values["attributes"] = dict(item.attributes)
+    if item.offers:
+        values["offers"] = {offer.pop("region"): offer for offer in values["offers"]}
+    return values

@@ -334,12 +334,11 @@ class CatalogWriter:
             new_head, segment, entries = await asyncio.to_thread(index_changes)
             return await self._builder.append_revision(new_head, segment, entries) if entries else head
 
-        with allow_reserved_space():  # The queue has admitted each upsert by its size.
-            is_optimistic = len(item_ids) <= _MAX_OPTIMISTIC_ITEM_COUNT
-            while not (
-                head := await self._committer.update_head(change_items, is_optimistic=is_optimistic)
-            ).index:
-                await self.migrate()
+        is_optimistic = len(item_ids) <= _MAX_OPTIMISTIC_ITEM_COUNT
+        while not (
+            head := await self._committer.commit_next_head(change_items, is_optimistic=is_optimistic)
+        ).index:
+            await self.migrate()
         return [
             each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes
         ]
@@ -347,6 +346,7 @@ class CatalogWriter:
     @asynccontextmanager
     async def _start_rebuild(self) -> AsyncIterator[_Base]:
         await self.migrate()
+        await wait_for_space(self._store, 0)  # Before minutes of work.
         async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
             # The snapshots are loaded first: they take longer than a replaced delta is kept.
             _, head = await self._committer.require_head()

@@ -16,6 +16,7 @@ from splitrank.cli.catalog_options import (
     EncodingOption,
     FormatOption,
     create_catalog_options,
+    parse_columns,
 )
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
@@ -30,6 +31,7 @@ from splitrank.cli.common import (
 
 if TYPE_CHECKING:
     from splitrank.catalog.differences import ChangeResult
+    from splitrank.catalog.orders import RelationCounts
     from splitrank.catalog.readers.files import CatalogFile
 
 app = typer.Typer(
@@ -225,6 +227,66 @@ def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
     _print_result(result)
     if result.unknown_item_ids:
         console.print(f"Not in the catalog: {_describe_ids(result.unknown_item_ids)}")
+
+
+@app.command("show")
+def show_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Print the stored fields of items as JSON.
+
+    Example: splitrank catalog show sku-1
+    """
+    from splitrank.catalog.patches import describe_item
+
+    if not (items := run_operator(config, lambda operator: operator.catalog.find_items(item_ids))):
+        raise CatalogError(f"the catalog lacks {_describe_ids(item_ids)}")
+    print_json(list(map(describe_item, items.values())))
+
+
+def _print_relation_counts(counts: "RelationCounts") -> None:
+    console.print(f"{counts.item_count} items have related items from this file.")
+    if counts.unknown_count:
+        examples = _describe_ids(counts.unknown_item_ids[:3])
+        console.print(
+            f"Skipped {counts.unknown_count} identifiers that the catalog lacks, such as {examples}."
+        )
+
+
+@app.command("import-orders")
+def import_orders(
+    path: Annotated[
+        Path, typer.Argument(help="One row for each purchase: item_id, and user_id or order_id.")
+    ],
+    columns: ColumnsOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Derive related items, and the popularity of items without a sales rank, from an order history.
+
+    Example: splitrank catalog import-orders orders.csv
+    """
+    from splitrank.catalog.readers.relations import read_orders
+
+    orders = read_orders(path, parse_columns("--column", columns), encoding)
+    _print_relation_counts(run_operator(config, lambda operator: operator.import_orders(orders)))
+
+
+@app.command("import-related")
+def import_related_items(
+    path: Annotated[Path, typer.Argument(help="One row for each pair: item_id and related_item_id.")],
+    columns: ColumnsOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Replace the shop's own table of related items, which takes precedence over the order history.
+
+    Example: splitrank catalog import-related related.csv
+    """
+    from splitrank.catalog.readers.relations import read_related_items
+
+    related_items = read_related_items(path, parse_columns("--column", columns), encoding)
+    _print_relation_counts(
+        run_operator(config, lambda operator: operator.import_related_items(related_items))
+    )
 
 
 @app.command("reencode")

@@ -114,9 +114,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),
             run_publisher(config, stores),
-            run_catalog_maintenance(
-                config, stores, lambda: versions.latest.model if versions.latest else None
-            ),
+            run_catalog_maintenance(config, stores, lambda: versions.latest),
             run_admin_listener(Operator(config, stores), registry),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),

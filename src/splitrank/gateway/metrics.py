@@ -35,7 +35,7 @@ def export_counters() -> None:
 _BUFFERED_COUNTERS: list[BufferedCounter] = []
 
 SYNCS = BufferedCounter(
-    "splitrank_gateway_syncs", "Sync responses, by content: personalized, generic or changes_only.", "slate"
+    "splitrank_gateway_syncs", "Sync responses, by content: personalized or generic.", "slate"
 )
 SYNC_LAGS = BufferedCounter(
     "splitrank_gateway_sync_lags",

@@ -43,6 +43,16 @@ def allow_reserved_space() -> Iterator[None]:
         _quota_share.reset(token)
 
 
+@contextlib.contextmanager
+def forbid_waiting() -> Iterator[None]:
+    """Make the enclosed writes fail at once in a full store, because others are queued behind them."""
+    token = _is_lock_held.set(True)
+    try:
+        yield
+    finally:
+        _is_lock_held.reset(token)
+
+
 async def is_store_crowded(store: Store) -> bool:
     return await store.get_usage_fraction() >= CROWDED_QUOTA_SHARE
 
@@ -68,14 +78,12 @@ async def retry_when_full(store: Store, write_under_lock: Callable[[], Awaitable
     """Wait for space between calls of `write_under_lock` only, so that its lock delays no removal."""
     deadline = time.monotonic() + SPACE_TIMEOUT_SECONDS
     while True:
-        token = _is_lock_held.set(True)
         try:
-            return await write_under_lock()
+            with forbid_waiting():
+                return await write_under_lock()
         except StoreFullError as error:
             if time.monotonic() > deadline:
                 raise
             byte_count = error.byte_count
-        finally:
-            _is_lock_held.reset(token)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         await wait_for_space(store, byte_count)

@@ -108,7 +108,7 @@ class Cluster:
         with tempfile.TemporaryDirectory(dir=self.directory) as empty_cache_directory:
             async with open_catalog(Path(empty_cache_directory), store=self.stores.control) as catalog:
                 assert feature_space in (await catalog.writer.get_summary()).feature_spaces
-                served_items = await catalog.get_served_items(1, feature_space=feature_space)
+                served_items = await catalog.get_served_items(feature_space=feature_space)
                 assert served_items
                 assert self.ledger.removed_item_ids.isdisjoint(served_items)
                 await catalog.writer.apply_changes([], ["absent"])  # Reads the stored items.

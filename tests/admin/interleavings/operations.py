@@ -5,6 +5,8 @@ import copy
 import os
 from asyncio import create_task
 
+import numpy as np
+
 from fixtures.aggregation import (
     DAY_SECONDS,
     advance_cluster_time,
@@ -34,7 +36,6 @@ from splitrank.versions.publisher import publish_if_due
 from tests.admin.interleavings.cluster import Backup, ignore_progress
 
 ITEM_COUNT = 12
-MAX_DELTA_IMPORT_COUNT = 5
 WEIGHTS = 2 * get_layout(DEFAULT_SHAPE).priors
 
 
@@ -73,7 +74,10 @@ class Process:
     async def plan_pages(self):
         stores, catalog, _ = await self.operator.start_command()
         model = (await read_parent(self.cluster.config.aggregation, stores.control)).manifest.model
-        await catalog.apply_model(model.feature_space, model.weights)
+        await catalog.apply_model(model.feature_space, np.linspace(0, 1, len(WEIGHTS), dtype=np.float32))
+
+    async def import_orders(self):
+        await self.operator.import_orders([("buyer", "item-0"), ("buyer", "item-2")])
 
     async def drop_spaces(self):
         await (await self.operator.start_command()).catalog.record_served_space()

@@ -19,7 +19,7 @@ from splitrank.store.fencing import FENCE_PREFIX
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 from tests.admin.interleavings.cluster import Cluster
-from tests.admin.interleavings.operations import ITEM_COUNT, MAX_DELTA_IMPORT_COUNT, Process
+from tests.admin.interleavings.operations import ITEM_COUNT, Process
 
 SELECTION = os.environ.get("INTERLEAVINGS", "0")
 SAMPLE_SIZE = 10
@@ -30,7 +30,7 @@ OPERATIONS = [
     *LOG_OPERATIONS,
     *("publish_weights", "publish_shape", "roll_back", "disable_training", "disable_reranking"),
     *("import_delta", "import_snapshot", "remove_item", "reencode_catalog"),
-    *("compact_catalog", "plan_pages", "drop_spaces", "collect_blobs"),
+    *("compact_catalog", "plan_pages", "import_orders", "drop_spaces", "collect_blobs"),
 ]
 TRAFFIC = "append_uploads,publish_now,append_uploads,append_to_empty_log,remove_item,disable_reranking"
 SEQUENCES = [
@@ -66,7 +66,7 @@ def set_limits(monkeypatch):
     """No timer may fire, so that an operation makes the same calls in every run."""
     for name, value in {
         "catalog.leases.LEASE_TIMEOUT_SECONDS": 3600,
-        "catalog.writer.MAX_DELTA_IMPORT_COUNT": MAX_DELTA_IMPORT_COUNT,
+        "catalog.blobs._MAX_INLINE_BYTES": 0,
         "aggregation.shard.REPLY_DEADLINE_SECONDS": 120,
         "aggregation.shard._LOADING_DEADLINE_SECONDS": 120,
         "aggregation.shard._USAGE_INTERVAL_SECONDS": 3600,

@@ -1,0 +1,115 @@
+"""The admin API's catalog endpoints."""
+
+import asyncio
+from datetime import datetime
+from typing import Annotated, Any
+
+import msgspec
+from aiohttp import web
+from msgspec import UNSET, UnsetType
+
+from splitrank.admin.json_bodies import MAX_BODY_BYTES, create_json_response, read_body
+from splitrank.admin.operator import Operator
+from splitrank.catalog.item import CatalogBusyError
+from splitrank.catalog.patches import ItemPatch, describe_item
+from splitrank.catalog.validation import validate_patch
+
+_MAX_PENDING_BYTES = 8 * MAX_BODY_BYTES
+_SMALL_BODY_BYTES = 8192  # The writer's queue limits the number of such requests.
+
+_Text = str | UnsetType | None
+_Time = Annotated[datetime, msgspec.Meta(tz=True)] | int | UnsetType | None
+
+
+class OfferBody(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    price: _Text = UNSET
+    currency: _Text = UNSET
+    sale_price: _Text = UNSET
+    sale_start: _Time = UNSET
+    sale_end: _Time = UNSET
+    available: bool | UnsetType | None = UNSET
+
+    def get_present_values(self) -> dict[str, Any]:
+        return {
+            name: int(value.timestamp()) if isinstance(value, datetime) else value
+            for name, value in msgspec.structs.asdict(self).items()
+            if value is not UNSET
+        }
+
+
+class UpsertBody(OfferBody, kw_only=True):
+    item_id: str
+    title: _Text = UNSET
+    category: _Text = UNSET
+    brand: _Text = UNSET
+    image: _Text = UNSET
+    url: _Text = UNSET
+    sales_rank: int | UnsetType | None = UNSET
+    vector: bytes | UnsetType | None = UNSET
+    regions: tuple[str, ...] | UnsetType | None = UNSET
+    attributes: dict[str, str | int | float | None] | UnsetType | None = UNSET
+    offers: dict[str, OfferBody | None] | UnsetType | None = UNSET
+
+    def create_patch(self) -> ItemPatch:
+        values = self.get_present_values()
+        if isinstance(self.offers, dict):
+            values["offers"] = {
+                region: offer and offer.get_present_values() for region, offer in self.offers.items()
+            }
+        return validate_patch(values.pop("item_id"), values)
+
+
+class CatalogChangesBody(msgspec.Struct, forbid_unknown_fields=True):
+    upserts: list[UpsertBody] = []
+    removed_item_ids: list[str] = []
+
+
+class OrderBody(msgspec.Struct, forbid_unknown_fields=True):
+    user_id: str
+    item_ids: list[str]
+
+
+class OrdersBody(msgspec.Struct, forbid_unknown_fields=True):
+    orders: list[OrderBody]
+
+
+class RelatedItemsBody(msgspec.Struct, forbid_unknown_fields=True):
+    related_items: dict[str, list[str]]
+
+
+def create_catalog_routes(operator: Operator) -> web.RouteTableDef:
+    routes = web.RouteTableDef()
+    pending_bytes = 0
+
+    @routes.post("/v1/catalog/changes")
+    async def apply_changes(request: web.Request) -> web.Response:
+        nonlocal pending_bytes
+        byte_count = min(request.content_length or MAX_BODY_BYTES, MAX_BODY_BYTES)
+        if pending_bytes + byte_count > _MAX_PENDING_BYTES and byte_count > _SMALL_BODY_BYTES:
+            raise CatalogBusyError(f"requests with {pending_bytes:,} bytes of changes are pending; try again")
+        pending_bytes += byte_count
+        try:
+            body = await read_body(request, CatalogChangesBody)
+            patches = map(UpsertBody.create_patch, body.upserts)
+            upserts = await asyncio.to_thread(list, patches) if byte_count > _SMALL_BODY_BYTES else [*patches]
+            return create_json_response(await operator.apply_catalog_changes(upserts, body.removed_item_ids))
+        finally:
+            pending_bytes -= byte_count
+
+    @routes.get("/v1/catalog/items")
+    async def get_items(request: web.Request) -> web.Response:
+        items = await operator.catalog.find_items(request.query.getall("item_id", ()))
+        return create_json_response({"items": list(map(describe_item, items.values()))})
+
+    @routes.put("/v1/catalog/orders")
+    async def import_orders(request: web.Request) -> web.Response:
+        body = await read_body(request, OrdersBody)
+        orders = [(order.user_id, item_id) for order in body.orders for item_id in order.item_ids]
+        return create_json_response(await operator.import_orders(orders))
+
+    @routes.put("/v1/catalog/related-items")
+    async def import_related_items(request: web.Request) -> web.Response:
+        body = await read_body(request, RelatedItemsBody)
+        return create_json_response(await operator.import_related_items(body.related_items))
+
+    return routes
