@@ -3,7 +3,6 @@
 import argparse
 import json
 import multiprocessing
-import tempfile
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from random import Random
@@ -94,8 +93,7 @@ def print_result(**fields: object) -> None:
 def _run_seed(
     run: Callable[[Shop, argparse.Namespace], None], arguments: argparse.Namespace, seed: int
 ) -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        run(open_shop(arguments, directory, seed), arguments)
+    run(open_shop(arguments, seed), arguments)
 
 
 def run_seeds(

@@ -81,7 +81,7 @@ class Server:
             max_block_count=max(max_block_count, MIN_BLOCK_COUNT),
             max_feature_schema=FEATURE_SCHEMA,
         )
-        body = self._catalog.answer_sync(request, claims, self._model)
+        body = self._catalog.answer_sync(request, claims, self._model, unix_time=0)
         return apply_sync_response(cache, decode_sync_body(body), 0.0)
 
 
