@@ -3,16 +3,14 @@
 Each ends in the right tiles. With one mutation of the server or the device, the checker must fail it.
 """
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
-from splitrank.candidates.local import LocalCatalog
 
 from fixtures.recorded_run import InMemoryCluster, RecordedPhone
 from fixtures.scripted_gateway import START_TIME, VirtualClock, create_token
+from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import Offer
-from splitrank.device import cache_records
+from splitrank.device.cache import Cache
 from splitrank.device.library import Library
 from splitrank.device.storage import StorageError
 from splitrank.protocol.versions import VersionKind
@@ -120,7 +118,7 @@ def interrupt_fill(scenario, mutate):
 
 
 def corrupt_block(scenario, mutate):
-    mutate(cache_records, "zlib", SimpleNamespace(crc32=lambda value: 0))
+    mutate(Cache, "limit_blocks", lambda cache, block_count: cache)  # The cursor still claims the block.
     scenario.fill_library()
     records = scenario.phone.storage.records
     record = bytearray(records["vectors/3"])
@@ -186,7 +184,7 @@ def spend_week_offline(scenario, mutate):
 
 EXPECTED_CHECKS = {
     interrupt_fill: "D6",
-    corrupt_block: "D1",
+    corrupt_block: "D6",
     miss_overlay: "S5",
     change_region: "S5",
     roll_back_feature_space: "D1",

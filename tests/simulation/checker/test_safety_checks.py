@@ -431,7 +431,6 @@ def test_p1_event_in_a_request(run, inject_event):
         {"block_count": 1},
         {"vector_block_count": 1},
         {"library_id": b"item-7"},
-        {"max_block_count": 37},
         {"receipts": (b"item-7",)},
     ],
 )
@@ -439,6 +438,12 @@ def test_p2_behaviour_encoded_in_a_sync_field(run, changes):
     exchange = run.records[find_index(run, Exchange, is_slate, is_last=True)]
     run.records.append(change_request(replace(exchange, status=0, response=b""), **changes))
     assert list_failed_checks(run) == {"P2"}
+
+
+def test_p2_retry_changes_a_capability(run):
+    exchange = replace(run.records[find_index(run, Exchange, is_slate)], status=0, response=b"")
+    run.records[:] = [Registration(exchange.device), exchange, change_request(exchange, max_block_count=37)]
+    assert list_failed_checks(run) - {"U3"} == {"P2"}  # The manifests still tally the removed uploads.
 
 
 def test_p3_delta_not_clipped(run):

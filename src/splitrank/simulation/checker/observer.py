@@ -1,6 +1,5 @@
 """Turns the callbacks of a real `Device` into history records."""
 
-import time
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 

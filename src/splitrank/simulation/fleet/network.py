@@ -171,7 +171,8 @@ class SimulatedTransport(Transport):
         self.link = link
         self.sync_attempt_count = 0
         self.is_failing = False  # The last sync got no response.
-        self._attempts: dict[Request, list[_Attempt]] = {}
+        # By the identity of the body, which a hedge keeps when it copies the request for another port.
+        self._attempts: dict[int, list[_Attempt]] = {}
         self._last_use_time = 0.0
         self._defects = DefectInjector(context, link.device_index, link.rng)
 
@@ -179,7 +180,7 @@ class SimulatedTransport(Transport):
         connection = super().acquire_connection(request, gateway)
         assert isinstance(connection, SimulatedConnection)
         connection.attempt = _Attempt(connection, time.time())
-        self._attempts[request].append(connection.attempt)
+        self._attempts[id(request.body)].append(connection.attempt)
         return connection
 
     def disconnect(self) -> None:
@@ -218,7 +219,7 @@ class SimulatedTransport(Transport):
             context.usage_counts["reconnect_fraction"] += 1
             self.close_idle_connection()
         self._defects.inject_extra_requests(request)
-        attempts = self._attempts[request] = []
+        attempts = self._attempts[id(request.body)] = []
         response = None
         try:
             response = await super().send(request)
@@ -226,7 +227,7 @@ class SimulatedTransport(Transport):
                 response = None
                 raise TransportError("the device is offline")
         finally:
-            del self._attempts[request]
+            del self._attempts[id(request.body)]
             self._last_use_time = time.time()
             is_corrupt = self._record_attempts(request, intended_time, attempts, response)
         self._defects.inject_conflicting_retry(request, response)
