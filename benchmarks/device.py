@@ -14,9 +14,9 @@ from random import Random
 
 import msgspec
 import numpy as np
-from splitrank.candidates.local import LocalCatalog
 
 from fixtures.scripted_gateway import GATEWAYS, ScriptedGateway, VirtualClock, create_token
+from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.device import Device, DeviceOptions, PrivacyLimits, SqliteStorage
 from splitrank.device.exchange import Response

@@ -117,6 +117,31 @@ def test_operator_can_switch_reranking_off_and_on(phone):
         assert phone.device.get_next_tiles(1)[0].is_reranked is is_enabled
 
 
+def test_dwell_brings_its_category_even_if_the_previous_session_showed_all_of_it(phone):
+    tiles = get_all_tiles(phone)
+    phone.gateway.total_block_count = 3
+    phone.gateway.set_availability([*range(600, 610), *range(750, 760)], 0)  # The new items of category 1.
+    phone.sync_again()
+    phone.device.end_session()
+    phone.device.start_session()
+    repeat_counts = []
+    for _ in range(3):
+        phone.device.record_dwell(tiles[0], 9000)
+        repeat_counts.append(sum(tile.item_number in tiles for tile in phone.device.get_next_tiles(12)))
+    assert repeat_counts == [3, 1, 0]
+
+
+def test_short_sessions_do_not_suppress_tiles_for_ever(phone):
+    phone.gateway.total_block_count = 4
+    phone.sync_again()
+    item_ids = []
+    for _ in range(20):
+        phone.device.end_session()
+        phone.device.start_session()
+        item_ids += [tile.item_id for tile in phone.device.get_next_tiles(30)]
+    assert 400 < len(set(item_ids)) < len(item_ids)
+
+
 def test_older_app_falls_back_to_server_order():
     phone = VirtualPhone(max_feature_schema=1)
     phone.open_feed()

@@ -23,6 +23,8 @@ from splitrank.protocol.items import NO_ITEM_NUMBER
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
+MAX_REPEAT_COUNT = 4  # Among those tiles, for a category of interest that has no others.
+MAX_CARRIED_TILE_COUNT = 400  # Otherwise a series of short sessions would avoid ever more tiles.
 MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
@@ -155,6 +157,7 @@ class Feed:
         self._displayed = array("I")
         self._display_state = DisplayState()
         self._previous_bitmap = self.behaviour.display_bitmap
+        self._repeatable_numbers: list[int] = []
         self._rebuild_masks()
 
     def _rebuild_masks(self) -> None:
@@ -184,7 +187,8 @@ class Feed:
         bitmap, previous_count = bytearray(self.behaviour.display_bitmap), len(self._displayed)
         self._displayed.extend(item_numbers)
         del self._displayed[:-MAX_DISPLAYED_COUNT]
-        if previous_count < UNREPEATED_TILE_COUNT <= len(self._displayed):
+        is_full = not previous_count and int.from_bytes(bitmap).bit_count() > MAX_CARRIED_TILE_COUNT
+        if is_full or previous_count < UNREPEATED_TILE_COUNT <= len(self._displayed):
             bitmap, item_numbers = bytearray(DISPLAY_BITMAP_SIZE), self._displayed
         for number in item_numbers:
             bitmap[(number >> 3) % DISPLAY_BITMAP_SIZE] |= 1 << (number & 7)
@@ -198,9 +202,22 @@ class Feed:
                 self._is_unrepeated = bits.view(np.bool_).take(
                     self._adopted.get_column("item_number") & len(bits) - 1
                 )
+                self._is_unrepeated[self._adopted.find_rows(self._repeatable_numbers)] = True
+            self._allow_reserved_repeats(self._is_unrepeated)
             if (is_available := self._is_available & self._is_unrepeated).any():
                 return is_available, min(count, remaining_count)
         return self._is_available, count
+
+    def _allow_reserved_repeats(self, is_unrepeated: MaskArray) -> None:
+        """Let the reserved tiles be repeats if their category has too few other items."""
+        state, library = self._display_state, self._adopted.pool.library
+        if state.reserved_count and (free_count := MAX_REPEAT_COUNT - len(self._repeatable_numbers)):
+            slots = library.categories.get_slots(state.reserved_category)
+            slots = slots[self._is_available[slots]]
+            missing_count = max(state.reserved_count - int(is_unrepeated[slots].sum()), 0)
+            slots = slots[~is_unrepeated[slots]][: min(missing_count, free_count)]
+            is_unrepeated[slots] = True
+            self._repeatable_numbers += library.items["item_number"][slots].tolist()
 
     def _rank_candidates(self, is_available: MaskArray, count: int) -> Ranking:
         cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour

@@ -1,12 +1,13 @@
 """The items that a device holds, by slot and by column, and how item tables change them."""
 
+import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -33,9 +34,8 @@ EMPTY_SLOT["item_number"], EMPTY_SLOT["related_slots"] = NO_ITEM_NUMBER, NO_SLOT
 COLUMN_NAMES = EMPTY_SLOT.dtype.names or ()
 TEXT_NAMES = ("display", "price", "sale_price", "currency")
 
-_encode_texts = msgspec.msgpack.Encoder().encode
-_decode_texts = msgspec.msgpack.Decoder(list[bytes]).decode
-_EMPTY_TEXTS = _encode_texts([b""] * BLOCK_SIZE)
+_TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
+_EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
 
 
 def compute_image_key(url: str) -> int:
@@ -48,7 +48,7 @@ class Library:
     """Immutable. It shares every unchanged column, and block of text, with the library it was made from."""
 
     columns: Mapping[str, NDArray[Any]]
-    # One MessagePack array for each block. An object for each text would triple the memory.
+    # For each block, the lengths of its texts and then the texts. Separate objects would take more memory.
     texts: Mapping[str, tuple[bytes, ...]]
     dictionary: bytes = b""
 
@@ -61,7 +61,10 @@ class Library:
         return self.block_count * BLOCK_SIZE
 
     def get_text(self, name: str, slot: int) -> bytes:
-        return _decode_texts(self.texts[name][slot // BLOCK_SIZE])[slot % BLOCK_SIZE]
+        block, index = self.texts[name][slot // BLOCK_SIZE], slot % BLOCK_SIZE
+        lengths = _TEXT_LENGTHS.unpack_from(block)
+        start = _TEXT_LENGTHS.size + sum(lengths[:index])
+        return block[start : start + lengths[index]]
 
     def get_display(self, slot: int) -> DisplayFields:
         """`slot` must hold an item. Its display fields were verified when it was installed."""
@@ -102,6 +105,16 @@ class Library:
 def create_library(dictionary: bytes = b"") -> Library:
     columns = {name: EMPTY_SLOT[name][:0] for name in COLUMN_NAMES}
     return Library(columns, dict.fromkeys(TEXT_NAMES, ()), dictionary)
+
+
+def _replace_texts(block: bytes, changes: Mapping[int, bytes]) -> bytes:
+    lengths = list(_TEXT_LENGTHS.unpack_from(block))
+    offsets = list(accumulate(lengths, initial=_TEXT_LENGTHS.size))
+    parts, start = [], offsets[0]
+    for index, text in sorted(changes.items()):
+        parts += [block[start : offsets[index]], text]
+        start, lengths[index] = offsets[index + 1], len(text)
+    return b"".join([_TEXT_LENGTHS.pack(*lengths), *parts, block[start:]])
 
 
 class _Editor:
@@ -158,10 +171,7 @@ class _Editor:
                 changes_by_block[slot // BLOCK_SIZE][slot % BLOCK_SIZE] = text
             blocks = list(library.texts[name])
             for block_index, block_changes in changes_by_block.items():
-                block = _decode_texts(blocks[block_index])
-                for index, text in block_changes.items():
-                    block[index] = text
-                if (encoded := _encode_texts(block)) != blocks[block_index]:
+                if (encoded := _replace_texts(blocks[block_index], block_changes)) != blocks[block_index]:
                     blocks[block_index] = encoded
             texts[name] = tuple(blocks)
         if texts == library.texts and all(

@@ -16,6 +16,7 @@ from splitrank.device.cache import SyncState
 from splitrank.device.records import read_record
 from splitrank.device.slate import Slate, create_slate
 from splitrank.protocol.compression import deflate, inflate
+from splitrank.protocol.displays import MAX_DISPLAY_BYTES
 from splitrank.protocol.framing import Message, ProtocolError, read_frame
 from splitrank.protocol.items import FORMAT_1_ITEM_DTYPE
 from splitrank.protocol.messages import GatewayAddress
@@ -84,7 +85,10 @@ def _read_groups(
             attributes=items[list(ATTRIBUTE_DTYPE.names or ())],
             priors=items[list(PRIOR_DTYPE.names or ())],
             vectors=items["vector"],
-            displays=[deflate([b"\t".join(field.replace(b"\t", b" ") for field in row)]) for row in rows],
+            displays=[
+                deflate([b"\t".join(field.replace(b"\t", b" ") for field in row)[:MAX_DISPLAY_BYTES]])
+                for row in rows
+            ],
             availabilities=is_available.astype(np.uint8),
             prices=prices,
             scores=planes[-count:],

@@ -44,7 +44,7 @@ class DeviceOptions:
     privacy_limits: PrivacyLimits = DEFAULT_LIMITS
     image_policy: ImagePolicy = ImagePolicy()  # noqa: RUF009
     max_library_item_count: int = MAX_SLOT_COUNT
-    max_library_bytes: int = 4_400_000  # Of records. SQLite's own overhead brings the file to 5 MB.
+    max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
     observer: Observer = Observer()  # noqa: RUF009
     clock: Clock = Clock()  # noqa: RUF009
     random_source: Random = OS_RANDOM  # For jitter and the kind of upload; never for noise or identifiers.
