@@ -5,7 +5,8 @@ On each client machine, with the same --start-time and a different --seed:
 Then, on any machine:
     python -m benchmarks.remote_load report [--release-time SECONDS] *.pickle
 
-The cluster must hold the synthetic catalog, which `import` loads. Cause releases and faults by hand.
+First `import` loads the synthetic catalog, applies a day of changes and writes history.json, which every
+client machine needs. `change` keeps changing prices until it is stopped. Cause releases and faults by hand.
 """
 
 import argparse
@@ -14,34 +15,52 @@ import json
 import pickle
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.devices_per_core import summarize_result
 from benchmarks.serving.cluster import create_items
 from benchmarks.serving.fleet import run_fleet
-from benchmarks.serving.load import LoadPlan, LoadResult
+from benchmarks.serving.history import CatalogChanger, CursorHistory, record_history
+from benchmarks.serving.load import LoadPlan
+from benchmarks.serving.results import LoadResult
 from splitrank.admin.operator import open_operator
 from splitrank.config.node import load_node_config
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.runtime.resources import get_available_cores
 
 
 async def import_catalog(arguments: argparse.Namespace) -> None:
-    async with open_operator(load_node_config(arguments.config)) as operator:
+    config = load_node_config(arguments.config)
+    async with open_operator(config) as operator:
         await operator.import_catalog(create_items(arguments.items))
+    revisions = await CatalogChanger(config, arguments.items).change_prices_of_a_day()
+    arguments.history.write_bytes(msgspec.json.encode(await record_history(config, revisions)))
+
+
+async def change_catalog(arguments: argparse.Namespace) -> None:
+    await CatalogChanger(load_node_config(arguments.config), arguments.items).run()
 
 
 async def run_part(arguments: argparse.Namespace) -> None:
     config = load_node_config(arguments.config)
+    async with open_operator(config) as operator:
+        membership = MembershipFollower(config, operator.stores.control)
+        await membership.poll_store()
     plan = LoadPlan(
-        gateways=config.list_gateway_addresses(),
-        secrets_directory=config.secrets_directory,
+        config=config,
+        nodes=membership.live_nodes,
+        history=msgspec.json.decode(arguments.history.read_bytes(), type=CursorHistory),
         item_count=arguments.items,
         seed=arguments.seed + int(arguments.start_time) * 1000,
         start_time=arguments.start_time,
         end=arguments.ramp_seconds + arguments.seconds,
         device_count=arguments.devices,
         ramp_end=arguments.ramp_seconds,
-        gateway_weights=[node.weight for node in config.nodes],
-        is_ramp_steady=not arguments.surge,
+        reconnect_fraction=arguments.reconnect_fraction,
         is_pooled=not config.gateway.tls_enabled,
+        surge_rate=arguments.surge[0],
+        surge_start=arguments.surge[1],
+        surge_end=arguments.surge[2],
     )
     arguments.output.write_bytes(pickle.dumps(await run_fleet(plan, get_available_cores())))
 
@@ -56,7 +75,7 @@ async def print_report(arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    commands = {"import": import_catalog, "run": run_part, "report": print_report}
+    commands = {"import": import_catalog, "change": change_catalog, "run": run_part, "report": print_report}
     parser.add_argument("command", choices=commands)
     parser.add_argument("results", nargs="*", type=Path)
     parser.add_argument("--config", type=Path)
@@ -65,7 +84,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--start-time", type=float)
     parser.add_argument("--ramp-seconds", type=int, default=75)
-    parser.add_argument("--surge", action="store_true", help="the initial sessions are new, and upload")
+    parser.add_argument("--history", type=Path, default=Path("history.json"))
+    parser.add_argument("--reconnect-fraction", type=float, default=0.5)
+    parser.add_argument("--surge", type=float, nargs=3, default=[0, 0, 0], metavar=("RATE", "START", "END"))
     parser.add_argument("--seconds", type=int, default=45)
     parser.add_argument("--release-time", type=float, help="seconds after --start-time")
     parser.add_argument("--output", type=Path)

@@ -11,14 +11,15 @@ from collections.abc import Sequence
 from pathlib import Path
 from random import Random
 
-import msgspec
+from msgspec.structs import replace
 
 from benchmarks.serving.cluster import get_supervisors, run_cluster
+from benchmarks.serving.history import record_history
 from benchmarks.serving.saturation import SaturationLoad, SaturationResult, fetch_responses
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.protocol.framing import decode_frame, encode_frame, split_frame
-from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import load_token_keys
 
@@ -41,34 +42,23 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
 async def create_sync_load(
     cluster: LocalCluster, directory: Path, item_count: int, client_cores: Sequence[int]
 ) -> SaturationLoad:
-    """Return the periodic syncs of DEVICE_COUNT devices that have the current model."""
+    """Return the periodic syncs of DEVICE_COUNT devices that have the current model and a full library."""
     rng, token_keys = Random(0), load_token_keys(cluster.secret_files.token_keys)
-    first_request = SyncRequest(draw_token(token_keys, rng, item_count), 0, b"", 0, 0, ())
-    (first_body,) = await fetch_responses(cluster.gateway_urls[0], [encode_frame(first_request)])
-    current = verify_sync_response(first_request, first_body)
+    cursor = (await record_history(cluster.config)).fill_cursors[-1]
     requests = (
-        msgspec.structs.replace(
-            first_request,
-            token=draw_token(token_keys, rng, item_count),
-            model_version=current.model_version,
-            feature_space=current.feature_space,
-            catalog_revision=current.catalog_revision,
-            slate_counter=rng.randrange(1, 100),
-        )
+        replace(cursor, token=draw_token(token_keys, rng, item_count), slate_counter=rng.randrange(1, 100))
         for _ in range(DEVICE_COUNT)
     )
-    return SaturationLoad(directory, list(map(encode_frame, requests)), client_cores)
+    return SaturationLoad(directory, list(map(encode_message, requests)), client_cores)
 
 
 async def verify_samples(load: SaturationLoad, url: str) -> None:
     """Check the responses that were sampled under load, and that none was degraded by shedding."""
     idle_responses = await fetch_responses(url, load.sample_bodies)
-    for body, response, idle_response in zip(
-        load.sample_bodies, load.sample_responses, idle_responses, strict=True
-    ):
-        verify_sync_response(decode_frame(body, SyncRequest), response)
-        if split_frame(response, SyncResponse)[1] != split_frame(idle_response, SyncResponse)[1]:
-            raise WrongAnswerError("a slate under load differs from the slate of an idle server")
+    for body, *responses in zip(load.sample_bodies, load.sample_responses, idle_responses, strict=True):
+        loaded, idle = (verify_sync_response(decode_request(body, SyncRequest), each) for each in responses)
+        if len(loaded.group_scores) != len(idle.group_scores):
+            raise WrongAnswerError("a slate under load has other groups than the slate of an idle server")
 
 
 async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int) -> SaturationResult:

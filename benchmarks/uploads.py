@@ -22,6 +22,7 @@ from typing import Any
 import psutil
 
 from benchmarks.serving.cluster import REPOSITORY, describe_machine, run_cluster
+from benchmarks.serving.history import record_history
 from benchmarks.serving.load import LoadPlan, run_load
 from benchmarks.serving.saturation import get_free_port
 from benchmarks.upload_load import UploadPlan, UploadResult, run_upload_load
@@ -93,6 +94,7 @@ async def measure_uploads(
     ):
         while (await operator.publish()).model.version < _BASE_VERSION_COUNT:
             pass
+        history = await record_history(cluster.config)
         generator_count = 1 + int(rate // _RATE_PER_GENERATOR)
         preparation_seconds = 4 + rate * seconds / generator_count * 40e-6
         start_time = time.time() + max(preparation_seconds, 3 + _SCROLLING_SECONDS * bool(scrolling_count))
@@ -105,8 +107,8 @@ async def measure_uploads(
             start_time=start_time,
         )
         slate_plan = LoadPlan(
-            gateways=cluster.gateways,
-            secrets_directory=plan.secrets_directory,
+            config=cluster.config,
+            history=history,
             item_count=_ITEM_COUNT,
             seed=1,
             start_time=start_time - _SCROLLING_SECONDS,

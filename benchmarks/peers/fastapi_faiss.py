@@ -15,9 +15,9 @@ import uvicorn
 from fastapi import FastAPI, Request, Response
 
 from benchmarks.alternatives.retrievers import SLATE_SIZE, FaissRetriever
-from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.messages import CONTENT_TYPE, SYNC_PATH, SyncRequest
 from splitrank.protocol.tokens import TokenVerifier
+from splitrank.protocol.wire import decode_request
 from splitrank.runtime.secrets import load_token_keys
 
 
@@ -26,14 +26,16 @@ def create_app(catalog_path: Path, token_keys_path: Path, response_bytes: int) -
     records = catalog["records"]
     retriever = FaissRetriever(records)
     indexes_by_key = {key: index for index, key in enumerate(catalog["keys"].tolist())}
-    rows = np.zeros((len(records), response_bytes // SLATE_SIZE), np.uint8)  # The padding is display text.
-    rows[:, : records.itemsize] = records.view(np.uint8).reshape(len(records), -1)
+    rows = np.zeros(
+        (len(records), max(response_bytes // SLATE_SIZE, 4)), np.uint8
+    )  # References, as in a slate.
+    rows[:, :4] = np.arange(len(records), dtype="<u4").view(np.uint8).reshape(-1, 4)
     verifier = TokenVerifier(load_token_keys(token_keys_path))
     app = FastAPI(openapi_url=None)
 
     @app.post(SYNC_PATH)
     async def answer_sync(request: Request) -> Response:
-        sync = decode_frame(await request.body(), SyncRequest)
+        sync = decode_request(await request.body(), SyncRequest)
         claims = verifier.verify_token(sync.token, time.time())
         orders = [indexes_by_key[key] for key in memoryview(claims.order_keys).cast("Q")]
         item_indexes = retriever.retrieve_items(orders, claims.device_id[0] + sync.slate_counter)

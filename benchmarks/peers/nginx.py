@@ -14,7 +14,7 @@ def configure_static_nginx(directory: Path, port: int, slate: bytes) -> list[obj
             listen 127.0.0.1:{port};
             root {directory};
             # The static module refuses POST; this internal redirect serves the file with status 200.
-            location /v1/sync {{ error_page 418 =200 /slate.bin; return 418; }}
+            location /v2/sync {{ error_page 418 =200 /slate.bin; return 418; }}
         }}
         """,
     )

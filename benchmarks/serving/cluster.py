@@ -4,6 +4,7 @@ import contextlib
 import os
 import platform
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -19,8 +20,10 @@ from splitrank.simulation.workload import CatalogConfig
 REPOSITORY = Path(__file__).parents[2]
 PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
 CATEGORY_COUNT = 1000
+RELEASE_ITEM_FIELDS = ("item_id", "title", "category", "brand", "price", "image", "sales_rank")  # Of 0.1.0.
 
 
+@cache
 def create_items(item_count: int) -> list[CatalogItem]:
     return SyntheticCatalog(
         CatalogConfig(item_count=item_count, category_count=CATEGORY_COUNT), 1

@@ -1,306 +1,329 @@
 """An open-loop load generator of protocol-only devices, which checks every response.
 
-A device uses the SDK's transport, backoff and gateway list, but keeps no pool and does not rank or train, so
-one core drives about 25,000. `splitrank simulate` runs whole devices and measures the feed as well.
+A device runs the SDK's RetryPolicy and Transport, but keeps no items and does not rank or train.
+`splitrank simulate` runs whole devices and measures the feed as well.
 """
 
 import asyncio
+import contextlib
 import gc
 import math
+import ssl
 import time
-from collections import Counter, defaultdict
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
+from typing import Any
 
-import msgspec
 import uvloop
+from msgspec.structs import replace
 
-from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
+from benchmarks.serving.history import CursorHistory
+from benchmarks.serving.results import LoadResult
+from benchmarks.serving.verification import DeviceProtocol, WrongAnswerError, advance_cursor, draw_token
+from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.device.clock import Clock
-from splitrank.device.exchange import Request
-from splitrank.device.gateways import GatewayList
-from splitrank.device.retry import MAX_BACKGROUND_FAILURE_COUNT
-from splitrank.device.schedule import MAX_SYNC_POSTPONEMENT_SECONDS, SYNC_JITTER_FRACTION, Schedule
-from splitrank.device.transport import Transport, TransportError, create_tls_context
-from splitrank.protocol.framing import ProtocolError, decode_frame, encode_frame
-from splitrank.protocol.messages import (
-    SYNC_PATH,
-    UPLOAD_ID_SIZE,
-    UPLOADS_PATH,
-    GatewayAddress,
-    OutcomeStatus,
-    SyncRequest,
-    SyncResponse,
-    UploadKind,
-    UploadRequest,
-    UploadResponse,
-)
-from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, Refusal, RefusalCode
+from splitrank.device.connection import Connection, HttpResponse
+from splitrank.device.exchange import Request, Response
+from splitrank.device.retry import RetryPolicy
+from splitrank.device.schedule import SYNC_JITTER_FRACTION
+from splitrank.device.transport import Transport, TransportError
+from splitrank.gateway.directory import GatewayDirectory
+from splitrank.protocol.messages import UPLOAD_ID_SIZE, OutcomeStatus, UploadKind, UploadRequest
+from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
+from splitrank.protocol.token_format import get_device_id
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
-from splitrank.simulation.checker.histogram import Histogram
 from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection
 
 MEAN_SESSION_SECONDS = 250.0  # With one upload a session: 12,000 uploads/s from 3 million devices.
-EMPTY_CACHE_FRACTION = 0.1
+BACKGROUND_UPLOAD_FRACTION = 0.3
+_SLATE_CHECK_FRACTION = 0.02  # Every checksum is verified, and this share of slates is decoded.
 _IGNORED_BACKOFF_SECONDS = 0.1
-_MAX_BACKOFF_SECONDS = 16.0
-_COMPLETION_SECONDS = 5.0
-_MIN_INTERVAL_FRACTION = (1 - SYNC_JITTER_FRACTION) / (1 + SYNC_JITTER_FRACTION)
+_COMPLETION_SECONDS = 3.0
 
 
 @dataclass(frozen=True, kw_only=True)
 class LoadPlan:
     """One process's share of the load. Times are seconds after `start_time`, which is Unix time."""
 
-    gateways: list[GatewayAddress]
-    secrets_directory: Path
+    config: NodeConfig
+    history: CursorHistory
     item_count: int
     seed: int
     start_time: float
     end: float
-    device_count: int  # Concurrent sessions, reached at `ramp_end`. An ended session is replaced at once.
-    ramp_end: float
-    gateway_weights: list[float] | None = None  # Default: equal.
-    # The initial sessions are already in progress: they have uploaded, and with a `ramp_end` of 75 s they
-    # sync at the steady rate from the start. Otherwise a ramp of 60 s offers four times the steady uploads.
-    is_ramp_steady: bool = False
+    stop_path: Path | None = None  # The run ends early once this file exists.
+    nodes: tuple[NodeAddress, ...] = ()  # The gateways that returning devices know. Default: `config.nodes`.
+    protocol: DeviceProtocol = field(default_factory=DeviceProtocol)
+    device_count: int = 0  # Concurrent sessions. An ended session is replaced at once.
+    # Until then, each device syncs once, to connect. From then on the load is that of the steady state.
+    ramp_end: float = 0.0
+    reconnect_fraction: float = 0.5  # The share of devices that open a connection for every request.
     is_pooled: bool = False  # Share connections between devices, as a load balancer does.
     sync_all_at: float = math.inf  # Every device asks at this moment.
-    surge_rate: float = 0.0  # Additional sessions a second, of one sync each, between the next two times.
+    surge_rate: float = 0.0  # Additional sessions a second, of one sync each, from `surge_start` to its end.
+    upload_surge_rate: float = 0.0  # Additional background uploads a second, likewise.
     surge_start: float = 0.0
     surge_end: float = 0.0
     ignore_backoff_fraction: float = 0.0
 
 
-@dataclass
-class LoadResult:
-    # By kind (sync, first_sync, upload) and by the second in which the request was first due.
-    latencies: defaultdict[tuple[str, int], Histogram] = field(default_factory=lambda: defaultdict(Histogram))
-    # By event and by the second in which it happened.
-    counts: Counter[tuple[str, int]] = field(default_factory=Counter)
-    # When each device that held an earlier feature space received the next.
-    adoption_times: list[float] = field(default_factory=list)
-    generator_lag: Histogram = field(default_factory=Histogram)
-    wrong_answers: Counter[str] = field(default_factory=Counter)
+def _create_connection_type(fleet: "_Fleet") -> type[Connection]:
+    path_prefix = fleet.plan.protocol.path_prefix.encode()
 
-    def merge(self, other: "LoadResult") -> None:
-        for key, histogram in other.latencies.items():
-            self.latencies[key].merge(histogram)
-        self.counts += other.counts
-        self.adoption_times += other.adoption_times
-        self.generator_lag.merge(other.generator_lag)
-        self.wrong_answers += other.wrong_answers
+    class MeasuredConnection(PooledConnection if fleet.plan.is_pooled else HarnessConnection):
+        async def start_tls(self, context: ssl.SSLContext) -> None:
+            await super().start_tls(context)
+            fleet.count_event("handshake")
 
-    def get_latency_ms(self, kinds: tuple[str, ...], start: float, end: float, fraction: float) -> float:
-        merged = Histogram()
-        for (kind, second), histogram in self.latencies.items():
-            if kind in kinds and start <= second < end:
-                merged.merge(histogram)
-        return round(1000 * (merged.get_quantile(fraction) or math.nan), 1)
+        async def exchange(self, request: bytes) -> HttpResponse:
+            response = await super().exchange(request.replace(b"/v2/", path_prefix, 1))
+            fleet.count_event("http_bytes", len(response.wire))
+            return response
 
-    def get_rate(self, event: str, start: int, end: int) -> float:
-        return sum(self.counts[event, second] for second in range(start, end)) / (end - start)
+        def data_received(self, data: bytes) -> None:
+            fleet.count_event("tcp_bytes", len(data))
+            super().data_received(data)
+
+    return MeasuredConnection
 
 
-class _Fleet:
+class _Fleet(Clock):
     def __init__(self, plan: LoadPlan) -> None:
-        secret_files = SecretFiles(plan.secrets_directory)
         self.plan = plan
+        self.end = plan.end
         self.result = LoadResult()
         self.rng = Random(plan.seed)
-        self.clock = Clock()
-        self.token_keys = load_token_keys(secret_files.token_keys)
-        self.tls_context = create_tls_context(secret_files.ca_certificate)
-        self.cached_response: SyncResponse | None = None  # What a returning device has from its last session.
+        self.token_keys = load_token_keys(SecretFiles(plan.config.secrets_directory).token_keys)
+        # As phones do, offer X25519. The certificate's chain is not verified, which only saves client time.
+        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.tls_context.check_hostname, self.tls_context.verify_mode = False, ssl.CERT_NONE
+        self.tls_context.set_ecdh_curve("X25519")
+        self.directory = GatewayDirectory(plan.config)
+        self.directory.set_live_nodes(plan.nodes or plan.config.nodes)
+        self.model_version = plan.history.fill_cursors[-1].model_version
+        self.connection_type = _create_connection_type(self)
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    def get_time(self) -> float:
+    def get_monotonic_time(self) -> float:
         return time.time() - self.plan.start_time
 
     def count_event(self, event: str, count: int = 1) -> None:
-        self.result.counts[event, int(self.get_time())] += count
+        self.result.counts[event, int(self.get_monotonic_time())] += count
 
     async def sleep_until(self, due_time: float) -> None:
-        await asyncio.sleep(due_time - self.get_time())
-        self.result.generator_lag.add(max(self.get_time() - due_time, 0))
+        await asyncio.sleep(due_time - self.get_monotonic_time())
+        if self.plan.ramp_end <= due_time < self.end:
+            self.result.generator_lag.add(max(self.get_monotonic_time() - due_time, 0))
 
-    async def run_sessions(self, due_time: float) -> None:
-        has_upload = not self.plan.is_ramp_steady
-        while due_time < self.plan.end:
-            session_end = min(due_time + self.rng.expovariate(1 / MEAN_SESSION_SECONDS), self.plan.end)
-            await self.sleep_until(due_time)
-            await _Session(self).run(due_time, session_end, has_upload=has_upload)
-            due_time, has_upload = max(session_end, self.get_time()), True
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        def record_error(task: asyncio.Task[None]) -> None:
+            self._tasks.remove(task)
+            if not task.cancelled() and task.exception():
+                self.result.wrong_answers[repr(task.exception())] += 1
 
-    async def run_surge(self, group: asyncio.TaskGroup) -> None:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(record_error)
+
+    async def run_sessions(self, connect_time: float, sync_time: float) -> None:
+        """The first session is already in progress: it has uploaded, and its next sync is at `sync_time`."""
+        await self.sleep_until(connect_time)
+        device, start_time = _Device(self), self.plan.ramp_end
+        await device.run_session(connect_time, connect_time)
+        while start_time < self.end:
+            end_time = start_time + self.rng.expovariate(1 / MEAN_SESSION_SECONDS)
+            with contextlib.closing(device):
+                await device.run_session(max(sync_time, device.last_response_time), end_time)
+                await asyncio.sleep(end_time - self.get_monotonic_time())
+            device, start_time = _Device(self), max(end_time, device.last_response_time)
+            sync_time = start_time
+            if self.rng.random() >= BACKGROUND_UPLOAD_FRACTION:
+                device.has_upload = True
+            elif start_time < self.end:
+                self.start_task(_Device(self).upload_in_background(start_time))
+
+    async def run_surge(self, rate: float, *, is_upload: bool) -> None:
         due_time = self.plan.surge_start
-        while (due_time := due_time + self.rng.expovariate(self.plan.surge_rate)) < self.plan.surge_end:
-            if due_time > self.get_time():
+        while rate and (due_time := due_time + self.rng.expovariate(rate)) < self.plan.surge_end:
+            if due_time > self.get_monotonic_time():
                 await self.sleep_until(due_time)
-            group.create_task(_Session(self).run(due_time, due_time, has_upload=False))
+            device = _Device(self)
+            self.start_task(
+                device.upload_in_background(due_time) if is_upload else device.sync_once(due_time)
+            )
 
     async def run(self) -> LoadResult:
-        plan = self.plan
-        try:
-            async with (
-                asyncio.timeout(plan.end + _COMPLETION_SECONDS - self.get_time()),
-                asyncio.TaskGroup() as group,
-            ):
-                for _ in range(plan.device_count):
-                    fraction = self.rng.uniform(_MIN_INTERVAL_FRACTION, 1) if plan.is_ramp_steady else 1
-                    group.create_task(self.run_sessions(self.rng.uniform(0, fraction * plan.ramp_end)))
-                if plan.surge_rate:
-                    group.create_task(self.run_surge(group))
-        except TimeoutError:
-            pass  # Requests that are still pending have been recorded with infinite latency.
+        plan, interval_seconds = self.plan, self.plan.config.gateway.sync_interval_seconds
+        delays: list[float] = []  # Until the next sync, as seen at a random moment of a session.
+        while len(delays) < plan.device_count:
+            delay = self.rng.uniform(0, 1 + SYNC_JITTER_FRACTION)
+            if delay < self.rng.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION):
+                delays.append(delay * interval_seconds)
+        for delay, fraction in zip(sorted(delays), sorted(self.rng.random() for _ in delays), strict=True):
+            self.start_task(self.run_sessions(fraction * plan.ramp_end, plan.ramp_end + delay))
+        self.start_task(self.run_surge(plan.surge_rate, is_upload=False))
+        self.start_task(self.run_surge(plan.upload_surge_rate, is_upload=True))
+        while self._tasks and (now := self.get_monotonic_time()) < self.end + _COMPLETION_SECONDS:
+            if plan.stop_path and plan.stop_path.exists():
+                self.end = min(self.end, now)
+            await asyncio.sleep(0.25)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
         return self.result
 
 
-class _Session:
+class _Device:
     def __init__(self, fleet: _Fleet) -> None:
+        plan, token = fleet.plan, draw_token(fleet.token_keys, fleet.rng, fleet.plan.item_count)
+        self.has_upload = False
+        self.last_response_time = -math.inf
         self._fleet = fleet
-        self._token = draw_token(fleet.token_keys, fleet.rng, fleet.plan.item_count)
-        connection_type = PooledConnection if fleet.plan.is_pooled else HarnessConnection
-        self._transport = Transport(fleet.tls_context, create_connection=connection_type)
-        self._gateways = GatewayList(fleet.plan.gateways, fleet.rng)
-        self._schedule = Schedule(fleet.clock, fleet.rng)
-        self._upload_schedule = Schedule(fleet.clock, fleet.rng)
-        self._ignores_backoff = fleet.rng.random() < fleet.plan.ignore_backoff_fraction
-        self._response = None if fleet.rng.random() < EMPTY_CACHE_FRACTION else fleet.cached_response
-        self._slate_counter = fleet.rng.randrange(1, 100) if self._response else 0
-        self._receipts: tuple[bytes, ...] = ()
-        if self._response:
-            listed = [each for each in fleet.plan.gateways if each in self._response.gateways]
-            if len(listed) == len(self._response.gateways) < 4:  # The list is complete, so it applies to all.
-                self._gateways.set_listed(fleet.rng.sample(listed, len(listed)))
-            elif fleet.plan.gateway_weights:  # A returning device starts at the first gateway that it saved.
-                self._gateways.set_listed(fleet.rng.choices(fleet.plan.gateways, fleet.plan.gateway_weights))
+        self._cursor = plan.history.draw_cursor(fleet.rng, token)
+        self._upload: UploadRequest | None = None
+        self._transport = Transport(fleet.tls_context, create_connection=fleet.connection_type)
+        gateways = list(map(plan.protocol.adapt_address, fleet.directory.list_gateways(get_device_id(token))))
+        self._policy = RetryPolicy(gateways, fleet, fleet.rng)
+        if self._cursor.feature_space:
+            self._policy.gateways.set_listed(gateways)
+        self._reconnects = fleet.rng.random() < plan.reconnect_fraction
+        self._ignores_backoff = fleet.rng.random() < plan.ignore_backoff_fraction
+        self._pending_times: dict[str, float] = {}  # When each unanswered kind of request was first due.
 
-    async def run(self, due_time: float, session_end: float, *, has_upload: bool) -> None:
-        fleet = self._fleet
-        try:
-            await self._sync(due_time, is_session_start=True)
-            if has_upload:
-                await self._upload()
-            while True:
-                now = fleet.get_time()
-                due_time = now + self._schedule.due_time - fleet.clock.get_monotonic_time()
-                if now < fleet.plan.sync_all_at:
-                    due_time = min(due_time, fleet.plan.sync_all_at)
-                if due_time >= session_end:
-                    await asyncio.sleep(session_end - now)
-                    return
-                await fleet.sleep_until(due_time)
-                await self._sync(due_time, is_session_start=False)
-                if self._upload_schedule.failure_count:
-                    await self._upload()
-        except (WrongAnswerError, ProtocolError) as error:
-            fleet.result.wrong_answers[str(error)] += 1
-        finally:
-            self._transport.close_idle_connection()
+    def close(self) -> None:
+        """A request that is still unanswered has an infinite latency."""
+        self._transport.close_idle_connection()
+        for kind in list(self._pending_times):
+            self._record_latency(kind, math.inf)
 
-    async def _sync(self, due_time: float, *, is_session_start: bool) -> None:
-        fleet, previous = self._fleet, self._response
-        request = SyncRequest(
-            token=self._token,
-            model_version=previous.model_version if previous else 0,
-            feature_space=previous.feature_space if previous else b"",
-            catalog_revision=previous.catalog_revision if previous else 0,
-            slate_counter=self._slate_counter,
-            receipts=self._receipts,
+    async def sync_once(self, due_time: float) -> None:
+        with contextlib.closing(self):
+            await self.run_session(due_time, due_time)
+
+    async def upload_in_background(self, due_time: float) -> None:
+        self.has_upload = True
+        self._policy.open_upload_window(has_upload=True)
+        with contextlib.closing(self):
+            while due_time < self._fleet.end:
+                await self._fleet.sleep_until(due_time)
+                await self._send_upload(due_time)
+                due_time = self._policy.get_upload_due_time()
+
+    async def run_session(self, due_time: float, end_time: float) -> None:
+        """Sync from `due_time` to `end_time`. A sync that has become due is retried until it is answered."""
+        fleet, policy = self._fleet, self._policy
+        if not policy.is_in_session:
+            policy.start_session()
+        while True:
+            if fleet.get_monotonic_time() < fleet.plan.sync_all_at and due_time > fleet.plan.ramp_end:
+                due_time = min(due_time, fleet.plan.sync_all_at)
+            is_retry = not self._pending_times.keys() <= {"upload"}
+            if due_time > end_time and not is_retry:
+                return
+            await fleet.sleep_until(due_time)
+            if due_time >= fleet.end and not is_retry:
+                return
+            is_answered = await self._send_sync(due_time)
+            due_time = policy.get_sync_due_time()
+            if not is_answered and self._ignores_backoff:
+                due_time = fleet.get_monotonic_time() + _IGNORED_BACKOFF_SECONDS
+            while (upload_time := policy.get_upload_due_time()) < min(due_time, end_time + 1, fleet.end):
+                await fleet.sleep_until(upload_time)
+                await self._send_upload(upload_time)
+
+    async def _send_sync(self, due_time: float) -> bool:
+        fleet, cursor, protocol = self._fleet, self._cursor, self._fleet.plan.protocol
+        request = self._policy.start_sync(
+            protocol.encode_request(cursor), is_first_slate=not cursor.feature_space
         )
-        kind = "sync" if previous else "first_sync"
-        body, gateway = await self._send_until_answered(kind, SYNC_PATH, request, due_time, self._schedule)
-        response = verify_sync_response(request, body)
+        was_scrolling = self.last_response_time > -math.inf
+        reply = await self._send_request(
+            "first_sync" if request.is_first_slate else "sync", request, due_time
+        )
+        if reply is None:
+            return False
+        checks_slate = fleet.rng.random() < _SLATE_CHECK_FRACTION
+        response = protocol.read_sync_response(cursor, reply.body, checks_slate=checks_slate)
+        is_degraded = response.next_sync_ms > 1000 * fleet.plan.config.gateway.sync_interval_seconds
         fleet.count_event("slate" if response.group_scores else "changes_only")
-        fleet.count_event("bytes", len(body))
-        if response.feature_space != request.feature_space and not is_session_start:
-            fleet.result.adoption_times.append(fleet.get_time())
-        for outcome in response.outcomes:
-            if outcome.status is not OutcomeStatus.PENDING:
-                fleet.count_event(f"outcome_{outcome.status.name.lower()}")
-                self._receipts = ()
-        self._slate_counter += bool(response.group_scores)
-        self._gateways.set_listed(response.gateways, gateway)
-        self._schedule.record_success(response.next_sync_ms / 1000)
-        self._response = msgspec.structs.replace(response, model=None, display_dictionary=b"")
-        if fleet.cached_response is None or fleet.rng.random() < 0.001:
-            fleet.cached_response = self._response
-
-    async def _upload(self) -> None:
-        """Send a valid codeword index. The server's work does not depend on which one."""
-        assert self._response
-        fleet = self._fleet
-        upload_id, payload = fleet.rng.randbytes(UPLOAD_ID_SIZE), bytes([fleet.rng.randrange(8)])
-        request = UploadRequest(
-            self._token, upload_id, self._response.model_version, UploadKind.DELTA, payload
+        fleet.count_event("degraded_slate", is_degraded)
+        fleet.count_event(
+            "library_blocks",
+            response.vector_block_count - min(cursor.vector_block_count, response.vector_block_count),
         )
-        schedule = self._upload_schedule
-        body, _ = await self._send_until_answered("upload", UPLOADS_PATH, request, fleet.get_time(), schedule)
-        if not body:
-            return
-        schedule.record_success(None)
-        response = decode_frame(body, UploadResponse)
-        if response.upload_id != upload_id:
-            raise WrongAnswerError("the acknowledgment names another upload")
-        fleet.count_event("upload")
-        self._receipts = (response.receipt,)
+        self._cursor = advance_cursor(cursor, response)
+        if was_scrolling and self._cursor.feature_space != cursor.feature_space:
+            fleet.result.adoption_times.append(self.last_response_time)
+        for outcome in response.outcomes:
+            if outcome.status != OutcomeStatus.PENDING:
+                fleet.count_event(f"outcome_{OutcomeStatus(outcome.status).name.lower()}")
+                self._cursor = replace(self._cursor, receipts=())
+        fleet.model_version = max(fleet.model_version, response.model_version)
+        self._policy.record_sync_success(
+            reply.gateway,
+            listed_gateways=protocol.order_gateways(response.gateways, self._policy.gateways.listed),
+            interval_seconds=response.next_sync_ms / 1000,
+            arrival_time=self.last_response_time,
+            has_upload=self.has_upload,
+            retry_parameters=response.retry,
+        )
+        return True
 
-    async def _send_until_answered(
-        self, kind: str, path: str, message: msgspec.Struct, due_time: float, schedule: Schedule
-    ) -> tuple[bytes, GatewayAddress]:
-        fleet, latency = self._fleet, math.inf
+    async def _send_upload(self, due_time: float) -> None:
+        """Send a valid codeword index. The server's work does not depend on which one."""
+        fleet, protocol = self._fleet, self._fleet.plan.protocol
+        if self._upload is None:
+            upload_id, payload = fleet.rng.randbytes(UPLOAD_ID_SIZE), bytes([fleet.rng.randrange(8)])
+            self._upload = UploadRequest(
+                self._cursor.token, upload_id, fleet.model_version, UploadKind.DELTA, payload
+            )
+        request = self._policy.start_upload(protocol.encode_request(self._upload))
+        if (reply := await self._send_request("upload", request, due_time)) is None:
+            return
+        self.has_upload = False
+        self._policy.record_upload_completion(has_upload=False)
+        if reply.status == 200:
+            acknowledgment = protocol.read_acknowledgment(reply.body)
+            if acknowledgment.upload_id != self._upload.upload_id:
+                raise WrongAnswerError("the acknowledgment names another upload")
+            fleet.count_event("upload")
+            self._cursor = replace(self._cursor, receipts=(acknowledgment.receipt,))
+
+    async def _send_request(self, kind: str, request: Request, due_time: float) -> Response | None:
+        """Return the final answer, or None after the policy has scheduled a retry."""
+        fleet = self._fleet
+        self._pending_times.setdefault(kind, due_time)
+        fleet.count_event(f"{kind}_attempt")
         try:
-            while True:
-                request = Request(
-                    path=path,
-                    body=encode_frame(message),
-                    gateways=self._gateways.ordered,
-                    is_first_slate=kind == "first_sync",
-                    due_time=due_time,
-                    failure_count=schedule.failure_count,
-                    is_after_backoff=schedule.is_after_backoff,
-                )
-                fleet.count_event(f"{kind}_attempt")
-                is_overload = False
-                try:
-                    status, body, gateway = await self._transport.send(request)
-                except TransportError as error:
-                    fleet.count_event("connection_failure")
-                    is_overload = error.is_overload
-                    retry_after_seconds = 0.0 if is_overload else None
-                else:
-                    if status == 200:
-                        latency = fleet.get_time() - due_time
-                        return body, gateway
-                    refusal = msgspec.json.decode(body, type=Refusal)
-                    fleet.count_event(f"refusal_{refusal.code}")
-                    if refusal.code is RefusalCode.STALE:  # The upload crossed a feature space change.
-                        schedule.record_success(None)
-                        latency = fleet.get_time() - due_time
-                        return b"", gateway
-                    if refusal.code in PERMANENT_UPLOAD_REFUSALS:
-                        raise WrongAnswerError(f"a valid {kind} was refused as {refusal.code}")
-                    is_elsewhere = refusal.code is RefusalCode.RETRY_ELSEWHERE
-                    retry_after_seconds = None if is_elsewhere else refusal.retry_after_ms / 1000
-                if kind != "upload":
-                    self._gateways.demote(request.gateways[0])
-                schedule.record_failure(
-                    max_backoff_seconds=_MAX_BACKOFF_SECONDS, retry_after_seconds=retry_after_seconds
-                )
-                is_exhausted = schedule.failure_count >= MAX_BACKGROUND_FAILURE_COUNT
-                if kind == "upload" and (is_overload or is_exhausted):
-                    return b"", request.gateways[0]  # As in the SDK, the next attempt follows the next sync.
-                if is_overload and kind == "sync":
-                    schedule.postpone_request(MAX_SYNC_POSTPONEMENT_SECONDS)
-                backoff_seconds = schedule.due_time - fleet.clock.get_monotonic_time()
-                await asyncio.sleep(_IGNORED_BACKOFF_SECONDS if self._ignores_backoff else backoff_seconds)
-        finally:
-            fleet.result.latencies[kind, int(due_time)].add(latency)
+            reply = await self._transport.send(request)
+        except TransportError as error:
+            fleet.count_event("connection_failure")
+            self._policy.record_failure(request, is_overload=error.is_overload)
+            return None
+        if self._reconnects:
+            self._transport.close_idle_connection()
+        if reply.status != 200:
+            refusal = reply.parse_refusal()
+            fleet.count_event(f"refusal_{refusal.code if refusal else reply.status}")
+            if not refusal or refusal.code not in PERMANENT_UPLOAD_REFUSALS:
+                self._policy.record_refusal(request, reply.gateway, refusal)
+                return None
+            if refusal.code is not RefusalCode.STALE:  # A stale upload has crossed a feature space change.
+                raise WrongAnswerError(f"a valid {kind} was refused as {refusal.code}")
+        self.last_response_time = fleet.get_monotonic_time()
+        self._record_latency(kind, self.last_response_time)
+        return reply
+
+    def _record_latency(self, kind: str, answer_time: float) -> None:
+        due_time = self._pending_times.pop(kind)
+        self._fleet.result.latencies[kind, int(due_time)].add(max(answer_time - due_time, 0))
 
 
 def run_load(plan: LoadPlan) -> LoadResult:
     raise_open_file_limit()
-    gc.set_threshold(10_000, 10, 10**9)  # A full collection would add its pause to the latencies.
+    gc.set_threshold(
+        10_000, 10**9, 10**9
+    )  # A collection of old objects would add its pause to the latencies.
     return uvloop.run(_Fleet(plan).run())

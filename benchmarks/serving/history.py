@@ -1,0 +1,102 @@
+"""The catalog changes of the reference fleet, and the states in which its devices return."""
+
+import asyncio
+import contextlib
+import math
+from dataclasses import dataclass
+from random import Random
+
+import aiohttp
+from msgspec.structs import replace
+
+from benchmarks.serving.cluster import RELEASE_ITEM_FIELDS, create_items
+from benchmarks.serving.verification import DeviceProtocol, advance_cursor, draw_token
+from splitrank.config.node import NodeConfig
+from splitrank.protocol.messages import SyncRequest
+from splitrank.runtime.secrets import SecretFiles, load_token_keys
+
+NEW_INSTALLATION_FRACTION = 0.01
+_SESSIONS_PER_DAY = 5
+_SYNCS_PER_SESSION = 4.7
+_DAILY_CHANGE_FRACTION = 0.1
+_REVISIONS_PER_DAY = 400
+_CHANGE_INTERVAL_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class CursorHistory:
+    fill_cursors: list[SyncRequest]  # After each sync of a new installation, until its library is full.
+    revisions: list[int]  # Evenly spread over the last day, newest first.
+
+    def draw_cursor(self, rng: Random, token: bytes) -> SyncRequest:
+        """Return the first request of a session. As many fills are in progress as new installations imply."""
+        fill_index = (rng.random() / NEW_INSTALLATION_FRACTION - 1) * _SYNCS_PER_SESSION
+        if fill_index < 0:
+            return SyncRequest(token=token)
+        cursor = self.fill_cursors[min(int(fill_index + _SYNCS_PER_SESSION / 2), len(self.fill_cursors) - 1)]
+        age = int(rng.expovariate(_SESSIONS_PER_DAY) * len(self.revisions))
+        return replace(
+            cursor,
+            token=token,
+            model_version=cursor.model_version - 1,
+            catalog_revision=self.revisions[min(age, len(self.revisions) - 1)],
+            slate_counter=rng.randrange(1, 1000),
+        )
+
+
+class CatalogChanger:
+    """Reprices items through the admin API. An item's chance falls with the square root of its sales rank."""
+
+    def __init__(self, config: NodeConfig, item_count: int) -> None:
+        self.config = config
+        self._items = sorted(create_items(item_count), key=lambda item: item.sales_rank or math.inf)
+        self._item_count = item_count
+        self._rng = Random(0)
+
+    async def change_prices(self, seconds: float) -> int:
+        """Apply the changes of `seconds` as one revision, and return it."""
+        count = int(_DAILY_CHANGE_FRACTION * self._item_count * seconds / 86400 + self._rng.random())
+        ranks = {int(self._item_count * self._rng.random() ** 2) for _ in range(max(count, 1))}
+        upserts = [
+            {name: getattr(item, name) for name in RELEASE_ITEM_FIELDS}
+            | {"price": f"{float(item.price) * self._rng.uniform(0.8, 1.1):.2f}"}
+            for item in map(self._items.__getitem__, ranks)
+        ]
+        credential = SecretFiles(self.config.secrets_directory).admin_credential.read_text()
+        async with (
+            aiohttp.ClientSession(
+                headers={"Authorization": f"Bearer {credential}"}, raise_for_status=True
+            ) as session,
+            session.post(
+                f"{self.config.admin_url}/v1/catalog/changes", json={"upserts": upserts}, ssl=False
+            ) as response,
+        ):
+            return int((await response.json())["revision"])
+
+    async def change_prices_of_a_day(self) -> list[int]:
+        return [await self.change_prices(86400 / _REVISIONS_PER_DAY) for _ in range(_REVISIONS_PER_DAY)][::-1]
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_CHANGE_INTERVAL_SECONDS)
+            with contextlib.suppress(aiohttp.ClientError):  # The store may be electing a leader.
+                await self.change_prices(_CHANGE_INTERVAL_SECONDS)
+
+
+async def record_history(
+    config: NodeConfig, revisions: list[int] | None = None, protocol: DeviceProtocol | None = None
+) -> CursorHistory:
+    """Fill one library. Without `revisions`, devices return with the current revision."""
+    protocol = protocol or DeviceProtocol()
+    url = f"{config.get_gateway_address(config.address).url}{protocol.path_prefix}sync"
+    token_keys, rng = load_token_keys(SecretFiles(config.secrets_directory).token_keys), Random(0)
+    cursors, total_block_count = [SyncRequest(token=b"")], math.inf
+    async with aiohttp.ClientSession(raise_for_status=True) as session:
+        while cursors[-1].vector_block_count < total_block_count:
+            request = replace(cursors[-1], token=draw_token(token_keys, rng, 1))
+            async with session.post(url, data=protocol.encode_request(request), ssl=False) as reply:
+                response = protocol.read_sync_response(request, await reply.read(), checks_slate=True)
+            if response.catalog_revision >= max(revisions or [0]):
+                cursors.append(advance_cursor(request, response))
+                total_block_count = response.total_block_count
+    return CursorHistory(cursors[1:], revisions or [cursors[-1].catalog_revision])
