@@ -1,0 +1,181 @@
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fixtures.catalog import IndexClient, create_item, create_items
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.library import DEFAULT_FILL_BYTES
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.indexing import get_display_fields
+from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.plans import MAX_LIBRARY_BYTES
+from splitrank.catalog.view import CatalogView, compact_segments
+from splitrank.protocol.tables import NO_SLOT
+
+REGIONS = ("", "US", "DE", "JP")
+
+
+def check_client(catalog, client):
+    """Compare everything that `client` can show with the catalog's source items."""
+    region, state, held = client.claims.region.decode(), client.cache.state, client.get_items()
+    plan = catalog.view.get_plan(region)[0]
+    available = {
+        e.item_number: e.item for e in catalog.entries.values() if e.item.resolve_offer(region).available
+    }
+    numbers = np.array([item.item_number for item in held.values()], np.uint32)
+    assert available.keys() & plan[: 256 * state.block_count].tolist() <= set(numbers.tolist())
+    pending_vectors = set(plan[256 * state.vector_block_count :].tolist())
+    vectors = catalog.view.get_records(numbers, state.feature_space)["vector"]
+    for item, vector in zip(held.values(), vectors, strict=True):
+        expected = available[item.item_number]
+        assert (item.display, item.offer) == (get_display_fields(expected), expected.resolve_offer(region))
+        assert item.vector == bytes(vector) or (item.item_number in pending_vectors and not any(item.vector))
+
+
+def draw_values(rng):
+    price = f"{rng.randrange(1, 99)}.50"
+    sale = {"sale_price": price, "sale_start": rng.choice([None, 5]), "sale_end": 9}
+    offer = rng.choice(
+        [{"price": price, "currency": "EUR"}, sale, {"sale_price": None}, {"available": rng.random() < 0.5}]
+    )
+    return rng.choice(
+        [
+            offer,
+            offer,
+            {"offers": {rng.choice(REGIONS[1:]): rng.choice([offer, offer, None])}},
+            {"regions": tuple(rng.sample(REGIONS[1:], rng.randrange(3)))},
+            {"attributes": {"rating": price}},
+            {"sales_rank": rng.randrange(1, 3000)},
+        ]
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, monkeypatch):
+    rng = random.Random(seed)
+    monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
+    monkeypatch.setattr("splitrank.candidates.library._PRECISION_BITS", 1 + seed % 3)
+    monkeypatch.setattr("splitrank.candidates.frames.MAX_OVERLAY_ITEM_BYTES", 12_000)
+    catalog = LocalCatalog(create_items(1900), slot_count=1700)
+    spaces = [catalog.feature_space]
+    clients = [IndexClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 3]
+    for _ in range(120):
+        indexes = rng.sample(range(2100), rng.choice([2, 10, 40, 200]))
+        upserts = [
+            ItemPatch(f"item-{index}", draw_values(rng))
+            if f"item-{index}" in catalog.entries
+            else create_item(index)
+            for index in indexes[len(indexes) // 8 :]
+        ]
+        removed_ids = [f"item-{index}" for index in indexes[: len(indexes) // 8]]
+        catalog.apply_changes(upserts, removed_ids, plans_libraries=rng.random() < 0.1)
+        if (draw := rng.random()) < 0.03:
+            spaces.append(catalog.reencode())
+        elif draw < 0.08:
+            spaces.reverse()  # A rollback.
+        elif draw < 0.13:
+            catalog.view = CatalogView([compact_segments(catalog.view.segments, spaces)])
+        elif draw < 0.18:
+            catalog.plan_libraries(swap_count=20)
+        client = clients[int(len(clients) * rng.random() ** 2)]
+        if (draw := rng.random()) < 0.05:
+            client.claims = client.claims._replace(region=rng.choice(REGIONS).encode())
+        elif draw < 0.1:
+            client.cache = client.cache.limit_blocks(rng.randrange(6))  # A corrupt block.
+        client.sync(catalog.get_index(spaces[-1]), rng.choice([0, 1, 1, 10**6]))
+        check_client(catalog, client)
+
+
+def test_repricing_and_stockouts_of_any_size_resend_no_item():
+    catalog, client = LocalCatalog(create_items(3000)), IndexClient()
+    client.sync(catalog.get_index())
+    for count, values in [
+        (120, {"price": "1.00"}),
+        (3000, {"sale_price": "0.50"}),
+        (2500, {"available": False}),
+        (2500, {"available": True}),
+    ]:
+        catalog.apply_changes([ItemPatch(f"item-{index}", values) for index in range(count)])
+        body = client.sync(catalog.get_index())
+        assert body.response.kept_block_count == 12
+        assert [(table.row_count, table.attributes) for table in body.updates] == [(count, None)]
+        assert client.response_size < 1500 + count
+        check_client(catalog, client)
+
+
+@pytest.mark.slow
+def test_library_is_bounded_in_bytes_and_fills_within_an_hour():
+    rng = random.Random(1)
+    catalog = LocalCatalog([create_item(index, image=rng.randbytes(200).hex()) for index in range(11_000)])
+    client, sizes = IndexClient(), []
+    while not sizes or client.cache.state.block_count < client.cache.state.total_block_count:
+        assert client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.block_count >= 4
+        sizes.append(client.response_size)
+    assert 20 < len(sizes) <= 55 and 0.9 < sum(sizes) / MAX_LIBRARY_BYTES < 1.05
+
+
+def test_new_feature_space_keeps_the_items_and_paces_their_vectors():
+    catalog, client = LocalCatalog(create_items(9000)), IndexClient(orders=["item-5"])
+    client.sync(catalog.get_index())
+    catalog.reencode()
+    response = client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response
+    assert (response.kept_block_count, response.vector_block_count) == (
+        36,
+        4,
+    ) and client.response_size < 16_000
+    assert all(any(item.vector) for item in client.get_slate().values())
+    counts = [
+        client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.vector_block_count for _ in range(2)
+    ]
+    assert counts[0] < counts[1] == 36
+
+
+def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced():
+    items = create_items(6000)
+    catalog, client = LocalCatalog(items, slot_count=3072), IndexClient()
+    client.sync(catalog.get_index())
+    # Every rank moves a little, and 40 items become best sellers.
+    catalog.apply_changes(
+        [replace(item, sales_rank=item.sales_rank * 9 // 8) for item in items[:-40]]
+        + [replace(item, sales_rank=3) for item in items[-40:]]
+    )
+    catalog.plan_libraries(swap_count=10)
+    assert [table.row_count for table in client.sync(catalog.get_index()).updates] == [20]
+    assert np.count_nonzero(client.cache.library.columns["item_number"][:1024] >= 5960) == 10
+    catalog.apply_changes([replace(item, sales_rank=6001 - item.sales_rank) for item in items])
+    catalog.plan_libraries()
+    assert client.sync(catalog.get_index()).response.kept_block_count == 0
+    assert client.cache.library.columns["item_number"][:1024].min() > 4500
+
+
+def test_related_slots_follow_the_table_the_orders_and_reassigned_slots():
+    orders = [(buyer, f"item-{index}") for buyer in "abc" for index in (1, 2, 3)]
+    catalog = LocalCatalog(create_items(400), orders=orders, related_items={"item-1": ["item-9", "unknown"]})
+    client = IndexClient()
+
+    def list_related_ids(item_number):
+        client.sync(catalog.get_index())
+        library = client.cache.library
+        (slots,) = library.columns["related_slots"][library.columns["item_number"] == item_number]
+        return [library.get_display(slot).item_id for slot in slots.tolist() if slot != NO_SLOT]
+
+    assert [list_related_ids(1), list_related_ids(2)] == [["item-9"], ["item-1", "item-3"]]
+    catalog.apply_changes([create_item(500)], ["item-3"])
+    assert list_related_ids(2) == ["item-1"]
+
+
+@pytest.mark.slow
+def test_largest_items_fit_in_responses_even_if_all_of_them_change():
+    rng = random.Random(1)
+    catalog, client = LocalCatalog([CatalogItem(f"{index:04}") for index in range(2000)]), IndexClient()
+    client.sync(catalog.get_index())
+    for _ in range(2):
+        images = ("".join(map(chr, rng.choices(range(33, 127), k=2996))) for _ in range(2000))
+        catalog.apply_changes([CatalogItem(f"{index:04}", image=image) for index, image in enumerate(images)])
+        client.sync(catalog.get_index())
+        assert len(client.get_slate()) >= 300
+        check_client(catalog, client)
