@@ -1,6 +1,6 @@
 """Holds a number of devices per server core through a feature space change and the loss of a node.
 
-Usage: python -m benchmarks.devices_per_core --devices-per-core N... [--reconnect-fraction 0.5] [--release PYTHON]
+Usage: python -m benchmarks.devices_per_core --devices-per-core N... [--release PYTHON]
 
 Each node, etcd included, runs on its own cores of this machine, and the load generator on the rest: about
 five for each server core. The catalog is re-encoded on the server cores, at idle priority.

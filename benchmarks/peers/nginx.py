@@ -20,16 +20,18 @@ def configure_static_nginx(directory: Path, port: int, slate: bytes) -> list[obj
     )
 
 
-def configure_nginx(directory: Path, http_directives: str) -> list[object]:
+def configure_nginx(directory: Path, http_directives: str, worker_count: int = 0) -> list[object]:
     temporary_paths = " ".join(
         f"{module}_temp_path {directory};" for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
+    process_directive = f"worker_processes {worker_count}" if worker_count else "master_process off"
     path = directory / "nginx.conf"
     path.write_text(
         f"""
-        daemon off; master_process off; pid {directory}/nginx.pid; error_log stderr;
-        events {{ worker_connections 4096; }}
-        http {{ access_log off; keepalive_requests 100000000; {temporary_paths} {http_directives} }}
+        daemon off; {process_directive}; pid {directory}/nginx.pid; error_log stderr;
+        events {{ worker_connections 19000; }}
+        http {{ access_log off; keepalive_requests 100000000; {temporary_paths} {http_directives}
+        }}
         """
     )
     return ["nginx", "-c", path]

@@ -29,7 +29,7 @@ end
 function done(summary, latency)
   local errors = summary.errors
   io.write(string.format(
-    '{"request_count": %d, "byte_count": %d, "error_count": %d, "p99_us": %d}\n',
-    summary.requests, summary.bytes, errors.status + errors.connect + errors.write + errors.timeout,
-    latency:percentile(99)))
+    '{"request_count": %d, "byte_count": %d, "refusal_count": %d, "error_count": %d, "p99_us": %d, "seconds": %f}\n',
+    summary.requests, summary.bytes, errors.status, errors.connect + errors.write + errors.timeout,
+    latency:percentile(99), summary.duration / 1e6))
 end

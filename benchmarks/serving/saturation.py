@@ -30,16 +30,30 @@ class SaturationResult:
     p99_ms: float
 
 
+@dataclass(frozen=True, kw_only=True)
+class WrkSummary:
+    request_count: int
+    byte_count: int
+    refusal_count: int
+    error_count: int  # Of sockets, and timeouts.
+    p99_us: int
+    seconds: float
+
+    @property
+    def success_rate(self) -> float:
+        return (self.request_count - self.refusal_count) / self.seconds
+
+
 def get_free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return int(probe.getsockname()[1])
 
 
 @contextlib.asynccontextmanager
-async def run_server(command: Sequence[object], port: int, core: int) -> AsyncIterator[psutil.Process]:
-    """Run `command` on `core`, from when it listens on `port` until the context ends."""
+async def run_server(command: Sequence[object], port: int, *cores: int) -> AsyncIterator[psutil.Process]:
+    """Run `command` on `cores`, from when it listens on `port` until the context ends."""
     process = await asyncio.create_subprocess_exec(
-        *pin_command(command, [core]),
+        *pin_command(command, cores),
         cwd=REPOSITORY,
         env={**os.environ, "PYTHONPATH": "src:.", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
         start_new_session=True,
@@ -78,31 +92,44 @@ class SaturationLoad:
         self._bodies_path = directory / "bodies.bin"
         self._bodies_path.write_bytes(b"".join(struct.pack("<H", len(body)) + body for body in bodies))
 
-    async def measure(
-        self, url: str, servers: Sequence[psutil.Process], seconds: int, *, is_persistent: bool = True
-    ) -> SaturationResult:
-        """Count the user and system time of `servers` and their descendants. Any error fails the run."""
-        # More concurrent handshakes would queue long enough for admission control to reset some.
-        connection_count = _CONNECTION_COUNT if is_persistent else _CONNECTION_COUNT // 4
+    async def run_wrk(
+        self, url: str, seconds: int, connection_count: int, *, is_persistent: bool = True
+    ) -> WrkSummary:
         command = [
-            *("wrk", "--threads", len(self._client_cores), "--connections", connection_count),
+            *(
+                "wrk",
+                "--threads",
+                len(self._client_cores),
+                "--connections",
+                connection_count,
+                "--timeout",
+                10,
+            ),
             *("--duration", seconds, "--script", _SCRIPT, url + SYNC_PATH, "--", self._bodies_path),
             *([] if is_persistent else ["close"]),
         ]
-        cpu_seconds_before = get_cpu_seconds(servers)
         process = await asyncio.create_subprocess_exec(
             *pin_command(command, self._client_cores),
             stdout=asyncio.subprocess.PIPE,
             env={**os.environ, "OPENSSL_CONF": str(_CLIENT_TLS_CONFIG)},
         )
-        self.sample_responses = await fetch_responses(url, self.sample_bodies, seconds * 0.8)
         output, _ = await process.communicate()
+        return WrkSummary(**json.loads(output.splitlines()[-1]))
+
+    async def measure(
+        self, url: str, servers: Sequence[psutil.Process], seconds: int, *, is_persistent: bool = True
+    ) -> SaturationResult:
+        """Count the user and system time of `servers` and their descendants. Any error fails the run."""
+        cpu_seconds_before = get_cpu_seconds(servers)
+        summary, self.sample_responses = await asyncio.gather(
+            self.run_wrk(url, seconds, _CONNECTION_COUNT, is_persistent=is_persistent),
+            fetch_responses(url, self.sample_bodies, seconds * 0.8),
+        )
         cpu_seconds = get_cpu_seconds(servers) - cpu_seconds_before
-        summary = json.loads(output.splitlines()[-1])
-        if summary["error_count"]:
-            raise RuntimeError(f"{summary['error_count']} requests to {url} failed")
+        if summary.refusal_count or summary.error_count:
+            raise RuntimeError(f"requests to {url} failed: {summary}")
         return SaturationResult(
-            requests_per_cpu_second=round(summary["request_count"] / cpu_seconds),
-            bytes_per_response=round(summary["byte_count"] / summary["request_count"]),
-            p99_ms=summary["p99_us"] / 1000,
+            requests_per_cpu_second=round(summary.request_count / cpu_seconds),
+            bytes_per_response=round(summary.byte_count / summary.request_count),
+            p99_ms=summary.p99_us / 1000,
         )
