@@ -159,7 +159,9 @@ class CapacityBenchmark:
             command = self._python.with_name("splitrank"), "catalog", "import", catalog_path
             await run_command(*command, "--config", cluster.nodes[0].config_path)
             await cluster.wait_until_ready(timeout=600)
-            revisions = await CatalogChanger(cluster.config, self.item_count).change_prices_of_a_day()
+            revisions = None  # 0.1.0 answers an old revision like the current one, with a whole slate.
+            if not self.release_python:
+                revisions = await CatalogChanger(cluster.config, self.item_count).change_prices_of_a_day()
             self._history = await record_history(cluster.config, revisions, self._protocol)
 
     async def run_trial(

@@ -19,6 +19,7 @@ from splitrank.simulation.workload import CatalogConfig
 
 REPOSITORY = Path(__file__).parents[2]
 PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
+CLIENT_TLS_CONFIG = Path(__file__).with_name("client-openssl.cnf")
 CATEGORY_COUNT = 1000
 RELEASE_ITEM_FIELDS = ("item_id", "title", "category", "brand", "price", "image", "sales_rank")  # Of 0.1.0.
 

@@ -19,7 +19,6 @@ NEW_INSTALLATION_FRACTION = 0.01
 _SESSIONS_PER_DAY = 5
 _SYNCS_PER_SESSION = 4.7
 _DAILY_CHANGE_FRACTION = 0.1
-_REVISIONS_PER_DAY = 400
 _CHANGE_INTERVAL_SECONDS = 2.0
 
 
@@ -73,8 +72,8 @@ class CatalogChanger:
         ):
             return int((await response.json())["revision"])
 
-    async def change_prices_of_a_day(self) -> list[int]:
-        return [await self.change_prices(86400 / _REVISIONS_PER_DAY) for _ in range(_REVISIONS_PER_DAY)][::-1]
+    async def change_prices_of_a_day(self, revision_count: int = 240) -> list[int]:
+        return [await self.change_prices(86400 / revision_count) for _ in range(revision_count)][::-1]
 
     async def run(self) -> None:
         while True:

@@ -14,11 +14,10 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from benchmarks.serving.cluster import REPOSITORY, get_cpu_seconds, pin_command
+from benchmarks.serving.cluster import CLIENT_TLS_CONFIG, REPOSITORY, get_cpu_seconds, pin_command
 from splitrank.protocol.messages import SYNC_PATH
 
 _SCRIPT = Path(__file__).with_name("replay.lua")
-_CLIENT_TLS_CONFIG = Path(__file__).with_name("wrk-openssl.cnf")
 _CONNECTION_COUNT = 32
 _SAMPLE_COUNT = 50
 
@@ -111,7 +110,7 @@ class SaturationLoad:
         process = await asyncio.create_subprocess_exec(
             *pin_command(command, self._client_cores),
             stdout=asyncio.subprocess.PIPE,
-            env={**os.environ, "OPENSSL_CONF": str(_CLIENT_TLS_CONFIG)},
+            env={**os.environ, "OPENSSL_CONF": str(CLIENT_TLS_CONFIG)},
         )
         output, _ = await process.communicate()
         return WrkSummary(**json.loads(output.splitlines()[-1]))

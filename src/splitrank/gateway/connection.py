@@ -216,7 +216,9 @@ class Connection:
 
     def _encrypt_and_send(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
-        self._send(tls.encrypt(session, plaintext) if tls and session else plaintext)
+        self._send(
+            tls.encrypt(session, plaintext, is_last=self._is_closing) if tls and session else plaintext
+        )
 
     def _send(self, data: bytes) -> None:
         try:

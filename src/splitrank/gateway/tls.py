@@ -33,6 +33,7 @@ class TlsTerminator:
 
     Invariant: both buffers are empty between calls, so no byte passes from one connection to another.
     BoringSSL keeps an incomplete record in the connection's own state.
+    Tracebacks are dropped, because utls leaves them in a reference cycle that would keep the session alive.
     """
 
     def __init__(self, context: utls.SSLContext) -> None:
@@ -50,8 +51,8 @@ class TlsTerminator:
         try:
             session.do_handshake()
             is_complete = True
-        except ssl.SSLWantReadError:
-            pass
+        except ssl.SSLWantReadError as error:
+            error.__traceback__ = None
         except ssl.SSLError as error:
             error_message = repr(error)
         finally:
@@ -75,8 +76,8 @@ class TlsTerminator:
                     break
             if not plaintext:
                 raise ConnectionAbortedError("the peer closed the TLS session")
-        except ssl.SSLWantReadError:
-            pass
+        except ssl.SSLWantReadError as error:
+            error.__traceback__ = None
         finally:
             if incoming.pending:
                 incoming.read()
@@ -84,10 +85,14 @@ class TlsTerminator:
                 self._outgoing.read()
         return plaintext
 
-    def encrypt(self, session: utls.SSLObject, plaintext: bytes) -> bytes:
+    def encrypt(self, session: utls.SSLObject, plaintext: bytes, *, is_last: bool) -> bytes:
         try:
             while (written_count := session.write(plaintext)) < len(plaintext):
                 plaintext = plaintext[written_count:]
+            if is_last:
+                session.unwrap()  # Appends close_notify, and would then wait for the peer's.
+        except ssl.SSLWantReadError as error:
+            error.__traceback__ = None
         finally:
             ciphertext = self._outgoing.read()
         return ciphertext

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import signal
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -34,7 +35,7 @@ from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
-_RELEASE_POLL_SECONDS = 0.05
+_RELEASE_POLL_SECONDS = 0.25
 _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
@@ -43,8 +44,11 @@ logger = logging.getLogger(__name__)
 
 
 async def _call_periodically(function: Callable[[], None], interval_seconds: float) -> None:
+    """Calls fall on multiples of the interval, so that one wake-up of the process serves several."""
     while True:
-        await asyncio.sleep(interval_seconds)
+        await asyncio.sleep(
+            1.5 * interval_seconds - (time.monotonic() + interval_seconds / 2) % interval_seconds
+        )
         function()
 
 
@@ -97,12 +101,13 @@ class GatewayWorker:
 
     async def run_services(self) -> None:
         """Keep `api` current until cancelled."""
+        release_poll_seconds = _RELEASE_POLL_SECONDS / min(max(self._config.time_scale, 1), 5)
         async with asyncio.TaskGroup() as group:
             for service in (
                 self._versions.run(),
                 self._catalog.run(),
                 self._membership.run(),
-                _call_periodically(self._update_release, _RELEASE_POLL_SECONDS),
+                _call_periodically(self._update_release, release_poll_seconds),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
                 _call_periodically(self._export_metrics, _EXPORT_INTERVAL_SECONDS),

@@ -42,7 +42,8 @@ class StoreRelay:
         raise SplitRankError(f"{socket_path} was deleted")
 
     async def _answer_call(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
+        # Python 3.11 logs the cancellation of a connection's handler as an error.
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
             if request := await reader.read():
                 if request not in self._joinable_calls:
                     self._joinable_calls[request] = asyncio.create_task(self._run_call(request))
