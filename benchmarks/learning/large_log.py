@@ -2,7 +2,7 @@
 
     python -m benchmarks.learning.large_log DIRECTORY --taps-per-session 5
 
-Every event is a tap, which is the slowest case. Item identifiers carry no information.
+One event in 50 is a purchase, and the others are taps. Item identifiers carry no information.
 """
 
 import argparse
@@ -18,6 +18,8 @@ from splitrank.simulation.workload import BehaviourConfig, CatalogConfig
 
 CATALOG_COLUMNS = ("item_id", "title", "category", "brand", "price")
 _CONSIDERED_ITEMS_PER_TAP = 8
+_PURCHASE_PROBABILITY = 0.02
+_USER_COUNT = 20_000
 _START_TIME = np.datetime64("2026-01-01T00:00:00")
 
 
@@ -55,7 +57,10 @@ def main() -> None:
     with (arguments.directory / "events.csv").open("w") as file:
         file.write("user_id,session_id,timestamp,item_id,event,dwell_ms\n")
         for seconds, session_id, item_id in sorted(events[: arguments.events]):
-            file.write(f",{session_id},{_START_TIME + seconds}Z,{item_id},tap,\n")
+            event = "purchase" if random.random() < _PURCHASE_PROBABILITY else "tap"
+            file.write(
+                f"{session_id % _USER_COUNT},{session_id},{_START_TIME + seconds}Z,{item_id},{event},\n"
+            )
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ def read_timestamps(tmp_path, timestamps, **options):
 
 
 def test_taps_are_ordered_by_time_then_row_and_other_rows_are_counted(tmp_path):
-    rows = ",s,20,A,tap,\n,t,10,B,Tap ,\n,t,10,007,click,\n,t,,A,tap,\n"
+    rows = ",s,20,A,tap,\n,t,10,B,Tap ,\n,t,10,007.0,click,\n,t,,A,tap,\n"
     rows += ",s,5,A,impression,\n,NULL,5,A,tap,\n,s,5,7,tap,"
     log = read_text(tmp_path, HEADER + rows)
     assert log.item_indexes.tolist() == [1, 2, 0, 0]

@@ -130,6 +130,10 @@ def _read_rows(
                 kind = kinds_by_event[event] = _classify_event(event, options)
             if item_id not in index_by_item and item_id.strip():
                 item_id = parse_item_id(item_id)
+                if (
+                    item_id not in index_by_item
+                ):  # A data frame writes an integer column with blanks as floats.
+                    item_id = item_id.removesuffix(".0")
             session_id = _parse_identifier(cells[session_column], "session_id")
             user_id = _parse_identifier(cells[user_column], "user_id")
         except (TableError, CatalogError) as error:

@@ -61,12 +61,12 @@ FEATURE_SPECS = (
     WeightSpec("lasting_skipped_similarity", upper_bound=0.0),
     WeightSpec("repeated_skips", -0.125, upper_bound=-0.125),
     WeightSpec("anchor_identifier"),
-    WeightSpec("anchor_identifier_price"),
-    WeightSpec("anchor_category_brand", 0.0, 0.0),
-    WeightSpec("anchor_category_price", 0.0, 0.0),
-    WeightSpec("anchor_category_popularity", 0.0, 0.0),
-    WeightSpec("anchor_popularity"),
-    WeightSpec("anchor_price_range"),
+    WeightSpec("anchor_identifier_price", 0.125),
+    WeightSpec("anchor_category_brand", 0.125, 0.0),
+    WeightSpec("anchor_category_price", 0.125, 0.0),
+    WeightSpec("anchor_category_popularity", 0.125, 0.0),
+    WeightSpec("anchor_popularity", 0.125),
+    WeightSpec("anchor_price_range", 0.125),
     WeightSpec("anchor_related", 0.25, 0.0),
 )
 FEATURE_COUNT = len(FEATURE_SPECS)
