@@ -1,0 +1,96 @@
+"""Group commit: the changes that arrive during one commit share the next."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import nullcontext
+from contextvars import Context
+from typing import NamedTuple
+
+from splitrank.catalog.differences import Change, ChangeResult
+from splitrank.catalog.item import CatalogBusyError, CatalogError
+from splitrank.store.interface import Store
+from splitrank.store.quota import StoreFullError, allow_reserved_space, forbid_waiting, retry_when_full
+
+MAX_QUEUED_REQUEST_COUNT = 4000
+MAX_QUEUED_ITEM_COUNT = 200_000
+_MAX_BATCH_ITEM_COUNT = 20_000
+# Concurrent requests wait this long for each other. It bounds the store's writes, and leaves the commit lease
+# free for other nodes. A sequential client never waits.
+_BATCH_DELAY_SECONDS = 0.1
+
+CommitChanges = Callable[[Sequence[Change]], Awaitable[Sequence[ChangeResult | Exception]]]
+
+
+class _Request(NamedTuple):
+    change: Change
+    result: asyncio.Future[ChangeResult]
+
+
+class ChangeQueue:
+    def __init__(self, store: Store, commit_changes: CommitChanges) -> None:
+        self._store = store
+        self._request_count = 0
+        self._commit_changes = commit_changes
+        self._requests: deque[_Request] = deque()
+        self._item_count = 0
+        self._task: asyncio.Task[None] | None = None
+
+    async def submit_change(self, change: Change) -> ChangeResult:
+        """Removals may exceed the limits twofold, and use the store's reserved space."""
+        factor = 1 if change.upserts else 2
+        if (
+            self._request_count >= factor * MAX_QUEUED_REQUEST_COUNT
+            or self._item_count >= factor * MAX_QUEUED_ITEM_COUNT
+        ):
+            raise CatalogBusyError(
+                f"{self._request_count} requests with {self._item_count} changes are queued; try again"
+            )
+        self._request_count += 1
+        self._item_count += change.item_count
+        try:
+            with allow_reserved_space() if not change.upserts else nullcontext():
+                return await retry_when_full(self._store, lambda: self._enqueue_change(change))
+        finally:
+            self._request_count -= 1
+            self._item_count -= change.item_count
+
+    def _enqueue_change(self, change: Change) -> asyncio.Future[ChangeResult]:
+        self._requests.append(_Request(change, asyncio.get_running_loop().create_future()))
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._drain_queue(), context=Context())
+        return self._requests[-1].result
+
+    async def _drain_queue(self) -> None:
+        while self._requests:
+            batch, item_count = [], 0
+            while self._requests and item_count < _MAX_BATCH_ITEM_COUNT:
+                batch.append(self._requests.popleft())
+                item_count += batch[-1].change.item_count
+            await self._commit_batch([request for request in batch if not request.result.cancelled()])
+            if self._requests:
+                await asyncio.sleep(_BATCH_DELAY_SECONDS)
+
+    async def _commit_batch(self, batch: Sequence[_Request]) -> None:
+        upserts = [request for request in batch if request.change.upserts]
+        try:
+            with forbid_waiting(), nullcontext() if upserts else allow_reserved_space():
+                results = await self._commit_changes([request.change for request in batch])
+        except Exception as error:
+            parts: list[Sequence[_Request]] = []
+            if isinstance(error, StoreFullError):
+                parts = [[request for request in batch if not request.change.upserts], upserts]
+            elif type(error) is CatalogError:  # Bisect to the request that caused it.
+                parts = [batch[: len(batch) // 2], batch[len(batch) // 2 :]]
+            if parts and all(parts):
+                for part in parts:
+                    await self._commit_batch(part)
+                return
+            results = [error] * len(batch)
+        for (_, future), result in zip(batch, results, strict=True):
+            if future.cancelled():
+                continue
+            if isinstance(result, Exception):
+                future.set_exception(result)
+            else:
+                future.set_result(result)
