@@ -7,13 +7,14 @@ import asyncio
 import json
 import subprocess
 import tempfile
-from dataclasses import replace
 from pathlib import Path
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from fixtures.browser import launch_chromium
+from fixtures.catalog import create_claims, create_model
 from fixtures.scripted_gateway import create_token
 from splitrank.candidates.local import LocalCatalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
@@ -50,15 +51,12 @@ def record_responses():
     random = Random(0)
     related_items = {item.item_id: [each.item_id for each in random.sample(items, 8)] for item in items[::4]}
     catalog = LocalCatalog(items, related_items=related_items)
-    weights = encode_weights(create_initial_weights() + 0.01)  # As in a trained model, none is zero.
-    model = Model(
-        1, catalog.feature_space, FEATURE_SCHEMA, weights, compute_digest(weights), DEFAULT_PRIVACY, 0, b"", 0
-    )
+    model = create_model(catalog.feature_space, create_initial_weights() + 0.01)  # No trained weight is 0.
     bodies, cursor = [], {}
 
     def sync():
         request = SyncRequest(token=b"", slate_counter=len(bodies), max_block_count=MAX_BLOCK_COUNT, **cursor)
-        body = catalog.answer_sync(request, TokenClaims(bytes(16), b"", b""), model)
+        body = catalog.answer_sync(request, create_claims(), model)
         response = decode_response(body, SyncResponse)
         cursor.update({name: getattr(response, name) for name in CURSOR_FIELDS}, feature_space=model.feature_space)
         bodies.append(body.hex())

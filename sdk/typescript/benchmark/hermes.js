@@ -32,7 +32,8 @@ function countHeapBytes(root) {
 }
 
 let storage = new sdk.MemoryStorage();
-const copyRecords = () => Object.fromEntries(Object.entries(storage.records).map(([key, value]) => [key, value.slice()]));
+const copyRecords = () =>
+  Object.fromEntries(Object.entries(storage.records).map(([key, value]) => [key, value.slice()]));
 const initialBytes = countHeapBytes();
 const engine = {
   sdk,
@@ -41,7 +42,10 @@ const engine = {
   createStorage: () => (storage = new sdk.MemoryStorage(copyRecords())),
   countHeapBytes: (device) => countHeapBytes(device) - initialBytes,
 };
-const { fillLibrary, runSessions } = createBenchmark(engine, { ...input, overlayBodies: [...input.overlayBodies] });
+const { fillLibrary, runSessions } = createBenchmark(engine, {
+  ...input,
+  overlayBodies: [...input.overlayBodies],
+});
 fillLibrary()
   .then(async (result) => print(JSON.stringify([result, await runSessions()])))
   .catch((error) => print(error.stack));

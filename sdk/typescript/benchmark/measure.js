@@ -20,23 +20,28 @@ export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
       fetch: async (url) =>
         url.endsWith("/sync")
           ? { status: 200, headers: new Map(), arrayBuffer: async () => body.buffer }
-          : { status: 410, headers: new Map(), arrayBuffer: async () => Uint8Array.from('{"code":"stale"}', (each) => each.charCodeAt(0)).buffer },
+          : {
+              status: 410,
+              headers: new Map(),
+              arrayBuffer: async () =>
+                Uint8Array.from('{"code":"stale"}', (each) => each.charCodeAt(0)).buffer,
+            },
       onEvent: (event) => ["install", "error"].includes(event.type) && settleInstall(event.error),
     });
 
   async function installResponse(device, hex, name) {
     body = Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16));
     let [timer, time, maxPauseMs] = [undefined, performance.now(), 0];
-    const startTime = time;
     const measurePause = () => {
       maxPauseMs = Math.max(maxPauseMs, -time + (time = performance.now()));
       timer = setTimeout(measurePause);
     };
     measurePause();
-    const error = await new Promise((resolve) => ((settleInstall = resolve), device.startSession(), device.requestSync()));
+    const error = await new Promise(
+      (resolve) => ((settleInstall = resolve), device.startSession(), device.requestSync()),
+    );
     clearTimeout(timer);
     if (error) throw error;
-    addDuration(`${name}: elapsed`, performance.now() - startTime);
     addDuration(`${name}: longest pause`, Math.max(maxPauseMs, performance.now() - time));
   }
 
@@ -57,14 +62,19 @@ export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
       device = await openDevice(storage);
       let tiles = device.getNextTiles(TILES_PER_ORDER);
       addDuration("start to first tile", performance.now() - startTime);
-      for (const tile of session === 0 ? device.getNextTiles(64) : []) device.recordTap(tile), device.recordSkip(tile);
+      for (const tile of session === 0 ? device.getNextTiles(64) : [])
+        (device.recordTap(tile), device.recordSkip(tile));
       for (const url of device.getPrefetchUrls({ isMetered: false })) device.recordCachedImage(url, 20_000);
       device.hideItem(tiles[1].itemId);
       for (let index = 0; index < EVENTS_PER_SESSION; index++) {
-        if (index % EVENTS_PER_SYNC === 0) await installResponse(device, overlayBodies.shift(), "install an overlay");
+        if (index % EVENTS_PER_SYNC === 0)
+          await installResponse(device, overlayBodies.shift(), "install an overlay");
         await engine.waitForFrame();
         const dwellMs = (seed = (seed * 48271) % 2147483647) % 3000;
-        const rank = () => (device.recordDwell(tiles[0], dwellMs), (tiles = device.getNextTiles(TILES_PER_ORDER)));
+        const rank = () => (
+          device.recordDwell(tiles[0], dwellMs),
+          (tiles = device.getNextTiles(TILES_PER_ORDER))
+        );
         addDuration("event to new order", engine.measureMs(rank));
         if (!tiles[1].isReranked) throw new Error("the device fell back to server order");
       }

@@ -31,7 +31,10 @@ export async function runInHermes(modulePath, inputJson = "null") {
   try {
     const path = join(directory, "main.js");
     writeFileSync(path, `var input = JSON.parse(${JSON.stringify(inputJson)});\n(function () {${code}})();`);
-    const { stdout } = await promisify(execFile)(HERMES_PATH, ["-O", "-w", path], { maxBuffer: 1 << 28 });
+    const { stdout } = await promisify(execFile)(HERMES_PATH, ["-O", "-w", path], {
+      maxBuffer: 1 << 28,
+      timeout: 300_000,
+    });
     if (!/^[[{]/.test(stdout)) throw new Error(`${modulePath} printed no JSON in Hermes: ${stdout}`);
     return JSON.parse(stdout);
   } finally {

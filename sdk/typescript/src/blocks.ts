@@ -111,18 +111,12 @@ export function alignRecord(record: Uint8Array, part: number): Uint8Array | unde
   return record.byteOffset % 4 === 0 ? record : new Uint8Array(record);
 }
 
-/** A checksum of an aligned record that any change of one word changes. CRC-32 takes ten times as long in Hermes. */
+/** A checksum of an aligned record that any change of one word changes. CRC-32 takes several times as long in Hermes. */
 export function computeChecksum(record: Uint8Array): number {
   const words = new Int32Array(record.buffer, record.byteOffset, record.length / 4);
   let sum = words.length;
-  for (let index = sum - 4; index >= 0; index -= 4)
-    sum =
-      (sum * 40503 +
-        words[index] * 9973 +
-        words[index + 1] * 499 +
-        words[index + 2] * 23 +
-        words[index + 3]) |
-      0;
+  for (let index = sum; index > 0;)
+    sum = (sum * 40503 + (words[--index] ^ words[--index]) + (words[--index] ^ words[--index])) | 0;
   return sum >>> 0;
 }
 

@@ -26,7 +26,7 @@ import {
 import { createPool } from "./pool.js";
 import { canSpend, expireDebits } from "./privacy.js";
 import { decodeMessage, encodeMessage } from "./protobuf.js";
-import { Schedule } from "./schedule.js";
+import { Schedule, resolveRetrySettings } from "./schedule.js";
 import { ProtocolError, areBytesEqual, check } from "./schema.js";
 import { DeviceState, drawIdentifier } from "./state.js";
 import { RecordStore, type Records } from "./storage.js";
@@ -42,7 +42,7 @@ const QUIET_PERIOD_MS = 1000;
 // The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
 const INSTALL_QUIET_FACTOR = 8;
 const MAX_BACKGROUND_FAILURE_COUNT = 6; // After this many, a request waits for the next sync or opportunity.
-const MAX_BACKOFF_MS = 16_000;
+const STORAGE_RETRY_MS = 16_000;
 const MAX_FIRST_SLATE_BACKOFF_MS = 4000;
 const MAX_RECEIPT_BYTES = 128;
 
@@ -307,6 +307,7 @@ export class ProtocolClient {
       const { cursor } = state.cache;
       this.syncs.recordSuccess(cursor.nextSyncMs, startTime);
       this.transport.setListed(listAddresses(cursor), answer.gateway);
+      this.transport.retry = resolveRetrySettings(cursor.retry);
       if (!this.mayUpload) this.uploads.dueTime = Math.max(this.uploads.dueTime, startTime + QUIET_PERIOD_MS);
       this.mayUpload = state.queue.queued.length > 0;
       this.emit({ type: "install", modelVersion: cursor.modelVersion });
@@ -409,11 +410,16 @@ export class ProtocolClient {
     const response = await this.transport.send(
       isSync ? SYNC_PATH : UPLOADS_PATH,
       body,
-      isFirstSlate ? "firstSlateUrl" : this.isInSession ? "url" : "backgroundUrl",
+      isFirstSlate ? "firstSlateUrl" : this.transport.selectEndpoint(isSync, this.isInSession, schedule),
       schedule,
     );
     const scheduleRetry = (shouldDemote: boolean, retryAfterMs?: number) => {
-      schedule.recordFailure(isFirstSlate ? MAX_FIRST_SLATE_BACKOFF_MS : MAX_BACKOFF_MS, retryAfterMs);
+      const { initialBackoffMs, maxBackoffMs } = this.transport.retry;
+      schedule.recordFailure(
+        initialBackoffMs,
+        isFirstSlate ? MAX_FIRST_SLATE_BACKOFF_MS : maxBackoffMs,
+        retryAfterMs,
+      );
       if (shouldDemote) this.transport.demote(response instanceof Error ? primary : response.gateway);
       if (schedule.failureCount < MAX_BACKGROUND_FAILURE_COUNT) return;
       if (isSync) this.isSyncRequested = false;
@@ -437,7 +443,7 @@ export class ProtocolClient {
         scheduleRetry(isSync || code === "" || code === "unavailable", retryAfterMs);
       } catch (error) {
         const isGatewayFault = error instanceof ProtocolError;
-        scheduleRetry(isGatewayFault, isGatewayFault ? undefined : MAX_BACKOFF_MS);
+        scheduleRetry(isGatewayFault, isGatewayFault ? undefined : STORAGE_RETRY_MS);
         throw error;
       }
     });

@@ -13,8 +13,8 @@ import {
 import type { ImagePlanner } from "./images.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem, hashText } from "./items.js";
 import { computeScores } from "./model.js";
-import { type Offer, type Pool, createPool, findRow, getDisplay, getOffer } from "./pool.js";
-import { CANDIDATE_COUNT, type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
+import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./pool.js";
+import { type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
 import { readOrSkip, text, uint32 } from "./schema.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
 import type { DisplayFields } from "./tables.js";
@@ -23,6 +23,9 @@ import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
 const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
+const MAX_REPEAT_COUNT = 4;
+const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
+const MAX_TILES_PER_RANKING = 128;
 const MAX_UNSAVED_COUNT = 1024;
 
 /** Plain data: a JSON copy of a tile is as good as the tile. */
@@ -57,6 +60,7 @@ export class Feed {
   private selector = new TileSelector();
   private readonly displayed = new Set<number>();
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
+  private readonly repeatableNumbers = new Set<number>();
 
   constructor(private readonly images: ImagePlanner) {}
 
@@ -89,7 +93,7 @@ export class Feed {
     this.behaviour = { ...NO_BEHAVIOUR, historyId, featureSpace: this.behaviour.featureSpace };
     this.unsavedChanges = [];
     this.selector = new TileSelector();
-    this.pool.neighbours.clear();
+    this.pool.relatives.clear();
     this.startSession();
   }
 
@@ -100,6 +104,7 @@ export class Feed {
 
   startSession(): void {
     this.displayed.clear();
+    this.repeatableNumbers.clear();
     this.displayedBitmap.fill(0);
     this.takeSession();
   }
@@ -140,10 +145,16 @@ export class Feed {
   }
 
   getNextTiles(count: number): Tile[] {
-    const rows = this.selectRows(
-      Math.min(count, UNREPEATED_TILE_COUNT - this.displayed.size),
-      this.behaviour.previousTiles,
-    );
+    const unrepeatedCount = Math.min(count, UNREPEATED_TILE_COUNT - this.displayed.size);
+    const rows = unrepeatedCount > 0 ? this.selectRows(unrepeatedCount, this.createUnrepeatedFilter()) : [];
+    while (rows.length < count) {
+      const nextRows = this.selectRows(
+        Math.min(count - rows.length, MAX_TILES_PER_RANKING),
+        this.createFilter(),
+      );
+      if (nextRows.length === 0) break;
+      rows.push(...nextRows);
+    }
     const { pool } = this;
     const { featureSpace, historyId } = this.behaviour;
     const shared = {
@@ -152,7 +163,7 @@ export class Feed {
       featureSpace,
       historyId,
     };
-    return rows.concat(this.selectRows(count - rows.length)).map((row, position) => {
+    return rows.map((row, position) => {
       const display = getDisplay(pool, row);
       const own = {
         canShowImage: this.images.canShowImage(display.image),
@@ -170,8 +181,12 @@ export class Feed {
 
   /** Return the tiles that the next session avoids. A short session adds to those of the one before. */
   private mergeTiles(): Int32Array {
-    const previous = this.displayed.size < UNREPEATED_TILE_COUNT ? this.behaviour : NO_BEHAVIOUR;
-    return this.displayedBitmap.map((word, index) => word | previous.previousTiles[index]);
+    const { previousTiles } = this.behaviour;
+    let previousCount = 0;
+    for (let word of previousTiles) for (; word !== 0; word &= word - 1) previousCount++;
+    const maxCount = previousCount > MAX_CARRIED_TILE_COUNT ? 1 : UNREPEATED_TILE_COUNT;
+    const mask = this.displayed.size < maxCount ? -1 : 0;
+    return this.displayedBitmap.map((word, index) => word | (previousTiles[index] & mask));
   }
 
   private setFeatureSpace(featureSpace: string): boolean {
@@ -192,7 +207,7 @@ export class Feed {
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
   private createFilter(avoidedBitmap?: Int32Array): RowFilter {
-    const { displayed, displayedBitmap } = this;
+    const { displayed, displayedBitmap, repeatableNumbers } = this;
     const {
       isListed,
       columns: { itemNumber, itemIdHash },
@@ -204,18 +219,37 @@ export class Feed {
       const number = itemNumber[row];
       const word = (number & 65535) >> 5;
       if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
-      if (avoidedBitmap && avoidedBitmap[word] & (1 << number)) return false;
+      if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
+        return false;
       return !(hasExclusions && (hiddenItems.has(itemIdHash[row]) || orderedItems.has(itemIdHash[row])));
     };
   }
 
-  private selectRows(count: number, avoidedBitmap?: Int32Array): number[] {
-    if (count <= 0) return [];
+  /** Leave out the previous session's tiles, except a few if the reserved category has too few other items. */
+  private createUnrepeatedFilter(): RowFilter {
+    const { pool, repeatableNumbers, selector } = this;
+    const [isAvailable, isUnrepeated] = [
+      this.createFilter(),
+      this.createFilter(this.behaviour.previousTiles),
+    ];
+    const slots = findSlots(pool, "category", selector.reservedCategory);
+    let missingCount = selector.reservedCount;
+    for (let index = 0; missingCount > 0 && index < slots.length; index++)
+      if (isUnrepeated(slots[index])) missingCount--;
+    if (missingCount > 0) {
+      const repeats = slots.filter((slot) => isAvailable(slot) && !isUnrepeated(slot));
+      const allowedCount = Math.min(missingCount, MAX_REPEAT_COUNT - repeatableNumbers.size);
+      for (const slot of repeats.subarray(0, allowedCount))
+        repeatableNumbers.add(pool.columns.itemNumber[slot]);
+    }
+    return isUnrepeated;
+  }
+
+  private selectRows(count: number, isAvailable: RowFilter): number[] {
     const { pool, weights, displayed } = this;
-    const isAvailable = this.createFilter(avoidedBitmap);
     const rows = weights
       ? this.rankRows(weights, isAvailable, count)
-      : listServerOrder(pool, isAvailable, count);
+      : [...listServerOrder(pool, isAvailable, count)];
     for (const row of rows) {
       const number = pool.columns.itemNumber[row];
       if (!weights) this.selector.addTile(pool.columns.category[row]);
@@ -231,12 +265,16 @@ export class Feed {
       behaviour: { history },
     } = this;
     const { columns } = pool;
-    const rows = retrieveRows(pool, history.interests, isAvailable, Math.max(count, CANDIDATE_COUNT));
+    const rows = retrieveRows(pool, history.interests, isAvailable);
     const scores = computeScores(weights, { columns, rows }, history, pool);
     const { preferredHashes } = this.images;
-    for (let index = preferredHashes.size > 0 ? rows.length - 1 : -1; index >= 0; index--)
-      if (preferredHashes.has(columns.imageHash[rows[index]])) scores[index] += CACHED_IMAGE_BONUS;
-    const categories = rows.map((row) => columns.category[row]);
+    const hasImages = preferredHashes.size > 0;
+    const categories = new Uint16Array(rows.length);
+    for (let index = rows.length - 1; index >= 0; index--) {
+      categories[index] = columns.category[rows[index]];
+      if (hasImages && preferredHashes.has(columns.imageHash[rows[index]]))
+        scores[index] += CACHED_IMAGE_BONUS;
+    }
     return this.selector.selectTiles(scores, categories, count).map((index) => rows[index]);
   }
 }

@@ -13,7 +13,7 @@ const MAX_POSITION = 255;
 
 export interface BehaviourEvent {
   item: Item;
-  unitVector: number[];
+  unitVector?: Float64Array;
   kind: "skip" | "tap" | "dwell" | "view";
   position: number;
   strength: number; // Interest in (0, 1], or 0 for a skip.

@@ -39,7 +39,10 @@ export const Item = defineRecord({ ...SCALAR_FIELDS, vector: defineList(uint8) }
 export type Item = Parsed<typeof Item>;
 
 /** Items by column, indexed by row. `vector` has VECTOR_SIZE bytes a row. */
-export type ItemColumns = Record<keyof Item, ArrayLike<number>>;
+export interface ItemColumns extends Record<keyof Item, ArrayLike<number>> {
+  vector: Uint8Array;
+  vectorScale: Float32Array; // The inverse of each vector's length, or 0 until the model has needed it.
+}
 
 export function getItem(columns: ItemColumns, row: number): Item {
   const item = { vector: NO_VECTOR.map((_, index) => columns.vector[row * VECTOR_SIZE + index]) } as Item;
@@ -48,17 +51,19 @@ export function getItem(columns: ItemColumns, row: number): Item {
 }
 
 export function createColumns(items: Item[]): ItemColumns {
-  const columns: Partial<ItemColumns> = { vector: items.flatMap((item) => item.vector) };
+  const vector = new Uint8Array(items.flatMap((item) => item.vector));
+  const columns: Partial<ItemColumns> = { vector, vectorScale: new Float32Array(items.length) };
   for (const name of SCALAR_NAMES) columns[name] = items.map((item) => item[name]);
   return columns as ItemColumns;
 }
 
-/** Return the unit vector of `item`, or an empty array if it has none. */
-export function unpackVector({ vector }: Item): number[] {
-  const levels: number[] = [];
-  if (vector.some(Boolean))
-    for (const byte of vector) levels.push((byte & 15) - LEVEL_OFFSET, (byte >> 4) - LEVEL_OFFSET);
-  const norm = Math.hypot(...levels);
+/** Return the unit vector of `item`, or undefined if it has none. */
+export function unpackVector({ vector }: Item): Float64Array | undefined {
+  if (!vector.some(Boolean)) return undefined;
+  const levels = new Float64Array(VECTOR_DIMENSION);
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis++)
+    levels[axis] = ((vector[axis >> 1] >> (4 * (axis & 1))) & 15) - LEVEL_OFFSET;
+  const norm = Math.sqrt(levels.reduce((sum, level) => sum + level * level, 0));
   return levels.map((level) => level / norm);
 }
 

@@ -40,7 +40,7 @@ const SCHEMA_1_WEIGHT_COUNT = 162;
 const SCHEMA_1_FEATURE_COUNT = 34;
 const REPLACED_FEATURE_INDEX = 7;
 // The values of version 1 for the replaced feature, and then for those that schema 2 added.
-export const NEW_FEATURE_WEIGHTS = [0, -0.125, 0, 0, 0, 0, 0, 0, 0, 0.25];
+const NEW_FEATURE_WEIGHTS = [0, -0.125, 0, 0.125, 0.125, 0.125, 0.125, 0.125, 0.125, 0.25];
 
 const Fields = defineList({ parse: (value) => value, format: (value) => value } satisfies Schema<unknown>);
 const SlateRecord = defineRecord({

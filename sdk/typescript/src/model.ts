@@ -10,7 +10,7 @@ import {
   VECTOR_SIZE,
 } from "./items.js";
 import type { Pool } from "./pool.js";
-import { MAX_CLOSENESS, computeCloseness, findRelatedSlots } from "./retrieval.js";
+import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 
 export const POSITION_FEATURE_INDEX = 2;
@@ -36,7 +36,7 @@ const FIRST_SKIP_FEATURE = 26;
 /** The items `rows` of `columns`. */
 export interface Candidates {
   columns: ItemColumns;
-  rows: number[];
+  rows: Int32Array;
 }
 
 /**
@@ -44,7 +44,7 @@ export interface Candidates {
  * to one array with its weight, and training sends each to its own. So both use one definition.
  */
 interface Target {
-  values: number[];
+  values: Float64Array;
   factor: number;
 }
 
@@ -55,8 +55,6 @@ const SQUARED_NORMS = Array.from(
   (_, byte) => ((byte & 15) - LEVEL_OFFSET) ** 2 + ((byte >> 4) - LEVEL_OFFSET) ** 2,
 );
 
-export const createZeros = (length: number): number[] => Array(length).fill(0);
-
 export const getBiasIndex = (category: number) => FEATURE_COUNT + (category % CATEGORY_BIAS_COUNT);
 
 export function computeDotProduct(first: ArrayLike<number>, second: ArrayLike<number>): number {
@@ -65,26 +63,37 @@ export function computeDotProduct(first: ArrayLike<number>, second: ArrayLike<nu
   return sum;
 }
 
-/** Return the dot product of `query` with each candidate's unit vector. */
-function computeSimilarities({ columns: { vector }, rows }: Candidates, query: number[]): number[] {
-  const [squaredNorms, offsetProduct] = [
-    SQUARED_NORMS,
-    LEVEL_OFFSET * query.reduce((sum, value) => sum + value),
-  ];
-  return rows.map((row) => {
-    const bytes = vector;
-    const values = query;
-    let product = -offsetProduct;
-    let squaredNorm = 0;
-    let byteSum = 0;
-    for (let axis = 0, offset = row * VECTOR_SIZE; axis < 24; axis += 2, offset++) {
-      const byte = bytes[offset];
-      product += (byte & 15) * values[axis] + (byte >> 4) * values[axis + 1];
-      squaredNorm += squaredNorms[byte];
-      byteSum += byte;
-    }
-    return byteSum && product / Math.sqrt(squaredNorm);
-  });
+function computeVectorScale(vector: Uint8Array, row: number): number {
+  let squaredNorm = 0;
+  for (let offset = row * VECTOR_SIZE, end = offset + VECTOR_SIZE; offset < end; offset++)
+    squaredNorm += SQUARED_NORMS[vector[offset]];
+  return 1 / Math.sqrt(squaredNorm);
+}
+
+/**
+ * Add the dot product of `query` with each candidate's unit vector. The factors stay in registers, and each is
+ * divided by the position of its level in a 32-bit word, so that a mask reads a level without a shift.
+ */
+// prettier-ignore
+function addSimilarities(values: Float64Array, { columns: { vector, vectorScale }, rows }: Candidates, query: Float64Array) {
+  const words = new Int32Array(vector.buffer);
+  const offset = LEVEL_OFFSET * query.reduce((sum, value) => sum + value);
+  const [a0, a1, a2, a3, a4, a5, a6, a7, b0, b1, b2, b3, b4, b5, b6, b7, c0, c1, c2, c3, c4, c5, c6, c7] =
+    Array.from(query, (value, axis) => value / (1 << ((4 * (axis % 8)) % 28)));
+  for (let index = rows.length - 1; index >= 0; index--) {
+    const row = rows[index];
+    const a = words[3 * row], b = words[3 * row + 1], c = words[3 * row + 2];
+    if ((a | b | c) === 0) continue;
+    if (vectorScale[row] === 0) vectorScale[row] = computeVectorScale(vector, row);
+    values[index] += vectorScale[row] * (
+      (a & 0xf) * a0 + (a & 0xf0) * a1 + (a & 0xf00) * a2 + (a & 0xf000) * a3 +
+      (a & 0xf0000) * a4 + (a & 0xf00000) * a5 + (a & 0xf000000) * a6 + (a >>> 28) * a7 +
+      (b & 0xf) * b0 + (b & 0xf0) * b1 + (b & 0xf00) * b2 + (b & 0xf000) * b3 +
+      (b & 0xf0000) * b4 + (b & 0xf00000) * b5 + (b & 0xf000000) * b6 + (b >>> 28) * b7 +
+      (c & 0xf) * c0 + (c & 0xf0) * c1 + (c & 0xf00) * c2 + (c & 0xf000) * c3 +
+      (c & 0xf0000) * c4 + (c & 0xf00000) * c5 + (c & 0xf000000) * c6 + (c >>> 28) * c7 -
+      offset);
+  }
 }
 
 /**
@@ -92,24 +101,23 @@ function computeSimilarities({ columns: { vector }, rows }: Candidates, query: n
  * one table or vector first, so the cost is that of the events plus the candidates, not of their product.
  */
 function addKernel(
-  values: number[],
+  values: Float64Array,
   candidates: Candidates,
   events: BehaviourEvent[],
-  factors: number[],
+  factors: ArrayLike<number>,
   name: keyof Item,
   radius = name === "priceBucket" ? PRICE_RADIUS : 1,
 ): void {
   const { rows } = candidates;
   if (name === "vector") {
-    const query = createZeros(VECTOR_DIMENSION);
+    const query = new Float64Array(VECTOR_DIMENSION);
     for (let index = factors.length - 1; index >= 0; index--) {
       const { unitVector } = events[index];
       const factor = factors[index];
-      for (let axis = unitVector.length - 1; axis >= 0; axis--) query[axis] += factor * unitVector[axis];
+      if (unitVector)
+        for (let axis = VECTOR_DIMENSION - 1; axis >= 0; axis--) query[axis] += factor * unitVector[axis];
     }
-    const similarities = computeSimilarities(candidates, query);
-    for (let index = rows.length - 1; index >= 0; index--) values[index] += similarities[index];
-    return;
+    return addSimilarities(values, candidates, query);
   }
   const sums = attributeSums;
   const column = candidates.columns[name];
@@ -166,24 +174,32 @@ function addLatestFeatures(
   candidates: Candidates,
   { item, strength, unitVector }: BehaviourEvent,
 ): void {
-  const { columns, rows } = candidates;
-  const { values, factor } = targets[8];
-  const similarities = factor && unitVector.length ? computeSimilarities(candidates, unitVector) : [];
-  for (let index = similarities.length - 1; index >= 0; index--) {
+  const {
+    columns: { identifierCode: codes },
+    rows,
+  } = candidates;
+  const [identifier, highSimilarity] = targets.slice(7, 9).map((target) => scaleTarget(target, strength));
+  const similarities = new Float64Array(rows.length);
+  if (highSimilarity.factor && unitVector) addSimilarities(similarities, candidates, unitVector);
+  for (let index = rows.length - 1; index >= 0; index--) {
     const similarity = similarities[index];
     if (similarity > 0)
-      values[index] += factor * strength * similarity * similarity * similarity * similarity;
-  }
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const offset = columns.identifierCode[rows[index]] - item.identifierCode;
-    const closeness = computeCloseness(offset);
-    if (closeness === 0) continue;
-    addValue(targets[7], index, (2 * strength * closeness) / MAX_CLOSENESS);
-    if (offset === 0 || offset > 32 || offset < -32) continue;
-    addValue(targets[offset > 0 ? 5 : 6], index, strength * (1 - (Math.abs(offset) - 1) / 32));
+      highSimilarity.values[index] +=
+        highSimilarity.factor * similarity * similarity * similarity * similarity;
+    const offset = codes[rows[index]] - item.identifierCode;
+    const distance = offset < 0 ? -offset : offset;
+    if (distance >= CLOSE_DISTANCE) continue;
+    identifier.values[index] += (identifier.factor * 2 * CLOSENESS[distance]) / MAX_CLOSENESS;
+    if (distance === 0 || distance > 32) continue;
+    addValue(targets[offset > 0 ? 5 : 6], index, strength * (1 - (distance - 1) / 32));
     if (offset > 0 && offset <= 4) addValue(targets[4], index, strength * (1 - (offset - 1) / 4));
   }
 }
+
+const scaleTarget = ({ values, factor }: Target, scale: number): Target => ({
+  values,
+  factor: factor * scale,
+});
 
 function addAnchorFeatures(
   targets: Target[],
@@ -194,24 +210,32 @@ function addAnchorFeatures(
 ): void {
   const { identifierCode: codes, priceBucket: prices, category: categories } = columns;
   const { identifierCode, priceBucket, category, brand } = item;
+  const [identifier, identifierPrice, categoryBrand, categoryPrice, categoryPopularity] = targets
+    .slice(35, 40)
+    .map((target) => scaleTarget(target, share));
   for (let index = rows.length - 1; index >= 0; index--) {
     const row = rows[index];
-    const closeness = computeCloseness(codes[row] - identifierCode);
+    const offset = codes[row] - identifierCode;
+    const distance = offset < 0 ? -offset : offset;
     const hasCategory = categories[row] === category && category !== 0;
-    if (!closeness && !hasCategory) continue;
+    if (distance >= CLOSE_DISTANCE && !hasCategory) continue;
     const price = prices[row];
-    const distance = price > priceBucket ? price - priceBucket : priceBucket - price;
-    const priceKernel = price && priceBucket && distance < PRICE_RADIUS ? 1 - distance / PRICE_RADIUS : 0;
-    if (closeness) addValue(targets[35], index, (share * closeness) / MAX_CLOSENESS);
-    if (closeness && priceKernel)
-      addValue(targets[36], index, (share * closeness * priceKernel) / MAX_CLOSENESS);
+    const priceKernel =
+      price &&
+      priceBucket &&
+      1 - (price > priceBucket ? price - priceBucket : priceBucket - price) / PRICE_RADIUS;
+    if (distance < CLOSE_DISTANCE) {
+      const closeness = CLOSENESS[distance] / MAX_CLOSENESS;
+      identifier.values[index] += identifier.factor * closeness;
+      if (priceKernel > 0) identifierPrice.values[index] += identifierPrice.factor * closeness * priceKernel;
+    }
     if (!hasCategory) continue;
-    const excessPopularity = columns.popularity[row] - UNRANKED_POPULARITY;
-    if (brand && columns.brand[row] === brand) addValue(targets[37], index, share);
-    if (priceKernel) addValue(targets[38], index, share * priceKernel);
-    if (excessPopularity > 0) addValue(targets[39], index, (share * excessPopularity) / POPULARITY_UNIT);
+    const popularity = (columns.popularity[row] - UNRANKED_POPULARITY) / POPULARITY_UNIT;
+    if (brand && columns.brand[row] === brand) categoryBrand.values[index] += categoryBrand.factor;
+    if (priceKernel > 0) categoryPrice.values[index] += categoryPrice.factor * priceKernel;
+    if (popularity > 0) categoryPopularity.values[index] += categoryPopularity.factor * popularity;
   }
-  const relatedNumbers = new Set(findRelatedSlots(pool, item).map((slot) => pool.columns.itemNumber[slot]));
+  const { relatedNumbers } = findRelatives(pool, item);
   for (let index = relatedNumbers.size > 0 ? rows.length - 1 : -1; index >= 0; index--)
     if (relatedNumbers.has(columns.itemNumber[rows[index]])) addValue(targets[42], index, share);
 }
@@ -239,17 +263,16 @@ function addDirectFeatures(targets: Target[], candidates: Candidates, history: H
 }
 
 /** Return each event's share of a moving average whose step is `rate` times the event's strength. */
-function computeAttention(events: BehaviourEvent[], rate: number): number[] {
-  const shares = events.map((event) => rate * (event.strength || 1));
-  for (let index = events.length - 1, remainingShare = 1; index >= 0; index--) {
-    remainingShare -= shares[index] *= remainingShare;
-  }
+function computeAttention(events: BehaviourEvent[], rate: number): Float64Array {
+  const shares = new Float64Array(events.length);
+  for (let index = events.length - 1, remainingShare = 1; index >= 0; index--)
+    remainingShare -= shares[index] = remainingShare * rate * (events[index].strength || 1);
   return shares;
 }
 
 /** Return one array for each feature, indexed by candidate. */
-export function computeFeatures(candidates: Candidates, history: History, pool: Pool): number[][] {
-  const features = Array.from({ length: FEATURE_COUNT }, () => createZeros(candidates.rows.length));
+export function computeFeatures(candidates: Candidates, history: History, pool: Pool): Float64Array[] {
+  const features = Array.from({ length: FEATURE_COUNT }, () => new Float64Array(candidates.rows.length));
   addDirectFeatures(
     features.map((values) => ({ values, factor: 1 })),
     candidates,
@@ -289,14 +312,16 @@ export function computeScores(
   candidates: Candidates,
   history: History,
   pool: Pool,
-): number[] {
+): Float64Array {
   const { columns, rows } = candidates;
   const weights = modelWeights.slice(0, FEATURE_COUNT);
   CATEGORY_SCALES.forEach((scale, rateIndex) => {
     const index = FIRST_INTEREST_FEATURE + rateIndex;
     weights[index] = scale * weights[index] - weights[index + INTEREST_RATES.length];
   });
-  const values = rows.map((row) => CATEGORY_BIAS_SCALE * modelWeights[getBiasIndex(columns.category[row])]);
+  const values = new Float64Array(rows.length);
+  for (let index = rows.length - 1; index >= 0; index--)
+    values[index] = CATEGORY_BIAS_SCALE * modelWeights[getBiasIndex(columns.category[rows[index]])];
   addDirectFeatures(
     weights.map((factor) => ({ values, factor })),
     candidates,
@@ -304,23 +329,19 @@ export function computeScores(
     pool,
   );
   const events = listEvents(history);
-  const [latest, recent, lasting] = INTEREST_RATES.map((rate) => computeAttention(history.interests, rate));
-  const [recentSkip, lastingSkip] = SKIP_RATES.map((rate) => computeAttention(history.skips, rate));
+  const interestAttentions = INTEREST_RATES.map((rate) => computeAttention(history.interests, rate));
+  const skipAttentions = SKIP_RATES.map((rate) => computeAttention(history.skips, rate));
   KERNELS.forEach((name, kernel) => {
-    const [latestWeight, recentWeight, lastingWeight] = weights.slice(
-      FIRST_INTEREST_FEATURE + kernel * INTEREST_RATES.length,
-    );
-    const [recentSkipWeight, lastingSkipWeight] = weights.slice(
-      FIRST_SKIP_FEATURE + kernel * SKIP_RATES.length,
-    );
-    const factors = latest.map(
-      (share, index) => latestWeight * share + recentWeight * recent[index] + lastingWeight * lasting[index],
-    );
-    const skipFactors =
-      name === "priceBucket"
-        ? []
-        : recentSkip.map((share, index) => recentSkipWeight * share + lastingSkipWeight * lastingSkip[index]);
-    addKernel(values, candidates, events, factors.concat(skipFactors), name);
+    const factors = new Float64Array(name === "priceBucket" ? history.interests.length : events.length);
+    const addFactors = (attentions: Float64Array[], firstFeature: number, start: number) =>
+      attentions.forEach((shares, rateIndex) => {
+        const weight = weights[firstFeature + kernel * attentions.length + rateIndex];
+        for (let index = shares.length - 1; index >= 0; index--)
+          factors[start + index] += weight * shares[index];
+      });
+    addFactors(interestAttentions, FIRST_INTEREST_FEATURE, 0);
+    if (name !== "priceBucket") addFactors(skipAttentions, FIRST_SKIP_FEATURE, history.interests.length);
+    addKernel(values, candidates, events, factors, name);
   });
   return values;
 }

@@ -14,7 +14,7 @@ import {
   viewColumn,
 } from "./blocks.js";
 import type { Cache } from "./cache.js";
-import { type Item, computeIdentifierCode, hashText } from "./items.js";
+import { type Item, type ItemColumns, computeIdentifierCode, hashText } from "./items.js";
 import { BLOCK_SIZE } from "./messages.js";
 import { createView, decodeText } from "./schema.js";
 import { decodeDisplay } from "./tables.js";
@@ -34,22 +34,31 @@ const JOINED_NAMES = [
   "priceBucket",
   "availability",
 ] as const;
+type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
 
-/** The library's slots in four orders. Equal categories and brands are in popularity order. */
-type SlotOrders = Record<"popularity" | "category" | "brand" | "identifierCode", Uint16Array>;
+/** The library's slots in five orders. Equal categories and brands are in popularity order. */
+type SlotOrders = Record<"slot" | "popularity" | KeyName, Uint16Array>;
+type KeyName = "category" | "brand" | "identifierCode";
+
+export interface Relatives {
+  relatedSlots: number[];
+  relatedNumbers: Set<number>;
+  neighbours?: Uint16Array; // Slots by descending affinity.
+}
 
 /** A row is a library slot, or `slotCount` plus the index of an inline item. */
 export interface Pool {
   cache: Cache;
   blocks: Block[];
   slotCount: number;
-  columns: Record<(typeof JOINED_NAMES)[number] | keyof Item, IntegerArray>;
+  columns: Record<JoinedName | keyof Item, IntegerArray> & Pick<ItemColumns, "vector" | "vectorScale">;
   /** 0 for a row that is empty, unavailable or just ordered, or repeats an item that precedes it in server order. */
   isListed: Uint8Array;
   slateRows: number[]; // The listed ones, in server order.
+  slateRowsByCategory: Map<number, number[]>;
   orders: SlotOrders;
-  neighbours: Map<Item, Uint16Array>; // A cache for retrieval.ts.
+  relatives: Map<Item, Relatives>; // A cache for retrieval.ts.
 }
 
 /** A stable counting sort by `(keys[slot] >>> shift) % keyCount`, where `keyCount` is a power of two. */
@@ -74,11 +83,7 @@ export function sortSlots(
 }
 
 /** Return the first index in the order `name` whose slot has a value of at least `key`. */
-export function findStart(
-  { orders, columns }: Pool,
-  name: Exclude<keyof SlotOrders, "popularity">,
-  key: number,
-): number {
+export function findStart({ orders, columns }: Pool, name: KeyName, key: number): number {
   const slots = orders[name];
   const keys = columns[name];
   let low = 0;
@@ -90,7 +95,7 @@ export function findStart(
   return low;
 }
 
-export const findSlots = (pool: Pool, name: Exclude<keyof SlotOrders, "popularity">, key: number) =>
+export const findSlots = (pool: Pool, name: KeyName, key: number) =>
   pool.orders[name].subarray(findStart(pool, name, key), findStart(pool, name, key + 1));
 
 /** Return the row that holds `itemId`, listed or not. */
@@ -142,35 +147,32 @@ function applySales(priceBuckets: IntegerArray, block: Block, time: number): voi
     if (buckets[row] && isWithinPeriod(time, starts[row], ends[row])) priceBuckets[row] = buckets[row];
 }
 
-/** A hash set of rows by item number. A `Set` takes several times as long in Hermes. */
-function createRowLister(
-  { itemNumber, availability, popularity, serverScore }: Pool["columns"],
-  isListed: Uint8Array,
-) {
-  const shift = Math.clz32(2 * itemNumber.length + 1);
-  const table = new Int32Array(2 ** (32 - shift)); // Each row plus 1.
-  const multiplier = (Math.random() * 2 ** 20) | 0x40001; // Random, so that no server can choose collisions.
-  const findIndex = (number: number) => {
-    let index = Math.imul(0x9e3779b1, number * multiplier) >>> shift;
-    while (table[index] && itemNumber[table[index] - 1] !== number) index = (index + 1) % table.length;
-    return index;
+/**
+ * Return a function that lists each available row of a range, unless its item is excluded or already listed.
+ * It has its own hash table, because a `Set` takes several times as long in Hermes.
+ */
+function createRowLister(columns: Pool["columns"], isListed: Uint8Array, excludedNumbers: DataView) {
+  const shift = Math.clz32(2 * (isListed.length + excludedNumbers.byteLength) + 1);
+  const table = new Float64Array(2 ** (32 - shift)); // Each item number plus 1.
+  const multiplier = (Math.random() * 2 ** 32) | 1; // Random, so that no server can choose collisions.
+  const { imul } = Math;
+  const addNumber = (number: number) => {
+    const product = imul(number, multiplier);
+    let index = imul(product ^ (product >>> 16), 0x9e3779b1) >>> shift;
+    for (; table[index] !== 0; index = (index + 1) & (-1 >>> shift))
+      if (table[index] === number + 1) return false;
+    table[index] = number + 1;
+    return true;
   };
-  return {
-    /** List each available row from `start` to `end` whose item is not listed yet. */
-    listRows(start: number, end: number): void {
-      for (let row = start; row < end; row++) {
-        if (availability[row] !== 1) continue;
-        const index = findIndex(itemNumber[row]);
-        if (table[index]) continue;
-        table[index] = row + 1;
-        isListed[row] = 1;
-        serverScore[row] = popularity[row];
-      }
-    },
-    unlistItem(number: number): void {
-      const row = table[findIndex(number)] - 1;
-      if (row >= 0) isListed[row] = 0;
-    },
+  for (let offset = 0; offset + 4 <= excludedNumbers.byteLength; offset += 4)
+    addNumber(excludedNumbers.getUint32(offset, true));
+  return (start: number, end: number) => {
+    const { itemNumber, availability, popularity, serverScore } = columns;
+    for (let row = start; row < end; row++) {
+      if (availability[row] !== 1 || !addNumber(itemNumber[row])) continue;
+      isListed[row] = 1;
+      serverScore[row] = popularity[row];
+    }
   };
 }
 
@@ -186,19 +188,29 @@ function* createOrders(columns: Pool["columns"], slotCount: number): Steps<SlotO
   yield;
   const identifierCode = sortSlots(byLowHalf, columns.identifierCode, 65536, 16);
   yield;
-  const popularity = sortSlots(slots.reverse(), columns.popularity, 256).reverse();
+  const popularity = sortSlots(slots.slice().reverse(), columns.popularity, 256).reverse();
   yield;
   const category = sortSlots(popularity, columns.category, 65536);
   yield;
-  return { identifierCode, popularity, category, brand: sortSlots(popularity, columns.brand, 65536) };
+  return {
+    slot: slots,
+    identifierCode,
+    popularity,
+    category,
+    brand: sortSlots(popularity, columns.brand, 65536),
+  };
 }
 
 export function* createPool(cache: Cache, unixTime: number, previous?: Pool): Steps<Pool> {
   const { slate, cursor } = cache;
   const blocks = [...cache.blocks, ...(slate?.blocks ?? [])];
   const [slotCount, rowCount] = [cache.blocks.length * BLOCK_SIZE, blocks.length * BLOCK_SIZE];
-  const columns = { serverScore: new Uint16Array(rowCount) } as unknown as Pool["columns"];
-  for (const name of JOINED_NAMES) yield void (columns[name] = joinColumn(blocks, COLUMNS[name]));
+  const columns = {
+    serverScore: new Uint16Array(rowCount),
+    vectorScale: new Float32Array(rowCount),
+  } as unknown as Pool["columns"];
+  for (const name of JOINED_NAMES)
+    yield void Object.assign(columns, { [name]: joinColumn(blocks, COLUMNS[name]) });
   for (let index = 0; index < blocks.length; index++) {
     if (blocks[index][SALES].length > 0)
       yield applySales(
@@ -208,19 +220,21 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
       );
   }
   const isListed = new Uint8Array(rowCount);
-  const lister = createRowLister(columns, isListed);
+  const listRows = createRowLister(columns, isListed, createView(cursor.orderedItemNumbers));
   const slateRows: number[] = [];
+  const slateRowsByCategory = new Map<number, number[]>();
   slate?.references.forEach((reference, index) => {
     const row = reference < 0 ? slotCount + ~reference : reference;
     if (reference >= slotCount || isListed[row]) return;
-    lister.listRows(row, row + 1);
+    listRows(row, row + 1);
+    if (!isListed[row]) return;
+    const category = columns.category[row];
     columns.serverScore[row] = slate.scores[index];
     slateRows.push(row);
+    if (!slateRowsByCategory.get(category)?.push(row)) slateRowsByCategory.set(category, [row]);
   });
   for (let start = 0; start < slotCount; start += ROWS_PER_STEP)
-    yield lister.listRows(start, Math.min(start + ROWS_PER_STEP, slotCount));
-  for (let offset = 0; offset + 4 <= cursor.orderedItemNumbers.length; offset += 4)
-    lister.unlistItem(createView(cursor.orderedItemNumbers).getUint32(offset, true));
+    yield listRows(start, Math.min(start + ROWS_PER_STEP, slotCount));
   const hasSameKeys =
     previous?.slotCount === slotCount &&
     cache.blocks.every((block, index) =>
@@ -233,8 +247,9 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     slotCount,
     columns,
     isListed,
-    slateRows: slateRows.filter((row) => isListed[row]),
+    slateRows,
+    slateRowsByCategory,
     orders,
-    neighbours: new Map(),
+    relatives: new Map(),
   };
 }

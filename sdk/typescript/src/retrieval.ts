@@ -3,11 +3,12 @@
 import { COLUMNS, TEXT_COLUMNS, readValues } from "./blocks.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";
 import type { Item } from "./items.js";
-import { type Pool, findSlots, findStart, sortSlots } from "./pool.js";
+import { type Pool, type Relatives, findSlots, findStart, sortSlots } from "./pool.js";
 import { MAX_SLOT_COUNT } from "./tables.js";
 
 export const CANDIDATE_COUNT = 192;
 export const MAX_CLOSENESS = 16;
+export const CLOSE_DISTANCE = 32768;
 
 const NEIGHBOUR_COUNTS = [48, 24, 12, 12]; // For each anchor, newest first.
 const CATEGORY_SCAN_COUNT = 256;
@@ -25,14 +26,16 @@ const DISCOVERY_SCAN_COUNT = 320;
 // Working memory, zero between calls except `sortKeys`. Allocating it for each event would cause frequent garbage collections.
 const scannedBits = new Int32Array(MAX_SLOT_COUNT / 32);
 const sortKeys = new Uint16Array(MAX_SLOT_COUNT);
-const categoryCounts = new Uint16Array(1 << 16);
+const categoryCounts = new Uint8Array(1 << 16);
 const takenRows = new Uint8Array(2 * MAX_SLOT_COUNT);
 
-export const computeCloseness = (offset: number) =>
-  offset > 65535 || offset < -65535 ? 0 : Math.clz32(offset < 0 ? -offset : offset) - (32 - MAX_CLOSENESS);
+/** The closeness of two identifier codes by their distance. It is 0 from CLOSE_DISTANCE on. */
+export const CLOSENESS = new Uint8Array(CLOSE_DISTANCE);
+for (let closeness = 1; closeness <= MAX_CLOSENESS; closeness++)
+  CLOSENESS.fill(closeness, 0, 2 ** (MAX_CLOSENESS - closeness));
 
 /** Return the held slots that the server related to `item`; none unless the library holds it. */
-export function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): number[] {
+function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): number[] {
   const slot = findSlots(pool, "identifierCode", identifierCode).find(
     (each) => pool.columns.itemNumber[each] === itemNumber,
   );
@@ -46,23 +49,25 @@ export function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Ite
 }
 
 /** Return the distinct slots of `scans` in ascending order. */
-function mergeScans(scans: Uint16Array[], slotCount: number): number[] {
+function mergeScans(scans: Uint16Array[], slotCount: number): Uint16Array {
   const bits = scannedBits;
-  const slots = [];
+  const { clz32 } = Math;
+  const slots = new Uint16Array(scans.reduce((sum, scan) => sum + scan.length, 0));
+  let count = 0;
   for (const scan of scans) {
     for (let index = scan.length - 1; index >= 0; index--) {
       const slot = scan[index];
-      bits[slot >> 5] |= 0x80000000 >>> slot;
+      bits[slot >> 5] |= 1 << ~slot;
     }
   }
   for (let index = 0, end = slotCount / 32; index < end; index++) {
     for (let word = bits[index]; word !== 0; bits[index] = 0) {
-      const bit = Math.clz32(word);
-      slots.push(32 * index + bit);
-      word ^= 0x80000000 >>> bit;
+      const bit = clz32(word);
+      slots[count++] = 32 * index + bit;
+      word ^= 1 << (31 - bit);
     }
   }
-  return slots;
+  return slots.subarray(0, count);
 }
 
 function computeNeighbours(pool: Pool, { identifierCode, category, brand, priceBucket }: Item): Uint16Array {
@@ -87,7 +92,10 @@ function computeNeighbours(pool: Pool, { identifierCode, category, brand, priceB
     const slot = slots[index];
     const price = prices[slot];
     const priceDistance = price > priceBucket ? price - priceBucket : priceBucket - price;
-    let affinity = popularity[slot] + CLOSENESS_AFFINITY * computeCloseness(codes[slot] - identifierCode);
+    const offset = codes[slot] - identifierCode;
+    const distance = offset < 0 ? -offset : offset;
+    let affinity = popularity[slot];
+    if (distance < CLOSE_DISTANCE) affinity += CLOSENESS_AFFINITY * CLOSENESS[distance];
     if (price && priceBucket && priceDistance < MAX_CLOSENESS)
       affinity += CLOSENESS_AFFINITY * (MAX_CLOSENESS - priceDistance);
     if (category && categories[slot] === category) affinity += CATEGORY_AFFINITY;
@@ -97,84 +105,102 @@ function computeNeighbours(pool: Pool, { identifierCode, category, brand, priceB
   return sortSlots(slots, sortKeys, AFFINITY_LIMIT);
 }
 
-/** Return slots by descending affinity to `item`. With the cache, an event computes them for at most one item. */
-function findNeighbours(pool: Pool, item: Item): Uint16Array {
-  const { neighbours } = pool;
-  if (!neighbours.has(item)) {
-    if (neighbours.size === CACHED_ITEM_COUNT) neighbours.delete(neighbours.keys().next().value!);
-    neighbours.set(item, computeNeighbours(pool, item));
+/** With the cache, an event computes the relatives of at most one item. */
+export function findRelatives(pool: Pool, item: Item): Relatives {
+  const { relatives } = pool;
+  if (!relatives.has(item)) {
+    if (relatives.size === CACHED_ITEM_COUNT) relatives.delete(relatives.keys().next().value!);
+    const relatedSlots = findRelatedSlots(pool, item);
+    relatives.set(item, {
+      relatedSlots,
+      relatedNumbers: new Set(relatedSlots.map((slot) => pool.columns.itemNumber[slot])),
+    });
   }
-  return neighbours.get(item)!;
+  return relatives.get(item)!;
 }
 
 export type RowFilter = (row: number) => boolean;
 
-/** Append to `result` the first `count` of `rows` that are available and not yet taken. */
-function takeRows(result: number[], rows: ArrayLike<number>, count: number, isAvailable: RowFilter): void {
-  const isTaken = takenRows;
-  for (let index = 0, end = rows.length; index < end && count > 0; index++) {
-    const row = rows[index];
-    if (isTaken[row] || !isAvailable(row)) continue;
-    isTaken[row] = 1;
-    result.push(row);
-    count--;
-  }
-}
+/** Distinct available rows. Only one list may exist until its `release`. */
+class RowList {
+  readonly rows: Int32Array;
+  length = 0;
 
-function releaseRows(rows: number[], categories: ArrayLike<number>): void {
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const row = rows[index];
-    takenRows[row] = categoryCounts[categories[row]] = 0;
-  }
-}
-
-/** Return `count` distinct available rows, or all if there are fewer. `count` is at least CANDIDATE_COUNT. */
-export function retrieveRows(
-  pool: Pool,
-  interests: BehaviourEvent[],
-  isAvailable: RowFilter,
-  count = CANDIDATE_COUNT,
-): number[] {
-  const categories = pool.columns.category;
-  const rows: number[] = [];
-  findAnchors(interests).forEach(({ item }, index) => {
-    takeRows(rows, findRelatedSlots(pool, item), Infinity, isAvailable);
-    takeRows(rows, findNeighbours(pool, item), NEIGHBOUR_COUNTS[index], isAvailable);
-  });
-  const slateRowsByCategory = new Map<number, number[]>();
-  for (
-    let index = interests.length - 1;
-    index >= 0 && slateRowsByCategory.size < INTEREST_CATEGORY_COUNT;
-    index--
+  constructor(
+    capacity: number,
+    private readonly isAvailable: RowFilter,
   ) {
-    const { item, strength } = interests[index];
-    if (item.category && strength >= MIN_ANCHOR_STRENGTH) slateRowsByCategory.set(item.category, []);
+    this.rows = new Int32Array(capacity);
   }
-  for (const row of pool.slateRows) slateRowsByCategory.get(categories[row])?.push(row);
-  slateRowsByCategory.forEach((slateRows, category) => {
-    takeRows(rows, slateRows, ROWS_PER_CATEGORY, isAvailable);
-    takeRows(rows, findSlots(pool, "category", category), ROWS_PER_CATEGORY, isAvailable);
+
+  /** Append the first `count` of `source` that are available and not yet taken. */
+  takeRows(source: ArrayLike<number>, count: number): void {
+    const { rows, isAvailable } = this;
+    const isTaken = takenRows;
+    let { length } = this;
+    for (
+      let index = 0, sourceLength = source.length, end = length + count;
+      index < sourceLength && length < end;
+      index++
+    ) {
+      const row = source[index];
+      if (isTaken[row] || !isAvailable(row)) continue;
+      isTaken[row] = 1;
+      rows[length++] = row;
+    }
+    this.length = length;
+  }
+
+  release(): Int32Array {
+    takenRows.fill(0);
+    return this.rows.subarray(0, this.length);
+  }
+}
+
+/** Move the first ROWS_PER_CATEGORY rows of each category to the front, and keep the order otherwise. */
+function diversifyRows(rows: Int32Array, categories: ArrayLike<number>): void {
+  const counts = categoryCounts;
+  const excess = new Int32Array(rows.length);
+  let [keptCount, excessCount] = [0, 0];
+  for (let index = 0, end = rows.length; index < end; index++) {
+    const row = rows[index];
+    const category = categories[row];
+    if (counts[category] === ROWS_PER_CATEGORY) excess[excessCount++] = row;
+    else (counts[category]++, (rows[keptCount++] = row));
+  }
+  rows.set(excess.subarray(0, excessCount), keptCount);
+  counts.fill(0);
+}
+
+/** Return CANDIDATE_COUNT distinct available rows, or all if there are fewer. */
+export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailable: RowFilter): Int32Array {
+  const list = new RowList(CANDIDATE_COUNT + DISCOVERY_SCAN_COUNT, isAvailable);
+  findAnchors(interests).forEach(({ item }, index) => {
+    const relatives = findRelatives(pool, item);
+    list.takeRows(relatives.relatedSlots, Infinity);
+    list.takeRows((relatives.neighbours ??= computeNeighbours(pool, item)), NEIGHBOUR_COUNTS[index]);
   });
-  const scanned: number[] = [];
-  const scanCount = Math.max(count, DISCOVERY_SCAN_COUNT);
-  takeRows(scanned, pool.slateRows, scanCount, isAvailable);
-  takeRows(scanned, pool.orders.popularity, scanCount - scanned.length, isAvailable);
-  releaseRows(rows, categories);
-  const excess: number[] = [];
-  for (let index = 0; index < scanned.length && rows.length < count; index++) {
-    const row = scanned[index];
-    (categoryCounts[categories[row]]++ < ROWS_PER_CATEGORY ? rows : excess).push(row);
+  const categories = new Set<number>();
+  for (let index = interests.length - 1; index >= 0 && categories.size < INTEREST_CATEGORY_COUNT; index--) {
+    const { item, strength } = interests[index];
+    if (item.category && strength >= MIN_ANCHOR_STRENGTH) categories.add(item.category);
   }
-  releaseRows(scanned, categories);
-  return rows.concat(excess).slice(0, count);
+  categories.forEach((category) => {
+    list.takeRows(pool.slateRowsByCategory.get(category) ?? [], ROWS_PER_CATEGORY);
+    list.takeRows(findSlots(pool, "category", category), ROWS_PER_CATEGORY);
+  });
+  const start = list.length;
+  list.takeRows(pool.slateRows, DISCOVERY_SCAN_COUNT);
+  list.takeRows(pool.orders.popularity, start + DISCOVERY_SCAN_COUNT - list.length);
+  const rows = list.release();
+  diversifyRows(rows.subarray(start), pool.columns.category);
+  return rows.subarray(0, CANDIDATE_COUNT);
 }
 
 /** Return the first `count` available rows in server order. */
-export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: number): number[] {
-  const rows: number[] = [];
-  takeRows(rows, pool.slateRows, count, isAvailable);
-  for (let slot = 0; slot < pool.slotCount && rows.length < count; slot++)
-    if (!takenRows[slot] && isAvailable(slot)) rows.push(slot);
-  releaseRows(rows, pool.columns.category);
-  return rows;
+export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: number): Int32Array {
+  const list = new RowList(count, isAvailable);
+  list.takeRows(pool.slateRows, count);
+  list.takeRows(pool.orders.slot, count - list.length);
+  return list.release();
 }

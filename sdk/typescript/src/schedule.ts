@@ -1,9 +1,21 @@
 /** When to send: the timer and retry backoff of one kind of request. Both depend on presence only. */
 
+import { RetryParameters } from "./messages.js";
+
 const SYNC_JITTER_FRACTION = 0.25;
 const MIN_INTERVAL_MS = 1000;
 const MAX_DELAY_MS = 3_600_000;
-const FIRST_BACKOFF_MS = 1000;
+const ONLINE_RETRY_MS = 1000;
+
+const clamp = (value: number, low: number, high: number) => Math.min(Math.max(value, low), high);
+
+/** Return the server's retry parameters, held to safe bounds. */
+export const resolveRetrySettings = (retry = RetryParameters.defaultValue) => ({
+  initialBackoffMs: clamp(retry.initialBackoffMs || 1000, 250, 30_000),
+  maxBackoffMs: clamp(retry.maxBackoffMs || 16_000, 4000, 300_000),
+  hedgeDelayMs: clamp(retry.hedgeDelayMs || 40, 20, 2000),
+  hedgeBudgetPercent: clamp(retry.hedgeBudgetPercent || 10, 1, 50),
+});
 
 const drawBetween = (low: number, high: number) => low + (high - low) * Math.random();
 
@@ -14,16 +26,15 @@ export class Schedule {
 
   /** Schedule the next request a jittered `intervalMs` after `startTime`, or at once. */
   recordSuccess(intervalMs?: number, startTime = performance.now()): void {
-    const meanMs =
-      intervalMs === undefined ? 0 : Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_DELAY_MS);
+    const meanMs = intervalMs === undefined ? 0 : clamp(intervalMs, MIN_INTERVAL_MS, MAX_DELAY_MS);
     this.failureCount = 0;
     this.dueTime = startTime + meanMs * drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
   }
 
   /** Without `retryAfterMs`, another gateway may succeed, so the first retry is immediate. */
-  recordFailure(maxBackoffMs: number, retryAfterMs?: number): void {
+  recordFailure(initialBackoffMs: number, maxBackoffMs: number, retryAfterMs?: number): void {
     const exponent = ++this.failureCount - (retryAfterMs === undefined ? 2 : 1);
-    const backoffMs = exponent < 0 ? 0 : Math.min(FIRST_BACKOFF_MS * 2 ** exponent, maxBackoffMs);
+    const backoffMs = exponent < 0 ? 0 : Math.min(initialBackoffMs * 2 ** exponent, maxBackoffMs);
     const minimumMs = Math.min(retryAfterMs ?? 0, MAX_DELAY_MS) * drawBetween(1, 1.5);
     this.dueTime = performance.now() + Math.max(backoffMs * drawBetween(0.5, 1), minimumMs);
   }
@@ -31,7 +42,7 @@ export class Schedule {
   /** Retry within a second. The jitter spreads out devices that leave a tunnel together. */
   shortenBackoff(): void {
     if (this.failureCount === 0) return;
-    this.dueTime = Math.min(this.dueTime, performance.now() + drawBetween(0, FIRST_BACKOFF_MS));
+    this.dueTime = Math.min(this.dueTime, performance.now() + drawBetween(0, ONLINE_RETRY_MS));
     this.failureCount = 0;
   }
 }

@@ -14,8 +14,8 @@ const repeatCounts = new Uint8Array(1 << 16); // By category, and all zero betwe
 /** What the next selection needs to know of the session so far. */
 export class TileSelector {
   private categories: number[] = []; // Of the last DIVERSITY_WINDOW tiles, oldest first.
-  private reservedCategory = 0;
-  private reservedCount = 0;
+  reservedCategory = 0;
+  reservedCount = 0;
 
   addEvent({ item, strength }: BehaviourEvent): void {
     if (strength < MIN_ANCHOR_STRENGTH || !item.category) return;
@@ -34,7 +34,7 @@ export class TileSelector {
   }
 
   /** Return the indexes of up to `count` candidates in display order. It overwrites their `scores`. */
-  selectTiles(scores: number[], categories: number[], count: number): number[] {
+  selectTiles(scores: Float64Array, categories: ArrayLike<number>, count: number): number[] {
     return Array.from({ length: Math.min(count, scores.length) }, () => {
       const isReserved =
         this.reservedCount > 0 &&
@@ -48,7 +48,7 @@ export class TileSelector {
   }
 
   /** Return the best index after the diversity penalty, or -1. A `requiredCategory` of 0 allows any. */
-  private findBest(scores: number[], categories: number[], requiredCategory: number): number {
+  private findBest(scores: Float64Array, categories: ArrayLike<number>, requiredCategory: number): number {
     for (const category of this.categories) if (category) repeatCounts[category]++;
     let bestIndex = -1;
     let bestScore = -Infinity;

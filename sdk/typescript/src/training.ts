@@ -8,7 +8,6 @@ import {
   POSITION_FEATURE_INDEX,
   computeDotProduct,
   computeFeatures,
-  createZeros,
   getBiasIndex,
 } from "./model.js";
 import type { Pool } from "./pool.js";
@@ -31,14 +30,14 @@ export interface Session {
 
 /** Every innermost array is indexed by candidate. */
 interface List {
-  features: number[][];
+  features: Float64Array[];
   biasIndexes: number[];
   labels: number[];
 }
 
 const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
   features: computeFeatures(candidates, history, pool),
-  biasIndexes: candidates.rows.map((row) => getBiasIndex(candidates.columns.category[row])),
+  biasIndexes: Array.from(candidates.rows, (row) => getBiasIndex(candidates.columns.category[row])),
   labels,
 });
 
@@ -57,11 +56,15 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
     strengths.set(item.itemNumber, Math.max(strengths.get(item.itemNumber) ?? 0, strength));
   for (let start = 0; start < impressions.length && !isExpired(); start += TILES_PER_LIST) {
     const tiles = impressions.slice(start, start + TILES_PER_LIST);
-    const candidates = { columns: createColumns(tiles.map(({ item }) => item)), rows: [...tiles.keys()] };
+    const candidates = {
+      columns: createColumns(tiles.map(({ item }) => item)),
+      rows: Int32Array.from(tiles, (_, index) => index),
+    };
     const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)!);
     if (!labels.some(Boolean)) continue;
     const list = createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
-    list.features[POSITION_FEATURE_INDEX] = tiles.map(
+    list.features[POSITION_FEATURE_INDEX] = Float64Array.from(
+      tiles,
       ({ position }) => -POSITION_SCALE * Math.log1p(position),
     );
     yield list;
@@ -77,7 +80,7 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
     const earlierNumbers = new Set(listEarlier(target).map(({ item }) => item.itemNumber));
     const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
-    const labels = rows.map((row) => Number(columns.itemNumber[row] === target.item.itemNumber));
+    const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
     if (labels.includes(1)) yield createList({ columns, rows }, earlierHistory, pool, labels);
   }
 }
@@ -111,7 +114,7 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
 
 /** Return the unclipped weight delta: one damped Newton step. Zero without an example. */
 export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
-  const gradient = createZeros(WEIGHT_COUNT);
+  const gradient: number[] = Array(WEIGHT_COUNT).fill(0);
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),

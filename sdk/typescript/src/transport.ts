@@ -2,14 +2,18 @@
 
 import { type HttpResponse, sendPost } from "./http.js";
 import { SYNC_PATH, type SyncResponse } from "./messages.js";
-import type { Schedule } from "./schedule.js";
+import { type Schedule, resolveRetrySettings } from "./schedule.js";
 
 const MAX_GATEWAY_COUNT = 16;
 const TIMEOUT_MS = 10_000;
-const HEDGE_MARGIN_MS = 40;
+const INITIAL_HEDGE_CREDIT = 2;
+const MAX_HEDGE_CREDIT = 3;
 const ACKNOWLEDGMENT_MS = 900; // How much longer an upload may take, for batching and replication.
 const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
+// A sync and its retries use the main port only this long in each interval, so that a backlog delays no other device.
+const MAIN_PORT_MS = 500;
+const MAIN_PORT_INTERVAL_MS = 60_000;
 
 export interface GatewayAddress {
   url: string;
@@ -37,10 +41,12 @@ export const listAddresses = ({ gateways }: SyncResponse): GatewayAddress[] =>
 export class Transport {
   /** In order of preference: the gateways that the last response listed, then the app's own. */
   ordered: GatewayAddress[];
+  retry = resolveRetrySettings();
   private readonly configured: GatewayAddress[];
   private listed: GatewayAddress[] = [];
   private responseMs?: number; // Smoothed time to the headers of a sync response.
-  private wasSyncOnTime = true;
+  private hedgeCredit = INITIAL_HEDGE_CREDIT;
+  private mainPortTime = -Infinity;
 
   constructor(
     gateways: (GatewayAddress | string)[],
@@ -56,15 +62,26 @@ export class Transport {
     this.ordered = this.configured = [...addresses.slice(start), ...addresses.slice(0, start)];
   }
 
-  /** Adopt a server's list, which cannot downgrade TLS. `current` stays first while it is listed. */
+  /** Adopt a server's list, which cannot downgrade TLS. `current` stays first until the list's first changes. */
   setListed(listed = this.listed, current?: GatewayAddress): void {
     const scheme = this.configured.every((each) => hasScheme(each, /^https:/)) ? /^https:/ : /^https?:/;
+    const previousUrl = this.listed[0]?.url;
     this.listed = listed.filter((each) => hasScheme(each, scheme)).slice(0, MAX_GATEWAY_COUNT);
+    if (previousUrl && previousUrl !== this.listed[0]?.url) current = undefined;
     this.ordered = [
       ...this.listed.filter(({ url }) => url === current?.url),
       ...this.listed.filter(({ url }) => url !== current?.url),
       ...this.configured.filter(({ url }) => !this.listed.some((each) => each.url === url)),
     ];
+  }
+
+  /** A session's first attempt at an upload uses the main port too, because `fetch` has a connection to it. */
+  selectEndpoint(isSync: boolean, isInSession: boolean, { failureCount }: Schedule): keyof GatewayAddress {
+    const time = performance.now();
+    if (isSync && (failureCount === 0 || time - this.mainPortTime >= MAIN_PORT_INTERVAL_MS))
+      this.mainPortTime = time;
+    const isTimely = isSync ? time - this.mainPortTime < MAIN_PORT_MS : failureCount === 0;
+    return isInSession && isTimely ? "url" : "backgroundUrl";
   }
 
   demote(failed: GatewayAddress): void {
@@ -76,7 +93,7 @@ export class Transport {
 
   /**
    * Return the first response, or the last error if none arrives. A late request also goes to the second gateway:
-   * at once if the previous sync was on time, otherwise after a further wait, and then not for a retry.
+   * at once while the hedge budget lasts, and otherwise after a further wait. A retry is not hedged.
    */
   async send(
     path: string,
@@ -88,11 +105,12 @@ export class Transport {
     const controller = (schedule.inFlight = new AbortController());
     const isSync = path === SYNC_PATH;
     // `fetch` hides whether a connection is new, which triples the time to the response.
-    const expectedMs = 3 * (this.responseMs ?? INITIAL_RESPONSE_MS) + HEDGE_MARGIN_MS;
-    const isHedgeImmediate = this.wasSyncOnTime && (isSync || schedule.failureCount === 0);
+    const expectedMs = 3 * (this.responseMs ?? INITIAL_RESPONSE_MS) + this.retry.hedgeDelayMs;
+    const isHedgeImmediate = this.hedgeCredit >= 1;
     const timers = [setTimeout(() => controller.abort(), TIMEOUT_MS)];
     let hasResponseStarted = false;
-    if (isSync) this.wasSyncOnTime = false;
+    if (isSync && schedule.failureCount === 0)
+      this.hedgeCredit = Math.min(this.hedgeCredit + this.retry.hedgeBudgetPercent / 100, MAX_HEDGE_CREDIT);
     const post = async (gateway: GatewayAddress): Promise<GatewayResponse> => {
       const startTime = performance.now();
       const url = (gateway[endpoint] ?? gateway.url).replace(/\/$/, "") + path;
@@ -100,7 +118,6 @@ export class Transport {
         hasResponseStarted = true;
         if (!isSync || status !== 200) return;
         const elapsedMs = performance.now() - startTime;
-        this.wasSyncOnTime = elapsedMs < expectedMs;
         this.responseMs = ((this.responseMs ?? elapsedMs) + elapsedMs) / 2;
       };
       return {
@@ -118,10 +135,14 @@ export class Transport {
         });
       };
       startAttempt(primary);
-      if (secondary && (isHedgeImmediate || schedule.failureCount === 0)) {
+      if (secondary && schedule.failureCount === 0) {
         const delayMs =
           expectedMs + (isSync ? 0 : ACKNOWLEDGMENT_MS) + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
-        timers.push(setTimeout(() => hasResponseStarted || startAttempt(secondary), delayMs));
+        const startHedge = () => {
+          if (isHedgeImmediate) this.hedgeCredit--;
+          startAttempt(secondary);
+        };
+        timers.push(setTimeout(() => hasResponseStarted || startHedge(), delayMs));
       }
     }).finally(() => {
       timers.forEach(clearTimeout);

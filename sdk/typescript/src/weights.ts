@@ -23,6 +23,6 @@ export function decodeWeights(encoded: Uint8Array, count = WEIGHT_COUNT): number
 
 /** Return undefined for a model that this SDK cannot run. */
 export const getUsableWeights = ({ featureSchema, dimensions, weights }: Model) =>
-  featureSchema === FEATURE_SCHEMA && ["", `${CATEGORY_BIAS_COUNT}`].includes(dimensions.join())
+  featureSchema === FEATURE_SCHEMA && dimensions.length === 0
     ? readOrSkip(() => decodeWeights(weights))
     : undefined;

@@ -56,6 +56,40 @@ test("an overload refusal is never retried before retry_after_ms", async () => {
   expect(phone.sent[1].time).toBeGreaterThanOrEqual(20_000);
 });
 
+test("retries follow the server's backoff within bounds, and use the main port once a minute", async () => {
+  const retry = { initialBackoffMs: 2 ** 31, maxBackoffMs: 20_000, hedgeDelayMs: 0, hedgeBudgetPercent: 0 };
+  phone.slate = createSlate({
+    retry,
+    gateways: [{ url: "https://a.test", firstSlatePort: 0, backgroundPort: 3 }],
+  });
+  vi.spyOn(Math, "random").mockReturnValue(0.999);
+  await (await phone.restart(false)).runSession();
+  phone.answer = () => refuse(503, "overloaded");
+  await phone.runSession(175);
+  expect(phone.sent.slice(1).map(({ url }) => new URL(url).port)).toEqual(["", "3", "3", "3", "", "3"]);
+  expect(phone.sent[2].time - phone.sent[1].time).toBeCloseTo(20_000, -2);
+});
+
+test("hedges come later once their budget is spent", async () => {
+  await (await phone.restart(false)).runSession();
+  phone.answer = (...request) => (phone.sent.length % 2 ? phone.serve(...request) : new Promise(() => {}));
+  await phone.runSession(330);
+  const delaysMs = [1, 3, 5, 7].map((index) => phone.sent[index + 1].time - phone.sent[index].time);
+  expect(delaysMs.map(Math.round)).toEqual([40, 40, 1540, 1540]);
+});
+
+test("a device moves to a gateway that becomes first in its list", async () => {
+  await (await phone.restart(false)).runSession();
+  const gateways = ["https://new.test", "https://a.test"].map((url) => ({
+    url,
+    firstSlatePort: 0,
+    backgroundPort: 0,
+  }));
+  phone.slate = createSlate({ gateways });
+  await phone.runSession(160);
+  expect(phone.sent.slice(1, 3).map(({ url }) => new URL(url).host)).toEqual(["a.test", "new.test"]);
+});
+
 test("a silent gateway is hedged, once if every gateway is silent", async () => {
   const stall: Answer = (_url, _body, signal) =>
     new Promise((_, reject) => signal.addEventListener("abort", reject));

@@ -12,7 +12,7 @@ import {
 } from "../src/history.js";
 import { createExternalItem, getItem, unpackVector } from "../src/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
-import { computeScores, createZeros } from "../src/model.js";
+import { computeScores } from "../src/model.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/pool.js";
 import {
   type Budget,
@@ -44,10 +44,13 @@ function installResponse(cache: Cache, body: string): Cache {
 
 function listItems(cache: Cache, unixTime: number) {
   const pool = runSteps(createPool(cache, unixTime));
-  return listServerOrder(pool, (row) => pool.isListed[row] === 1, Infinity).map((row) => ({
-    item: getItem(pool.columns, row),
-    tile: { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) },
-  }));
+  return Array.from(
+    listServerOrder(pool, (row) => pool.isListed[row] === 1, pool.isListed.length),
+    (row) => ({
+      item: getItem(pool.columns, row),
+      tile: { ...getDisplay(pool, row), ...getOffer(pool, row, unixTime) },
+    }),
+  );
 }
 
 function evaluateSession(pool: Pool, input: any) {
@@ -77,13 +80,14 @@ function evaluateSession(pool: Pool, input: any) {
     (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
   );
   const scores = computeScores(weights, { columns, rows }, history, pool);
-  const values = rows.map(
+  const values = Float64Array.from(
+    rows,
     (row, index) => scores[index] + CACHED_IMAGE_BONUS * input.image_rows.includes(row),
   );
   const categories = rows.map((row) => columns.category[row]);
   return {
-    retrieved_rows: rows,
-    scores,
+    retrieved_rows: [...rows],
+    scores: [...scores],
     selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),
     delta: trainSession(weights, session),
     comparison: compareModels(weights, decodeWeights(fromHex(input.reference_weights)), session),
@@ -122,7 +126,7 @@ export const evaluators: Record<string, (input: any) => object> = {
     const items = listItems(installResponse(EMPTY_CACHE, body), unix_time);
     return {
       records: items.map(({ item: { vector, serverScore, ...record } }) => renameKeys(record)),
-      vectors: items.map(({ item }) => Object.assign(createZeros(24), unpackVector(item))),
+      vectors: items.map(({ item }) => Object.assign(Array(24).fill(0), unpackVector(item))),
       server_scores: items.map(({ item }) => item.serverScore),
       tiles: items.map(({ tile }) => renameKeys(tile)),
     };

@@ -256,6 +256,23 @@ test.each([false, true])(
   },
 );
 
+test("a dwell brings its category even if the previous session showed all of it, with at most 4 repeats", async () => {
+  await phone.runSession(5, 0);
+  phone.device.startSession();
+  const previous = [];
+  while (previous.filter((tile) => tile.category === "c7").length < 25) {
+    phone.device.recordView("7");
+    previous.push(...phone.device.getNextTiles(1));
+  }
+  await phone.device.endSession();
+  phone.device.startSession();
+  const tiles = createRange(0, 10).flatMap(
+    () => (phone.device.recordView("7"), phone.device.getNextTiles(4)),
+  );
+  expect(tiles.slice(0, 12).filter((tile) => tile.category === "c7").length).toBeGreaterThanOrEqual(3);
+  expect(new Set([...previous, ...tiles].map((tile) => tile.itemId)).size).toBe(previous.length + 36);
+});
+
 test("requests go to the first-slate, session and background addresses", async () => {
   phone.slate = createSlate({
     gateways: [{ url: "https://[::1]:1/feed", firstSlatePort: 2, backgroundPort: 3 }],
