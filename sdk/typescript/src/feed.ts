@@ -213,7 +213,7 @@ export class Feed {
       columns: { itemNumber, itemIdHash },
     } = this.pool;
     const { hiddenItems, orderedItems } = this.behaviour;
-    const hasExclusions = hiddenItems.size + orderedItems.size > 0;
+    const [hasHidden, hasOrdered] = [hiddenItems.size > 0, orderedItems.size > 0];
     return (row) => {
       if (!isListed[row]) return false;
       const number = itemNumber[row];
@@ -221,7 +221,9 @@ export class Feed {
       if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
       if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
         return false;
-      return !(hasExclusions && (hiddenItems.has(itemIdHash[row]) || orderedItems.has(itemIdHash[row])));
+      return (
+        !(hasHidden && hiddenItems.has(itemIdHash[row])) && !(hasOrdered && orderedItems.has(itemIdHash[row]))
+      );
     };
   }
 

@@ -144,23 +144,24 @@ function addItemFeatures(
 ): void {
   const { 0: popularity, 1: groupScore, 3: revisit, 9: premium, 10: deviation, 34: repeatedSkips } = targets;
   const interestNumbers = new Set(interests.map(({ item }) => item.itemNumber));
+  const { itemNumber, category, priceBucket, typicalPriceBucket, serverScore, popularity: priors } = columns;
   const recentSkips = skips.slice(-REPEATED_SKIP_WINDOW);
   for (const { item } of recentSkips) if (item.category) attributeSums[item.category]++;
   for (let index = rows.length - 1; index >= 0; index--) {
     const row = rows[index];
-    const prior = columns.popularity[row];
-    const price = columns.priceBucket[row];
-    const typicalPrice = columns.typicalPriceBucket[row];
+    const prior = priors[row];
+    const price = priceBucket[row];
+    const typicalPrice = typicalPriceBucket[row];
     popularity.values[index] += (popularity.factor * prior) / POPULARITY_UNIT;
-    groupScore.values[index] += (groupScore.factor * (columns.serverScore[row] - prior)) / SERVER_SCORE_UNIT;
+    groupScore.values[index] += (groupScore.factor * (serverScore[row] - prior)) / SERVER_SCORE_UNIT;
     if (price && typicalPrice) {
       const doublings =
         price > typicalPrice + 16 ? 2 : price < typicalPrice - 16 ? -2 : (price - typicalPrice) / 8;
       premium.values[index] += premium.factor * doublings;
       deviation.values[index] += deviation.factor * (doublings < 0 ? -doublings : doublings);
     }
-    if (interestNumbers.has(columns.itemNumber[row])) revisit.values[index] += 2 * revisit.factor;
-    if (attributeSums[columns.category[row]] >= REPEATED_SKIP_COUNT)
+    if (interestNumbers.has(itemNumber[row])) revisit.values[index] += 2 * revisit.factor;
+    if (attributeSums[category[row]] >= REPEATED_SKIP_COUNT)
       repeatedSkips.values[index] += repeatedSkips.factor;
   }
   for (const { item } of recentSkips) attributeSums[item.category] = 0;

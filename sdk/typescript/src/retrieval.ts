@@ -6,10 +6,10 @@ import type { Item } from "./items.js";
 import { type Pool, type Relatives, findSlots, findStart, sortSlots } from "./pool.js";
 import { MAX_SLOT_COUNT } from "./tables.js";
 
-export const CANDIDATE_COUNT = 192;
 export const MAX_CLOSENESS = 16;
 export const CLOSE_DISTANCE = 32768;
 
+const CANDIDATE_COUNT = 192;
 const NEIGHBOUR_COUNTS = [48, 24, 12, 12]; // For each anchor, newest first.
 const CATEGORY_SCAN_COUNT = 256;
 const BRAND_SCAN_COUNT = 128;
@@ -151,30 +151,47 @@ class RowList {
     this.length = length;
   }
 
+  /**
+   * Fill the list from the first DISCOVERY_SCAN_COUNT remaining rows of `sources`: first with those among the first
+   * ROWS_PER_CATEGORY of their category, and then with the others.
+   */
+  takeDiverseRows(sources: ArrayLike<number>[], categories: ArrayLike<number>): void {
+    const { rows, isAvailable } = this;
+    const [isTaken, counts, excess] = [takenRows, categoryCounts, new Int32Array(DISCOVERY_SCAN_COUNT)];
+    let [length, excessCount, remainingCount] = [this.length, 0, DISCOVERY_SCAN_COUNT];
+    for (const source of sources) {
+      for (
+        let index = 0, end = source.length;
+        index < end && remainingCount > 0 && length < CANDIDATE_COUNT;
+        index++
+      ) {
+        const row = source[index];
+        if (isTaken[row] || !isAvailable(row)) continue;
+        const category = categories[row];
+        isTaken[row] = 1;
+        remainingCount--;
+        if (counts[category] === ROWS_PER_CATEGORY) {
+          excess[excessCount++] = row;
+        } else {
+          counts[category]++;
+          rows[length++] = row;
+        }
+      }
+    }
+    this.length = Math.min(length + excessCount, CANDIDATE_COUNT);
+    rows.set(excess.subarray(0, this.length - length), length);
+    counts.fill(0);
+  }
+
   release(): Int32Array {
     takenRows.fill(0);
     return this.rows.subarray(0, this.length);
   }
 }
 
-/** Move the first ROWS_PER_CATEGORY rows of each category to the front, and keep the order otherwise. */
-function diversifyRows(rows: Int32Array, categories: ArrayLike<number>): void {
-  const counts = categoryCounts;
-  const excess = new Int32Array(rows.length);
-  let [keptCount, excessCount] = [0, 0];
-  for (let index = 0, end = rows.length; index < end; index++) {
-    const row = rows[index];
-    const category = categories[row];
-    if (counts[category] === ROWS_PER_CATEGORY) excess[excessCount++] = row;
-    else (counts[category]++, (rows[keptCount++] = row));
-  }
-  rows.set(excess.subarray(0, excessCount), keptCount);
-  counts.fill(0);
-}
-
 /** Return CANDIDATE_COUNT distinct available rows, or all if there are fewer. */
 export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailable: RowFilter): Int32Array {
-  const list = new RowList(CANDIDATE_COUNT + DISCOVERY_SCAN_COUNT, isAvailable);
+  const list = new RowList(CANDIDATE_COUNT, isAvailable);
   findAnchors(interests).forEach(({ item }, index) => {
     const relatives = findRelatives(pool, item);
     list.takeRows(relatives.relatedSlots, Infinity);
@@ -189,12 +206,8 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
     list.takeRows(pool.slateRowsByCategory.get(category) ?? [], ROWS_PER_CATEGORY);
     list.takeRows(findSlots(pool, "category", category), ROWS_PER_CATEGORY);
   });
-  const start = list.length;
-  list.takeRows(pool.slateRows, DISCOVERY_SCAN_COUNT);
-  list.takeRows(pool.orders.popularity, start + DISCOVERY_SCAN_COUNT - list.length);
-  const rows = list.release();
-  diversifyRows(rows.subarray(start), pool.columns.category);
-  return rows.subarray(0, CANDIDATE_COUNT);
+  list.takeDiverseRows([pool.slateRows, pool.orders.popularity], pool.columns.category);
+  return list.release();
 }
 
 /** Return the first `count` available rows in server order. */

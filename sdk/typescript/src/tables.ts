@@ -23,6 +23,7 @@ const MAX_GROUP_COUNT = 64;
 const MAX_SLATE_ROW_COUNT = 2048;
 const MAX_DICTIONARY_BYTES = 1 << 15;
 const MAX_DISPLAY_BYTES = 8192;
+const FAST_PATH_MARGIN = 8; // pako leaves its fast loop near the end of the input. Bytes past the end read as 0.
 const MAX_LINE_BYTES = 33;
 const PRICE_PATTERN = /^(\d{1,20}(\.\d{1,11})?)?$/;
 const CURRENCY_PATTERN = /^([A-Z]{3})?$/;
@@ -71,13 +72,13 @@ export function inflateInto(input: Uint8Array, output: Uint8Array, dictionary?: 
   Object.assign(stream, {
     input,
     next_in: 0,
-    avail_in: input.length,
+    avail_in: input.length + FAST_PATH_MARGIN,
     output,
     next_out: 0,
     avail_out: output.length,
   });
   if (dictionary?.length) zlibInflateSetDictionary(stream, dictionary);
-  const isComplete = zlibInflate(stream, Z_FINISH) === Z_STREAM_END;
+  const isComplete = zlibInflate(stream, Z_FINISH) === Z_STREAM_END && stream.next_in <= input.length;
   check(isComplete, `a DEFLATE stream is invalid, or inflates to more than ${output.length} bytes`);
   return output.subarray(0, stream.next_out);
 }
