@@ -53,7 +53,8 @@ class StateRecord(Message, frozen=True):
         free_bytes = max(max_bytes - self.dictionary.size - self.slate.size, 0)
         if sum(sizes) > free_bytes:
             return sum(total <= free_bytes for total in accumulate(sizes))
-        return len(sizes) + (free_bytes - sum(sizes)) // max([1, *sizes])
+        # Without a block of margin, a slightly larger one would be downloaded and dropped at every sync.
+        return len(sizes) + max((free_bytes - sum(sizes)) // max([1, *sizes]) - 1, 0)
 
 
 def encode_cache_changes(
@@ -122,7 +123,7 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, options: Devic
             [read_verified(part.get_key(index), each) for part, each in zip(BLOCK_PARTS, block, strict=True)]
             for index, block in enumerate(stored.blocks[: state.block_count])
         )
-        blocks = list(takewhile(all, all_blocks))
+        blocks = list(takewhile(all, all_blocks)) if options.keeps_items else []
     if model is not None and model.version < state.model_version:
         model = None
     cache = Cache(
