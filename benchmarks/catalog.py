@@ -6,6 +6,7 @@ python -m benchmarks.catalog --items 1000000 [--etcd]
 import argparse
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import random
 import resource
@@ -23,55 +24,85 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from fixtures.catalog import create_model
+from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.replica import CatalogReplica
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import open_stores
-from splitrank.model.weights import create_initial_weights, encode_weights
+from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.digests import compute_item_key
+from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
 from splitrank.store.interface import StoreUnavailableError
 
 REQUEST_COUNT = 100_000
+SYNCS_PER_SECOND = 2000
 _PROCESSES = multiprocessing.get_context("spawn")
 _Result = TypeVar("_Result")
 
 
 async def follow_catalog(config: NodeConfig, connection: Connection, all_claims: list[TokenClaims]) -> None:
-    """Act as a gateway worker with an empty disk: build slates without pause, and report on request."""
+    """Act as a gateway worker with an empty disk, and report on request.
+
+    Four syncs in five follow one 45 to 75 s earlier, and the others one at any earlier time. One in seven fills.
+    """
     replica = CatalogReplica((await open_stores(config)).control, config.data_directory / "gateway")
-    task = asyncio.create_task(replica.run())
-    index, longest_stall = None, 0.0
+    task, rng = asyncio.create_task(replica.run()), random.Random(1)
+    index = model = expected = None
+    revisions, durations, sizes, stalls = [], [], [], []  # `revisions` has one element for each sync.
+    gc.freeze()
     while True:
-        start = time.perf_counter()
-        await asyncio.sleep(0.001)
-        longest_stall = max(longest_stall, time.perf_counter() - start - 0.001)
-        for claims in all_claims[:100] if index else ():
-            index.build_slate(claims, 0)
-        if connection.poll():
-            if (request := connection.recv()) is None:
-                break
-            index, start = None, time.perf_counter()
-            while not ((index := replica.get_index(request[0])) and index.revision >= request[1]):
-                tick = time.perf_counter()
-                await asyncio.sleep(0.001)
-                longest_stall = max(longest_stall, time.perf_counter() - tick - 0.001)
-            delay, costs = time.perf_counter() - start, []
-            for _ in range(3):
-                start = time.thread_time()
-                for counter, claims in enumerate(all_claims):
-                    index.build_slate(claims, counter)
-                costs.append(round((time.thread_time() - start) / len(all_claims) * 1e6, 1))
-            memory = psutil.Process().memory_info()
-            connection.send(
-                f"served after {delay:.2f} s, longest stall {longest_stall * 1e3:.1f} ms, slate {costs} µs, "
-                f"private {(memory.rss - memory.shared) >> 20} MiB, mapped {memory.shared >> 20} MiB"
+        start = time.thread_time()
+        await asyncio.sleep(2 / SYNCS_PER_SECOND)
+        for claims in rng.choices(all_claims, k=2) if index else ():
+            revisions.append(index.revision)
+            age = (
+                rng.uniform(45, 75) * SYNCS_PER_SECOND
+                if rng.random() < 0.8
+                else rng.random() * len(revisions)
             )
-            longest_stall = 0.0
+            block_count = 255 if rng.random() > 1 / 7 else rng.randrange(100)
+            request = SyncRequest(
+                token=b"",
+                model_version=1,
+                feature_space=index.feature_space,
+                slate_counter=len(revisions),
+                library_id=index.state.catalog_id + claims.region,
+                catalog_revision=revisions[max(len(revisions) - 1 - int(age), 0)],
+                block_count=block_count,
+                vector_block_count=block_count,
+            )
+            sync_start = time.thread_time()
+            with contextlib.suppress(EncodingPendingError):
+                size = len(
+                    index.answer_sync(request, claims, model, b"", int(time.time()), DEFAULT_FILL_BYTES)
+                )
+                sizes += [size] * (block_count == 255)
+            durations.append(time.thread_time() - sync_start)
+        stalls.append(time.thread_time() - start)
+        if not expected and len(stalls) % 16 == 0 and connection.poll():
+            if (expected := connection.recv()) is None:
+                break
+            request_time, delay = time.perf_counter(), None
+        if expected and (latest := replica.get_index(expected[0])) and latest.revision >= expected[1]:
+            if delay is None:
+                index, model, delay = latest, create_model(expected[0]), time.perf_counter() - request_time
+            if time.perf_counter() > request_time + delay + 5:
+                memory = psutil.Process().memory_info()
+                connection.send(
+                    f"served after {delay:.2f} s, longest stall {max(stalls) * 1e3:.1f} CPU ms, "
+                    f"sync median {np.median(durations) * 1e6:.1f} µs and mean {np.mean(durations) * 1e6:.1f} µs, "
+                    f"{np.mean(sizes):.0f} B with a full library, "
+                    f"private {(memory.rss - memory.shared) >> 20} MiB, mapped {memory.shared >> 20} MiB"
+                )
+                expected, durations, sizes, stalls = None, [], [], []
     task.cancel()
 
 
@@ -142,12 +173,32 @@ async def measure_catalog(item_count: int, config: NodeConfig, should_rebuild: b
             f"one change of 9 items: median {statistics.median(durations):.3f} s, max {max(durations):.3f} s"
         )
 
+    async def apply_single_changes() -> None:
+        """200 requests a second for 90 s. An item's chance is inversely proportional to its sales rank."""
+        chosen = rng.choices(items, [1 / item.sales_rank for item in items], k=18_000)
+        async with asyncio.TaskGroup() as tasks:
+            start = time.monotonic()
+            for count, item in enumerate(chosen):
+                await asyncio.sleep(start + count / 200 - time.monotonic())
+                values = {"price": f"{rng.randrange(200)}.99"} if count % 2 else {"available": count % 6 > 0}
+                tasks.create_task(writer.apply_changes([ItemPatch(item.item_id, values)], []))
+
     try:
         await measure_step("first import", writer.import_items(items))
         summary = await writer.get_summary()
         await measure_step("100 changes of 9 items", apply_small_changes())
         await measure_step("one change of 1% of the items", apply_mixed_changes(item_count // 300, 1000))
-        weights = encode_weights(create_initial_weights())
+        await measure_step("200 changes a second", apply_single_changes())
+        best_sellers = [item for item in items if item.sales_rank <= 50_000]
+        sale = [
+            ItemPatch(item.item_id, {"sale_price": f"{0.8 * float(item.price):.2f}"}) for item in best_sellers
+        ]
+        await measure_step("sale of the 50,000 best sellers", writer.apply_changes(sale, []))
+        purchases = rng.choices(items, [1 / (100 + item.sales_rank) for item in items], k=item_count)
+        orders = [(str(index // 3), item.item_id) for index, item in enumerate(purchases)]
+        await measure_step("order history of one purchase for each item", writer.import_orders(orders))
+        await measure_step("planning libraries", writer.plan_libraries(8))
+        weights = create_initial_weights()
         await measure_step("planning pages", writer.apply_model(summary.feature_spaces[0], weights))
         if should_rebuild:
             await measure_step("import with 1% changed", writer.import_items(items))

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 _TIME_FRACTION = 0.05
 _BURST_SECONDS = 0.25
@@ -13,9 +13,9 @@ _Result = TypeVar("_Result")
 
 
 class EncodingPendingError(Exception):
-    """A large overlay is being encoded in a thread. Repeat the sync once `future` is done."""
+    """The sync needs more encoding than an event loop can wait for. Repeat it once `future` is done."""
 
-    def __init__(self, future: asyncio.Future[object]) -> None:
+    def __init__(self, future: asyncio.Future[Any]) -> None:
         self.future = future
 
 
@@ -31,6 +31,10 @@ class EncodingBudget:
         return (
             self.executor is not None and self._repaid_at - time.monotonic() > _BURST_SECONDS / _TIME_FRACTION
         )
+
+    def yield_to_event_loop(self) -> None:
+        if self.executor:
+            raise EncodingPendingError(asyncio.ensure_future(asyncio.sleep(0)))
 
     def run_encoding(self, encode: Callable[[], _Result]) -> _Result:
         start_time = time.thread_time()

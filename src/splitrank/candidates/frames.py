@@ -28,15 +28,16 @@ from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, PRIOR_DTYPE, Ite
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
+_CATEGORY_DTYPE = np.dtype([("category", "<u2")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 
 
 class Plan:
     """The item of each slot, and the slot of each item."""
 
-    def __init__(self, item_numbers: NDArray[np.uint32], revisions: NDArray[np.uint64]) -> None:
-        self.item_numbers = item_numbers
-        self.revisions = revisions
+    def __init__(self, view: CatalogView, region: str) -> None:
+        self.item_numbers, self.revisions = item_numbers, revisions = view.get_plan(region)
+        self.categories = view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)["category"]
         self.block_count = -(-len(item_numbers) // BLOCK_SIZE)
         self.first_revision = int(revisions.min()) if len(revisions) else 0
         self._slots = np.argsort(item_numbers).astype(np.uint16)
@@ -104,6 +105,21 @@ class FrameEncoder:
         )
         return [self.view.list_changed_items(name, region, since_revision) for name, region in tables]
 
+    def count_scanned_rows(self, since_revision: int) -> int:
+        """Return an upper bound on the rows that `find_changed_slots` reads."""
+        names = {
+            ITEMS,
+            PRIORS,
+            RELATED,
+            RELATED + SUPPLIED,
+            AVAILABILITIES,
+            AVAILABILITIES + self.region,
+            PRICES,
+            PRICES + self.region,
+        }
+        tables = (table for name in names for table in self.view.get_chain(name).tables)
+        return sum(len(table.keys) for table in tables if table.max_revision > since_revision)
+
     def find_changed_slots(self, since_revision: int, block_count: int = MAX_BLOCK_COUNT) -> ChangedSlots:
         is_whole, *others = map(self.plan.mark_slots, self.list_changed_items(since_revision))
         is_whole |= self.plan.revisions > since_revision
@@ -124,7 +140,8 @@ class FrameEncoder:
         slots = changed.availabilities
         if len(changed.items):
             is_visible = self.get_availabilities(changed.items) != Availability.HIDDEN
-            slots, whole_slots = np.union1d(slots, changed.items[~is_visible]), changed.items[is_visible]
+            slots = np.sort(np.append(slots, changed.items[~is_visible]))
+            whole_slots = changed.items[is_visible]
             lengths = self.view.get_chain(ITEMS).get_rows(numbers[whole_slots], _LENGTH_DTYPE)["length"]
             fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(MAX_OVERLAY_ITEM_BYTES)
             if fitting_count < len(whole_slots):

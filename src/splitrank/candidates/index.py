@@ -2,11 +2,13 @@
 
 import struct
 import time
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
 from splitrank.candidates.encoding_budget import EncodingBudget
-from splitrank.candidates.library import RegionLibrary
+from splitrank.candidates.frames import FrameEncoder
+from splitrank.candidates.library import LibraryStep, RegionLibrary, compute_step
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.slates import CatalogCounts, SlateBuilder
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
@@ -66,16 +68,31 @@ class CandidateIndex:
         self.state = state
         self.adopt_state(state)
 
-    def adopt_state(self, state: CatalogState) -> None:
+    def list_active_encoders(self, view: CatalogView) -> list[FrameEncoder]:
+        """Return those of the regions that should follow at once. Others follow at their next sync.
+
+        An idle region would keep the files of a compacted index mapped.
+        """
+        active_libraries = {region.library for region in self._current_regions.values()}
+        return [
+            library.encoder
+            for library, *_ in self._regions.values()
+            if library in active_libraries or library.encoder.view.segments[0] is not view.segments[0]
+        ]
+
+    def adopt_state(self, state: CatalogState, steps: Iterable[LibraryStep] = ()) -> None:
+        """`steps` lead to `state`. They can be computed outside the event loop."""
         if state.catalog_id != self.state.catalog_id:
             self._regions.clear()
         self.state, self.revision = state, state.revision
-        self._current_regions: dict[bytes, _Region] = {}  # Those that have followed, by the token's region.
-        # An idle region would keep the files of a compacted index mapped.
-        snapshot = state.view.segments[0]
-        for name, region in list(self._regions.items()):
-            if region.library.encoder.view.segments[0] is not snapshot:
-                self._follow_region(name.encode())
+        self._current_regions: dict[bytes, _Region] = {}  # Those in use at this revision, by token region.
+        for step in steps:
+            if (region := self._regions.get(step.encoder.region)) and region.library.encoder is step.previous:
+                self._apply_step(region, step)
+
+    def _apply_step(self, region: _Region, step: LibraryStep) -> None:
+        region.library.apply_step(step)
+        region.slates.follow_library(self.state.counts, step.changed_items)
 
     def _follow_region(self, token_region: bytes) -> _Region:
         catalog_id, revision, view, counts, _ = self.state
@@ -83,8 +100,7 @@ class CandidateIndex:
         if region := self._regions.get(name):
             library, slates = region.library, region.slates
             if library.encoder.view is not view:
-                library.adopt_view(view, revision)
-                slates.follow_library(counts)
+                self._apply_step(region, compute_step(library.encoder, view, revision))
         else:
             library = RegionLibrary(view, revision, name, self.feature_space, self._budget)
             slates = SlateBuilder(library, counts)

@@ -5,16 +5,16 @@ A new revision therefore invalidates nothing. journal/library-server.md has the 
 """
 
 import asyncio
+import time
 from collections.abc import Callable
-from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
-from splitrank.candidates.frames import FrameEncoder, Frames, Plan
+from splitrank.candidates.frames import ChangedSlots, FrameEncoder, Frames, Plan
 from splitrank.catalog.pages import SLATE_SIZE
-from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView
+from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView, ItemNumbers
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 
 DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
@@ -22,10 +22,14 @@ _FAST_FILL_BLOCK_COUNT = 16  # A device with fewer blocks fills at twice the rat
 _MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, and the slate.
 _MAX_OVERLAY_BYTES = 2_000_000
 _MAX_CACHED_OVERLAY_BYTES = 16 << 20
+_MAX_MEMOIZED_COUNT = 1024
 _ENTRY_BYTES = 256  # The memory of an empty cache entry.
 # A cursor is rounded down by less than 2**-_PRECISION_BITS of its age, to share its overlay with others.
 _PRECISION_BITS = 3
-_MAX_INLINE_ROW_COUNT = 1500  # About 2 ms. A larger overlay is encoded outside the event loop.
+_FILL_REVISION_SECONDS = 5.0
+# Each takes about 1 ms. A larger overlay is encoded outside the event loop.
+_MAX_INLINE_SCAN_COUNT = 10_000
+_MAX_INLINE_ROW_COUNT = 1000
 
 
 class Updates(NamedTuple):
@@ -33,12 +37,31 @@ class Updates(NamedTuple):
     cursor: tuple[int, int, int, int]  # The counts of kept blocks, blocks, vector blocks and frames.
 
 
+class LibraryStep(NamedTuple):
+    """What changed for a region from one view to the next."""
+
+    previous: FrameEncoder
+    encoder: FrameEncoder
+    changed_slots: ChangedSlots
+    changed_items: ItemNumbers  # Of the whole catalog.
+
+
+def compute_step(previous: FrameEncoder, view: CatalogView, revision: int) -> LibraryStep:
+    region = previous.region
+    has_new_plan = view.get_chain(PLANS + view.get_plan_region(region)).max_revision > previous.revision
+    encoder = FrameEncoder(
+        view, revision, region, previous.feature_space, Plan(view, region) if has_new_plan else previous.plan
+    )
+    changed_items = np.concatenate(encoder.list_changed_items(previous.revision))
+    return LibraryStep(previous, encoder, encoder.find_changed_slots(previous.revision), changed_items)
+
+
 class RegionLibrary:
     def __init__(
         self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
     ) -> None:
         self.budget = budget
-        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region)))
+        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(view, region))
         slots = np.arange(len(self.encoder.plan.item_numbers))
         self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
@@ -48,15 +71,13 @@ class RegionLibrary:
         self._vector_blocks: dict[int, Frames] = {}
         self._overlays: dict[tuple[int, int], Frames] = {}  # By starting revision and block count.
         self._overlay_bytes = 0
+        self._fill_revision, self._fill_revision_expiry = revision, 0.0
         self._pending_overlays: dict[tuple[int, int], asyncio.Future[Any]] = {}
         self._update_limits()
 
-    def adopt_view(self, view: CatalogView, revision: int) -> None:
-        old = self.encoder
-        has_new_plan = view.get_chain(PLANS + view.get_plan_region(old.region)).max_revision > old.revision
-        plan = Plan(*view.get_plan(old.region)) if has_new_plan else old.plan
-        self.encoder = FrameEncoder(view, revision, old.region, old.feature_space, plan)
-        changed = self.encoder.find_changed_slots(old.revision)
+    def apply_step(self, step: LibraryStep) -> None:
+        self.encoder, changed = step.encoder, step.changed_slots
+        plan, revision = self.encoder.plan, self.encoder.revision
         slots = np.concatenate([changed.items, changed.availabilities])
         self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
         self.is_available[len(plan.item_numbers) :] = False
@@ -66,6 +87,7 @@ class RegionLibrary:
 
     def _update_limits(self) -> None:
         encoder = self.encoder
+        self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         # Nothing that a device received before this revision is still of use.
         self._first_revision = max(
             encoder.plan.first_revision, encoder.view.get_chain(DICTIONARY).max_revision
@@ -78,9 +100,13 @@ class RegionLibrary:
     ) -> Updates:
         """Return vectors, blocks and then overlays for a device that holds `kept_count` blocks."""
         max_count = min(max_count, self.encoder.plan.block_count)
+        is_full = kept_count >= max_count and vector_count >= max_count
+        if is_full and (updates := self._full_updates.get((since_revision, max_count))):
+            return updates
+        key = since_revision, max_count
         kept_count = min(kept_count, max_count) if since_revision >= self._first_revision else 0
         if not kept_count:
-            since_revision = self.encoder.revision
+            since_revision = self._get_fill_revision()
         block_count, vector_count = kept_count, min(vector_count, kept_count)
         contents, frame_count, size = [], 0, 0
         if vector_count < _FAST_FILL_BLOCK_COUNT and vector_count == kept_count:
@@ -114,7 +140,24 @@ class RegionLibrary:
                 vector_count = min(vector_count, complete_count)
             if size > _MAX_OVERLAY_BYTES or complete_count < self.min_block_count:
                 return self.list_updates(0, 0, 0, max_count, fill_bytes)
-        return Updates(contents, (kept_count, block_count, vector_count, frame_count))
+        updates = Updates(contents, (kept_count, block_count, vector_count, frame_count))
+        if is_full and kept_count == max_count and len(self._full_updates) < _MAX_MEMOIZED_COUNT:
+            self._full_updates[key] = updates
+        return updates
+
+    def _get_fill_revision(self) -> int:
+        """Return the oldest revision of the blocks for an empty device. It changes seldom, and so do they."""
+        now = time.monotonic()
+        if (
+            now > self._fill_revision_expiry
+            or self._fill_revision < self._first_revision
+            or not self.budget.executor
+        ):
+            self._fill_revision, self._fill_revision_expiry = (
+                self.encoder.revision,
+                now + _FILL_REVISION_SECONDS,
+            )
+        return self._fill_revision
 
     def _get_block(
         self, cache: dict[int, Frames], encode: Callable[[int], Frames], block_index: int, since_revision: int
@@ -122,6 +165,7 @@ class RegionLibrary:
         frames = cache.get(block_index)
         if frames is None or frames.revision < min(since_revision, self._block_revisions[block_index]):
             frames = cache[block_index] = encode(block_index)
+            self.budget.yield_to_event_loop()
         return frames
 
     def _get_overlay(self, since_revision: int, block_count: int) -> Frames:
@@ -145,14 +189,21 @@ class RegionLibrary:
 
     def _encode_overlay(self, key: tuple[int, int]) -> Frames:
         if key not in self._pending_overlays:
-            changed = self.encoder.find_changed_slots(*key)
-            encode = partial(self.budget.run_encoding, partial(self.encoder.encode_overlay, changed))
-            if (
-                not self.budget.executor
-                or sum(map(len, changed)) + 2 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
-            ):
-                return self._cache_overlay(key, encode())
-            future = asyncio.get_running_loop().run_in_executor(self.budget.executor, encode)
+            encoder, budget = self.encoder, self.budget
+            if not budget.executor or encoder.count_scanned_rows(key[0]) <= _MAX_INLINE_SCAN_COUNT:
+                changed = budget.run_encoding(lambda: encoder.find_changed_slots(*key))
+                if (
+                    not budget.executor
+                    or sum(map(len, changed)) + 3 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
+                ):
+                    return self._cache_overlay(
+                        key, budget.run_encoding(lambda: encoder.encode_overlay(changed))
+                    )
+            future = asyncio.get_running_loop().run_in_executor(
+                budget.executor,
+                budget.run_encoding,
+                lambda: encoder.encode_overlay(encoder.find_changed_slots(*key)),
+            )
             future.add_done_callback(
                 lambda _: self._cache_overlay(key, self._pending_overlays.pop(key).result())
             )

@@ -2,11 +2,17 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from weakref import WeakKeyDictionary
+
+import numpy as np
 
 from splitrank.catalog.segments import Table, merge_tables
 from splitrank.catalog.view import KEYS, RELATED, SUPPLIED, CatalogView
 
 OrderedItem = tuple[int, int, bool]  # The item number, the category, and whether it may have related items.
+_KeyTable = tuple[int, memoryview, memoryview, memoryview, memoryview]
+
+_key_tables: WeakKeyDictionary[Table, _KeyTable] = WeakKeyDictionary()
 
 
 def _merge_deltas(tables: Sequence[Table]) -> list[Table]:
@@ -14,14 +20,24 @@ def _merge_deltas(tables: Sequence[Table]) -> list[Table]:
     return [merge_tables(part) for part in (tables[1:], tables[:1]) if part]
 
 
+def _index_keys(table: Table) -> _KeyTable:
+    """Keys are hashes, so a directory by their top bits saves most of a bisection's cache misses."""
+    if table not in _key_tables:
+        bit_count = max(len(table.keys).bit_length() - 4, 1)
+        starts = table.keys.searchsorted(
+            np.arange(1 << bit_count, dtype=np.uint64) << np.uint64(64 - bit_count)
+        )
+        directory = np.minimum(np.append(starts, len(table.keys)), len(table.keys) - 1).astype(np.uint32)
+        item_numbers, categories = table.columns["item_number"].data, table.columns["category"].data
+        _key_tables[table] = 64 - bit_count, directory.data, table.keys.data, item_numbers, categories
+    return _key_tables[table]
+
+
 class OrderIndex:
     def __init__(self, view: CatalogView) -> None:
         self.sources = self.list_sources(view)
         key_tables, *related_chains = map(_merge_deltas, self.sources)
-        self._key_tables = [
-            (table.keys.data, table.columns["item_number"].data, table.columns["category"].data)
-            for table in key_tables
-        ]
+        self._key_tables = list(map(_index_keys, key_tables))
         self._related_keys = [table.keys.data for tables in related_chains for table in tables]
 
     @staticmethod
@@ -31,8 +47,8 @@ class OrderIndex:
     def find_items(self, order_keys: bytes) -> list[OrderedItem]:
         items = []
         for key in memoryview(order_keys).cast("Q"):
-            for keys, item_numbers, categories in self._key_tables:
-                index = bisect_left(keys, key, 0, len(keys) - 1)
+            for shift, directory, keys, item_numbers, categories in self._key_tables:
+                index = bisect_left(keys, key, directory[key >> shift], directory[(key >> shift) + 1])
                 if keys[index] == key:
                     item_number, has_related_items = item_numbers[index], False
                     for numbers in self._related_keys:

@@ -9,6 +9,7 @@ from prometheus_client import Counter, Gauge
 
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
+from splitrank.candidates.library import compute_step
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog.blobs import BlobStore
@@ -80,15 +81,24 @@ class CatalogReplica:
             self._orders = await asyncio.to_thread(OrderIndex, view)
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
         state = CatalogState(head.catalog_id, head.revision, view, counts, self._orders)
+        previous = {tag: index.list_active_encoders(view) for tag, index in self._indexes.items()}
+        steps = await asyncio.to_thread(
+            lambda: {
+                tag: [compute_step(each, view, head.revision) for each in encoders]
+                for tag, encoders in previous.items()
+            }
+        )
         old_states = [index.state for index in self._indexes.values()]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]
             _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
         for feature_space in head.feature_spaces:
             if index := self._indexes.get(feature_space):
-                index.adopt_state(state)
+                index.adopt_state(state, steps[feature_space])
             else:
                 self._indexes[feature_space] = CandidateIndex(feature_space, state, self._budget)
                 _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
         self._builder.release_unused_blobs(head)
+        steps.clear()
+        previous.clear()
         await asyncio.to_thread(old_states.clear)  # Unmapping a large file takes milliseconds.

@@ -10,7 +10,7 @@ import numpy as np
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
 from splitrank.catalog.pages import PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
-from splitrank.catalog.view import ITEMS, PAGES, SINGLE_KEY, Availability, ItemNumbers
+from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, ItemNumbers
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
 
@@ -36,7 +36,6 @@ _MAX_CACHED_GROUP_COUNT = 20_000
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
 _GOLDEN_RATIO_32 = 0x9E3779B1
-_CATEGORY_DTYPE = np.dtype([("category", "<u2")])
 _PREFIXES = [
     PREFIX_BLOCK_COUNTS[max(bisect_right(PREFIX_BLOCK_COUNTS, count) - 1, 0)] for count in range(256)
 ]
@@ -70,11 +69,10 @@ class SlateBuilder:
         self._groups: dict[_GroupKey, _Group] = {}
         self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
-        self._categories: ItemNumbers | None = None  # By slot.
         self._counts = counts
-        self.follow_library(counts)
+        self.follow_library(counts, np.zeros(0, np.uint32))
 
-    def follow_library(self, counts: CatalogCounts) -> None:
+    def follow_library(self, counts: CatalogCounts, changed_items: ItemNumbers) -> None:
         """Discard what the library's new revision has outdated."""
         old, encoder = self._encoder, self._library.encoder
         self._encoder, self._checked_pages = encoder, {}
@@ -85,12 +83,11 @@ class SlateBuilder:
         if encoded_pages != self._encoded_pages or encoder.plan is not old.plan:
             self._encoded_pages, self._pages = encoded_pages, {}
             self._page_sets = msgspec.msgpack.decode(encoded_pages, type=PageSets)
-        changed_items = np.concatenate(encoder.list_changed_items(old.revision))
         if encoder.plan is not old.plan or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
             self._discard_groups()
         else:
-            for item_number in self._group_keys.keys() & changed_items.tolist():
-                for key in self._group_keys.pop(item_number):
+            for item_number in changed_items.tolist():
+                for key in self._group_keys.pop(item_number, ()):
                     self._groups.pop(key, None)
 
         # Groups of new items are keyed by their range. It is renewed when it has grown by a quarter.
@@ -103,7 +100,7 @@ class SlateBuilder:
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
-        self._groups, self._group_keys, self._encoded_group_count, self._categories = {}, {}, 0, None
+        self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
 
     def build_slate(
         self, step: int, block_count: int, ordered_items: Sequence[OrderedItem] | None, server_time: int
@@ -207,11 +204,7 @@ class SlateBuilder:
     def _list_category_items(self, position_and_category: int, held_count: int) -> ItemNumbers:
         position, category = divmod(position_and_category, 1 << 16)
         plan = self._encoder.plan
-        if self._categories is None:
-            self._categories = self._encoder.view.get_chain(ITEMS).get_rows(
-                plan.item_numbers, _CATEGORY_DTYPE
-            )["category"]
-        slots = np.flatnonzero(self._categories[: held_count * BLOCK_SIZE] == category)
+        slots = np.flatnonzero(plan.categories[: held_count * BLOCK_SIZE] == category)
         start = position % max(-(-len(slots) // CATEGORY_GROUP_SIZE), 1) * CATEGORY_GROUP_SIZE
         return plan.item_numbers[slots[start : start + CATEGORY_GROUP_SIZE]]
 

@@ -40,8 +40,8 @@ from splitrank.protocol.items import (
 )
 from splitrank.protocol.tables import PRIOR_DTYPE
 
-# A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 1.4.
-MIN_PRIOR_CHANGE = 4
+# A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
+MIN_PRIOR_CHANGE = 8
 _DICTIONARY_SAMPLE_SIZE = 2000
 _MIN_DICTIONARY_GAIN = 0.25
 _MIN_DICTIONARY_GAIN_BYTES = 200_000

@@ -49,9 +49,11 @@ def _replace_related_rows(
     chain = view.get_chain(name)
     cleared = create_table(old_keys := chain.list_keys(), np.zeros(len(old_keys), RELATED_DTYPE))
     table = merge_tables([cleared, create_table(item_numbers, rows)])
-    # A new order of the same items does not justify sending the row to every device.
-    old_references = chain.get_rows(table.keys, RELATED_DTYPE)["references"]
-    is_changed = (np.sort(old_references) != np.sort(table.columns["references"])).any(axis=1)
+    old, new = chain.get_rows(table.keys, RELATED_DTYPE)["references"], table.columns["references"]
+    is_changed = (old != new).any(axis=1)
+    if name == RELATED:  # Derived rows vary by chance, and every device downloads each one that changes.
+        common_counts = sum((old == column[:, None]).any(axis=1) & (column > 0) for column in new.T)
+        is_changed &= 2 * common_counts <= np.maximum(np.count_nonzero(old, 1), np.count_nonzero(new, 1))
     unknown_ids = [item_id for item_id, number in numbers_by_id.items() if number is None]
     counts = RelationCounts(int(rows["is_set"].sum()), len(unknown_ids), unknown_ids[:_MAX_REPORTED_ID_COUNT])
     return {name: table.select_rows(is_changed)}, counts
