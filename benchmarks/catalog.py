@@ -51,7 +51,8 @@ _Result = TypeVar("_Result")
 async def follow_catalog(config: NodeConfig, connection: Connection, all_claims: list[TokenClaims]) -> None:
     """Act as a gateway worker with an empty disk, and report on request.
 
-    Four syncs in five follow one 45 to 75 s earlier, and the others one at any earlier time. One in seven fills.
+    Four syncs in five follow one 45 to 75 s earlier, and the others one at any earlier time.
+    One in seven fills its library.
     """
     replica = CatalogReplica((await open_stores(config)).control, config.data_directory / "gateway")
     task, rng = asyncio.create_task(replica.run()), random.Random(1)
@@ -98,7 +99,8 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
                 memory = psutil.Process().memory_info()
                 connection.send(
                     f"served after {delay:.2f} s, longest stall {max(stalls) * 1e3:.1f} CPU ms, "
-                    f"sync median {np.median(durations) * 1e6:.1f} µs and mean {np.mean(durations) * 1e6:.1f} µs, "
+                    f"sync median {np.median(durations) * 1e6:.1f} µs "
+                    f"and mean {np.mean(durations) * 1e6:.1f} µs, "
                     f"{np.mean(sizes):.0f} B with a full library, "
                     f"private {(memory.rss - memory.shared) >> 20} MiB, mapped {memory.shared >> 20} MiB"
                 )

@@ -77,7 +77,8 @@ async def measure_changes(directory: Path, arguments: argparse.Namespace) -> Non
             start, first_revision = time.monotonic(), (await operator.catalog.get_summary()).revision
             statuses, latencies = zip(*await requests, strict=True)
             print(
-                f"{name}: {len(statuses) / (time.monotonic() - start):.0f} requests/s, {dict(Counter(statuses))}, "
+                f"{name}: {len(statuses) / (time.monotonic() - start):.0f} requests/s, "
+                f"{dict(Counter(statuses))}, "
                 f"p50, p99 and max {np.percentile(latencies, [50, 99, 100]).round(3)} s, "
                 f"{(await operator.catalog.get_summary()).revision - first_revision} commits",
                 flush=True,

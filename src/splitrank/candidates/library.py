@@ -139,6 +139,7 @@ class RegionLibrary:
                 kept_count, block_count = min(kept_count, complete_count), complete_count
                 vector_count = min(vector_count, complete_count)
             if size > _MAX_OVERLAY_BYTES or complete_count < self.min_block_count:
+                self._fill_revision_expiry = 0.0  # Current blocks need no overlay.
                 return self.list_updates(0, 0, 0, max_count, fill_bytes)
         updates = Updates(contents, (kept_count, block_count, vector_count, frame_count))
         if is_full and kept_count == max_count and len(self._full_updates) < _MAX_MEMOIZED_COUNT:
