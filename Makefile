@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-store test-typescript lint bench bench-setup etcd schema
+.PHONY: install demo test test-lowest test-store test-typescript lint bench bench-setup etcd schema
 
 install: .venv/installed
 
@@ -40,6 +40,19 @@ test-store: .venv/installed-dev etcd
 		scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*'
 	OLDER_ETCD=$$(command -v etcd) PATH="$(CURDIR)/.tools/etcd-3.5/bin:$$PATH" .venv/bin/pytest \
 		--numprocesses 4 --dist worksteal tests/store tests/cluster/etcd $(ARGS)
+
+# A short run on the lowest version of each dependency that pyproject.toml allows.
+test-lowest: .venv-lowest/installed etcd
+	.venv-lowest/bin/pytest --numprocesses 4 --dist worksteal $(ARGS) tests/cli tests/catalog tests/model \
+		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
+
+.venv-lowest/installed: pyproject.toml
+	$(PYTHON) -m venv --clear .venv-lowest
+	sed -n 's/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml >.venv-lowest/constraints.txt
+	grep -E '^(hypothesis|pytest)' constraints.txt >>.venv-lowest/constraints.txt
+	.venv-lowest/bin/pip install --quiet --constraint .venv-lowest/constraints.txt --editable . \
+		hypothesis pytest-asyncio pytest-timeout pytest-xdist
+	touch $@
 
 .venv/bin/pip:
 	$(PYTHON) -m venv .venv

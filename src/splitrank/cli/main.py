@@ -1,6 +1,8 @@
 """The `splitrank` command and its one-line error reporting."""
 
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
@@ -18,6 +20,22 @@ app = typer.Typer(
 )
 for module in (demo, cluster, status, catalog, tokens, versions, store, evaluate, simulate, history):
     app.add_typer(module.app)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"splitrank {metadata.version('splitrank')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _declare_options(
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version and exit."),
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:
