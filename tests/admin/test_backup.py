@@ -23,6 +23,7 @@ from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
+from splitrank.store.interface import MAX_COMMIT_BYTES
 from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
 
@@ -105,6 +106,19 @@ async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
             catalog = await operator.catalog.get_summary()
             assert catalog.item_count == len(ITEMS)
             assert catalog.revision > last_revision
+
+
+async def test_records_that_exactly_fill_a_commit_are_restored(tmp_path):
+    backup_path = tmp_path / "large.backup"
+    entries = [(f"a/{index}", os.urandom(MAX_COMMIT_BYTES // 4)) for index in range(9)]
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
+        await operator.import_catalog(ITEMS)
+        for key, value in entries:
+            await operator.stores.control.commit(expected={}, puts={key: value})
+        await create_backup(operator, backup_path, ignore_progress)
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
+        await restore_backup(operator, backup_path, 10, ignore_progress)
+        assert await operator.stores.control.get_range("a/", "a0", 10) == entries
 
 
 async def test_bad_backup_or_floor_changes_nothing(tmp_path):

@@ -14,7 +14,7 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.errors import SplitRankError
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
-from splitrank.store.fencing import FENCE_PREFIX, fence_store, start_incarnation
+from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store, start_incarnation
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
@@ -23,6 +23,7 @@ from splitrank.versions.releases import publish_restore
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
+_MAX_PUT_BYTES = MAX_COMMIT_BYTES - INCARNATION_BYTES  # The limit also covers compared values.
 _VERSION_HEADROOM = 10_000_000  # 95 years at the default cadence.
 _HAS_VERSIONS_MESSAGE = (
     "this cluster already has versions; to replace them, stop every node, erase its data directory, "
@@ -40,7 +41,7 @@ async def _write_entries(store: Store, entries: Iterable[tuple[str, bytes]]) -> 
     """Write `entries` in order, in as few commits as the limits allow."""
     puts: dict[str, bytes] = {}
     for key, value in entries:
-        if len(puts) == MAX_COMMIT_OPERATIONS or sum(map(len, puts.values())) + len(value) > MAX_COMMIT_BYTES:
+        if len(puts) == MAX_COMMIT_OPERATIONS or sum(map(len, puts.values())) + len(value) > _MAX_PUT_BYTES:
             await store.commit(expected={}, puts=puts)
             puts = {}
         puts[key] = value

@@ -12,6 +12,7 @@ from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.stores import Stores
 
+INCARNATION_BYTES = 16
 FENCE_PREFIX = "fence/"
 INCARNATION_KEY = f"{FENCE_PREFIX}incarnation"
 RESTORING_KEY = f"{FENCE_PREFIX}restoring"  # In the control group, until a restore publishes its version.
@@ -77,7 +78,9 @@ class FencedStore(Store):
 async def _read_fence(store: Store) -> tuple[FencedStore, bool]:
     """Return the current incarnation, which is created if absent, and whether a restore is unfinished."""
     while INCARNATION_KEY not in (entries := dict(await store.get_range(*get_prefix_range(FENCE_PREFIX), 2))):
-        await store.commit(expected={INCARNATION_KEY: None}, puts={INCARNATION_KEY: os.urandom(16)})
+        await store.commit(
+            expected={INCARNATION_KEY: None}, puts={INCARNATION_KEY: os.urandom(INCARNATION_BYTES)}
+        )
     return FencedStore(store, entries[INCARNATION_KEY]), RESTORING_KEY in entries
 
 
@@ -94,7 +97,7 @@ async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]
 
     No new operation starts until the caller deletes RESTORING_KEY.
     """
-    incarnation = os.urandom(16)
+    incarnation = os.urandom(INCARNATION_BYTES)
     puts = {INCARNATION_KEY: incarnation}
     control, _ = await _read_fence(stores.control)
     if not await control.commit(expected=expected, puts={**puts, RESTORING_KEY: b""}):
