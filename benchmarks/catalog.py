@@ -25,8 +25,8 @@ from msgspec.structs import replace
 
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.writer import CatalogWriter
-from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import open_stores
 from splitrank.model.weights import create_initial_weights, encode_weights
@@ -81,7 +81,7 @@ def run_worker(config: NodeConfig, connection: Connection, all_claims: list[Toke
 
 def run_store(configs: list[NodeConfig], should_stop: Event) -> None:
     async def supervise_members() -> None:
-        tasks = [asyncio.create_task(run_etcd_members(config)) for config in configs]
+        tasks = [asyncio.create_task(run_store_services(config)) for config in configs]
         await asyncio.to_thread(should_stop.wait)
         for task in tasks:
             task.cancel()

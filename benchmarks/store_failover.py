@@ -15,8 +15,8 @@ from unittest import mock
 import psutil
 
 from splitrank.cluster.etcd.status import fetch_member_statuses
-from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.store_node import run_store_services
 from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import REQUIRE_LEADER, EtcdClient, RpcError
 from splitrank.store.interface import StoreUnavailableError
@@ -99,7 +99,7 @@ async def main():
         cluster = LocalCluster.create(Path(directory), node_count=3)
         configs = [node.config for node in cluster.nodes]
         async with asyncio.TaskGroup() as tasks:
-            supervisors = [tasks.create_task(run_etcd_members(config)) for config in configs]
+            supervisors = [tasks.create_task(run_store_services(config)) for config in configs]
             leader = await find_leader(configs[0])
             for name, offset in [("leader", 0), ("follower", 1)] * 3:
                 result = await measure_commits(configs, (leader + offset) % 3)

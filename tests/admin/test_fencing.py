@@ -126,7 +126,7 @@ async def test_maintenance_collects_no_restored_blob_and_continues(harness, monk
         def __init__(self, store):
             self._collector = collector_type(store, 0, 0)
 
-        async def collect_garbage(self):
+        async def collect_while_crowded(self):
             nonlocal collection_count
             await self._collector.collect_garbage()
             collection_count += 1

@@ -1,74 +1,26 @@
 import asyncio
 import contextlib
-import itertools
+import json
 import shutil
 import signal
 
 import pytest
 
 from fixtures.cluster import run_cluster
+from fixtures.devices import (
+    RecordingObserver,
+    add_uploading_devices,
+    run_device,
+    wait_for_new_acknowledgments,
+)
 from fixtures.waiting import wait_until
 from splitrank.cluster import key_rotation
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.supervisor import run_node
-from splitrank.device import Device, DeviceOptions, MemoryStorage, Observer
-from splitrank.device.clock import Clock
-from splitrank.device.runner import ClientRunner
-from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import OutcomeStatus
 
-
-class FastClock(Clock):
-    time_scale = 200.0
-
-
-class RecordingObserver(Observer):
-    def __init__(self):
-        self.trained_ids, self.acknowledged_ids, self.outcomes = set(), set(), {}
-        self.install_count = self.token_refusal_count = 0
-
-    def on_install(self, cache):
-        self.install_count += 1
-
-    def on_train(self, upload, cache, clipped_delta):
-        self.trained_ids.add(upload.upload_id)
-
-    def on_acknowledgment(self, upload_id):
-        self.acknowledged_ids.add(upload_id)
-
-    def on_outcome(self, upload_id, outcome):
-        self.outcomes[upload_id] = outcome.status
-
-    def on_token_refusal(self):
-        self.token_refusal_count += 1
-
-
-@contextlib.contextmanager
-def run_device(cluster, token, observer):
-    options = DeviceOptions(observer=observer, clock=FastClock())
-    device = Device(
-        gateways=cluster.gateways, token=token, storage=MemoryStorage(), has_consent=True, options=options
-    )
-    with contextlib.closing(ClientRunner(device.client, Transport(None))):
-        device.start_session()
-        yield device
-
-
-async def add_uploading_devices(stack, cluster, operator, observer):
-    """Start a device every 0.2 s, which uploads one session and then keeps syncing."""
-    for index in itertools.count():
-        device = stack.enter_context(run_device(cluster, operator.issue_token(f"phone-{index}"), observer))
-        await wait_until(lambda device=device: device.model_version)
-        device.record_tap(device.get_next_tiles(4)[0])
-        device.end_session()
-        device.start_session()
-        await asyncio.sleep(0.2)
-
-
-async def wait_for_new_acknowledgments(observer):
-    previous_count = len(observer.acknowledged_ids)
-    await wait_until(lambda: len(observer.acknowledged_ids) >= previous_count + 3)
+pytestmark = pytest.mark.slow
 
 
 async def test_rolling_restart_and_key_rotation_lose_nothing_and_fail_no_device(tmp_path):
@@ -76,7 +28,7 @@ async def test_rolling_restart_and_key_rotation_lose_nothing_and_fail_no_device(
     async with run_cluster(tmp_path, node_count=3) as (cluster, operator):
         old_token = operator.issue_token("phone-with-old-key")
         with contextlib.ExitStack() as stack:
-            traffic = asyncio.create_task(add_uploading_devices(stack, cluster, operator, observer))
+            traffic = asyncio.create_task(add_uploading_devices(stack, cluster.gateways, operator, observer))
             key_rotation.update_key_files(tmp_path, key_rotation.add_key)
             for node in cluster.nodes:
                 await wait_for_new_acknowledgments(observer)
@@ -92,11 +44,13 @@ async def test_rolling_restart_and_key_rotation_lose_nothing_and_fail_no_device(
             await wait_until(lambda: observer.outcomes.keys() == observer.trained_ids)
         assert set(observer.outcomes.values()) == {OutcomeStatus.COUNTED}
         assert observer.token_refusal_count == 0
+        for node in cluster.nodes:
+            assert all(json.loads(line)["node"] for line in node.log_path.read_text().splitlines())
         versions = (await operator.get_status()).recent_versions
         assert sum(version.counted_upload_count for version in versions) == len(observer.trained_ids)
 
         key_rotation.update_key_files(tmp_path, key_rotation.retire_keys)
-        with run_device(cluster, old_token, observer) as device:
+        with run_device(cluster.gateways, old_token, observer) as device:
             await wait_until(lambda: observer.token_refusal_count)
             install_count = observer.install_count
             device.set_token(operator.issue_token("phone-with-old-key"))
@@ -112,7 +66,7 @@ async def test_supervisor_restarts_killed_processes_and_locks_its_directory(tmp_
             process.send_signal(signal.SIGKILL)
         observer = RecordingObserver()
         with contextlib.ExitStack() as stack:
-            traffic = asyncio.create_task(add_uploading_devices(stack, cluster, operator, observer))
+            traffic = asyncio.create_task(add_uploading_devices(stack, cluster.gateways, operator, observer))
             await wait_for_new_acknowledgments(observer)
             traffic.cancel()
         assert node.log_path.read_text().count("exited with code -9") == 4

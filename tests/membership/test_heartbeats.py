@@ -2,7 +2,13 @@ import time
 
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.config.node import NodeAddress
-from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, MembershipFollower, send_heartbeat
+from splitrank.membership.heartbeats import (
+    MAX_MISSED_HEARTBEATS,
+    MembershipFollower,
+    get_heartbeat_key,
+    send_heartbeat,
+)
+from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 
 
@@ -30,4 +36,11 @@ async def test_liveness_follows_heartbeats_and_not_clocks(tmp_path, monkeypatch)
     assert await poll_live_names() == ["b"]
     for _ in range(MAX_MISSED_HEARTBEATS):
         assert await poll_live_names() == ["b"]  # The last view outlives the last heartbeat.
+    address = NodeAddress("joined", host="d", weight=0.5)
+    await send_heartbeat(store, "a", is_ready=True)
+    await send_heartbeat(store, "joined", is_ready=True, address=address)
+    assert await poll_live_names() == ["a", "joined"]
+    assert follower.live_nodes[1] == address
+    await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range(get_heartbeat_key("joined"))])
+    assert await poll_live_names() == ["a"]
     await store.close()

@@ -1,7 +1,6 @@
 """Group placement, an external etcd, access control and silent members."""
 
 import contextlib
-import json
 from collections import Counter
 
 import pytest
@@ -10,8 +9,8 @@ from msgspec.structs import replace
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.etcd.supervision import run_etcd_members
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.store_node import run_store_services
 from splitrank.config.store import StoreConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
@@ -38,7 +37,7 @@ def test_groups_spread_evenly_over_the_nodes(tmp_path, node_count, expected_size
 async def test_missing_etcd_names_the_remedy(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", "")
     with pytest.raises(SplitRankError, match="apt install etcd-server"):
-        await run_etcd_members(create_config(tmp_path, 3))
+        await run_store_services(create_config(tmp_path, 3))
 
 
 @pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.40.0", "unknown flag"])
@@ -57,17 +56,6 @@ async def test_sqlite_files_are_private_whether_new_or_existing(tmp_path):
             paths = [path for path in tmp_path.iterdir() if path.stat().st_size]
             assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 3
         (tmp_path / "store.sqlite3").chmod(0o644)
-
-
-@pytest.mark.slow
-async def test_failed_handshakes_leave_only_json_in_the_log(tmp_path):
-    cluster = LocalCluster.create(tmp_path / "cluster", node_count=3)
-    other_files = SecretFiles(create_config(tmp_path / "other", 1).secrets_directory)
-    cluster.secret_files.ca_certificate.write_bytes(other_files.ca_certificate.read_bytes())
-    async with cluster:
-        await wait_until(lambda: "no etcd member answered" in cluster.nodes[0].log_path.read_text())
-    lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]
-    assert all(json.loads(line)["node"] for line in lines)
 
 
 async def test_log_groups_are_separate_from_the_control_group(tmp_path):

@@ -12,6 +12,7 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import is_node_record
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store, start_incarnation
@@ -66,7 +67,11 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
             # The control group goes last, so that its versions cover every base version in the logs.
             for store in reversed(stores.groups):
                 async for page in store.read_snapshot():
-                    entries = [entry for entry in page if not entry[0].startswith(FENCE_PREFIX)]
+                    entries = [
+                        (key, value)
+                        for key, value in page
+                        if not (key.startswith(FENCE_PREFIX) or is_node_record(key))
+                    ]
                     await _write_entries(backup, entries)
                     record_count += len(entries)
                     byte_count += sum(len(value) for _, value in entries)

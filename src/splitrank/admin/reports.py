@@ -1,6 +1,7 @@
 """A node's recent activity, summarized from its metrics and shared through the store."""
 
 import math
+import statistics
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
@@ -23,6 +24,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     model_version: int = 0
     connection_count: int = 0
     shed_level: int = 0
+    utilization: float = 0.0  # The mean over the same ten seconds.
     request_p99_ms: float | None = None  # The upper bound of the histogram bucket that holds it.
     sync_rates: dict[str, float] = {}
     version_lag_rates: dict[str, float] = {}
@@ -56,6 +58,7 @@ class ReportBuilder:
             model_version=int(samples["model_version"].get("", 0)),
             connection_count=int(samples["connections"].get("", 0)),
             shed_level=int(samples["shed_level"].get("", 0)),
+            utilization=statistics.fmean(each["utilization"].get("", 0.0) for _, each in self._window),
             request_p99_ms=_compute_p99_ms(self._compute_rates("request_seconds_bucket")),
             sync_rates=self._compute_rates("syncs_total"),
             version_lag_rates=self._compute_rates("sync_lags_total"),
@@ -79,8 +82,12 @@ class ReportBuilder:
         }
 
 
+def get_report_key(node_name: str) -> str:
+    return _PREFIX + node_name
+
+
 async def write_report(store: Store, node_name: str, report: NodeReport) -> None:
-    await store.commit(expected={}, puts={_PREFIX + node_name: msgspec.msgpack.encode(report)})
+    await store.commit(expected={}, puts={get_report_key(node_name): msgspec.msgpack.encode(report)})
 
 
 async def read_reports(store: Store) -> dict[str, NodeReport]:

@@ -13,6 +13,7 @@ from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
+from splitrank.membership.topology import get_topology
 from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
@@ -40,7 +41,9 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     url: str
-    state: str  # "ready", "starting" (alive, but not serving slates) or "down".
+    role: str  # "store" or "gateway". Store nodes serve devices too.
+    weight: float
+    state: str  # "ready", "starting" (alive, but catching up or draining) or "down".
     report: NodeReport
 
 
@@ -129,7 +132,7 @@ class StatusReader:
     async def _read_membership(self) -> MembershipFollower:
         membership = MembershipFollower(self._config, self._stores.control)
         await membership.poll_store()
-        if not all(membership.is_alive(node.name) for node in self._config.nodes):
+        if not all(membership.is_alive(node.name) for node in membership.list_nodes()):
             # A node with a wrong clock proves to be alive by its next heartbeat.
             await asyncio.sleep(1.5 * HEARTBEAT_INTERVAL_SECONDS)
             await membership.poll_store()
@@ -144,12 +147,15 @@ class StatusReader:
         shards = await get_shard_statuses(self._stores)
         summary = await self._catalog.get_summary()
         nodes = []
-        for node in config.nodes:
+        store_names = {node.name for node in get_topology(config).nodes}
+        for node in membership.list_nodes():
             is_alive = membership.is_alive(node.name)
             nodes.append(
                 NodeStatus(
                     name=node.name,
                     url=config.get_gateway_address(node).url,
+                    role="store" if node.name in store_names else "gateway",
+                    weight=node.weight,
                     state="ready" if membership.is_ready(node.name) else "starting" if is_alive else "down",
                     report=reports.get(node.name, NodeReport()) if is_alive else NodeReport(),
                 )

@@ -78,7 +78,9 @@ class ShardRoute:
         self._membership = membership
         self._shard_count = config.aggregation.shard_count
         self._context = context
-        self._connections = [_Connection(node, context) for node in list_aggregators(config, shard)]
+        self._config = config
+        self._nodes = list_aggregators(config, shard)
+        self._connections = [_Connection(node, context) for node in self._nodes]
         self._current = self._connections[0]
         self._failover_task: asyncio.Task[None] | None = None
         self._failback_task: asyncio.Task[None] | None = None
@@ -86,6 +88,8 @@ class ShardRoute:
 
     async def send_uploads(self, uploads: UploadTable) -> AppendReply:
         """Make one attempt. After a failure, the next one may go to another aggregator."""
+        if (nodes := list_aggregators(self._config, self.shard)) != self._nodes:
+            self._adopt_nodes(nodes)
         # Otherwise each route of each worker would wait for the silence timeout at its own next batch.
         if self._membership.get_loss_time(self._current.node.name) > self._current.checked_at:
             self._current.close()
@@ -100,6 +104,20 @@ class ShardRoute:
                 self._start_failover(connection)
         self._is_failing = bool(reply.error)
         return reply
+
+    def _adopt_nodes(self, nodes: list[NodeAddress]) -> None:
+        """Stay with the current aggregator, even of a removed node, until a preferred one is ready."""
+        for task in filter(None, (self._failover_task, self._failback_task)):
+            task.cancel()
+        previous = {connection.node: connection for connection in self._connections}
+        self._nodes = nodes
+        self._connections = [
+            previous.pop(node, _Connection(node, self._context))
+            for node in dict.fromkeys([*nodes, self._current.node])
+        ]
+        for connection in previous.values():
+            connection.close()
+        self._failback_task = asyncio.create_task(self._probe_preferred_nodes())
 
     def _is_candidate(self, connection: _Connection) -> bool:
         """Under overload every aggregator times out. If gateways then moved on, every node would load the

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _COLD_SHARD_IDLE_SECONDS = 300.0
 _CONNECTION_IDLE_SECONDS = 600.0
+_TOPOLOGY_INTERVAL_SECONDS = 1.0
 
 
 class _AggregatorService:
@@ -44,9 +45,25 @@ class _AggregatorService:
         self._shards: dict[int, ShardAggregator] = {}
         self._requested_at: dict[int, float] = {}
         tasks.create_task(self._versions.run())
-        for shard in range(config.aggregation.shard_count):
-            if config.address in list_aggregators(config, shard)[:WARM_AGGREGATOR_COUNT]:
-                self._start_shard(shard)
+        self._start_warm_shards()
+
+    def _is_warm(self, shard: int) -> bool:
+        nodes = list_aggregators(self._config, shard)[:WARM_AGGREGATOR_COUNT]
+        return any(node.name == self._config.name for node in nodes)
+
+    def _start_warm_shards(self) -> None:
+        for shard in filter(self._is_warm, range(self._config.aggregation.shard_count)):
+            self._request_shard(shard)
+
+    async def follow_topology(self) -> None:
+        while True:
+            await asyncio.sleep(_TOPOLOGY_INTERVAL_SECONDS)
+            self._start_warm_shards()
+
+    def _request_shard(self, shard: int) -> None:
+        self._requested_at[shard] = time.monotonic()
+        if shard not in self._shards:
+            self._tasks.create_task(self._unload_when_idle(shard, self._start_shard(shard)))
 
     def _start_shard(self, shard: int) -> asyncio.Task[None]:
         log = ShardLog(self._stores, shard)
@@ -67,10 +84,9 @@ class _AggregatorService:
             return AppendReply(f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}")
         if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
             return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
-        self._requested_at[shard] = time.monotonic()
         if shard not in self._shards:
             logger.warning("loading shard %d, because a gateway cannot reach its own aggregators", shard)
-            self._tasks.create_task(self._unload_when_idle(shard, self._start_shard(shard)))
+        self._request_shard(shard)
         return await self._shards[shard].submit_uploads(request.uploads)
 
     def accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -104,7 +120,7 @@ async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSo
             backlog=1024,
         )
         try:
-            await asyncio.Event().wait()
+            await service.follow_topology()
         finally:
             service.is_closed = True
             server.close()

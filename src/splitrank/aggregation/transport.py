@@ -7,6 +7,7 @@ import msgspec
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.topology import get_topology
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, UInt32
 
 MAX_MESSAGE_BYTES = 128 << 10
@@ -32,9 +33,10 @@ class AppendReply(Message, frozen=True):
 
 
 def list_aggregators(config: NodeConfig, shard: int) -> list[NodeAddress]:
-    """Return every node in the order of preference for `shard`, with shards spread evenly over nodes."""
-    start = shard * max(len(config.nodes) // config.aggregation.shard_count, 1) % len(config.nodes)
-    return [*config.nodes[start:], *config.nodes[:start]]
+    """Return every store node in the order of preference for `shard`, spreading shards evenly."""
+    nodes = get_topology(config).active_nodes
+    start = shard * max(len(nodes) // config.aggregation.shard_count, 1) % len(nodes)
+    return nodes[start:] + nodes[:start]
 
 
 def write_message(writer: asyncio.StreamWriter, message: msgspec.Struct) -> None:

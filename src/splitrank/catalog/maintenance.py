@@ -107,7 +107,8 @@ async def run_catalog_maintenance(
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_repeat_step(prune_cache))
-        tasks.create_task(_repeat_step(lead_maintenance))
+        if not config.is_gateway_node:
+            tasks.create_task(_repeat_step(lead_maintenance))
 
 
 async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:

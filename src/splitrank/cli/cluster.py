@@ -1,6 +1,7 @@
 """Commands that create and run nodes."""
 
 import asyncio
+import socket
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,10 +15,19 @@ from splitrank.cli.catalog_options import (
     FormatOption,
     create_catalog_options,
 )
-from splitrank.cli.common import DEFAULT_CLUSTER_DIRECTORY, console, show_progress
+from splitrank.cli.common import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    DEFAULT_CONFIG_PATH,
+    DEFAULT_EXECUTABLE,
+    ConfigOption,
+    ExecutableOption,
+    console,
+    show_progress,
+)
 from splitrank.config.node import DEFAULT_BASE_PORT, NodeAddress, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.runtime.logs import configure_logging
+from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.signals import run_until_terminated
 
 if TYPE_CHECKING:
@@ -145,6 +155,102 @@ def start_node(config_path: Annotated[Path, typer.Argument(help="The node's TOML
     asyncio.run(run_until_terminated(run_node(config, config_path.resolve())))
 
 
+def _find_local_host(peer: NodeAddress) -> str:
+    """Return the address from which this machine reaches `peer`. No packet is sent."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.connect((peer.host, peer.store_report_port))
+        except OSError as error:
+            raise SplitRankError(
+                f"cannot reach {peer.host} ({error}); correct --store, or pass --host"
+            ) from error
+        return str(probe.getsockname()[0])
+
+
+@app.command("gateway")
+def start_gateway_node(
+    store: Annotated[
+        str, typer.Option(envvar="SPLITRANK_STORE", help="Store nodes as HOST[:BASE_PORT], with commas.")
+    ],
+    join_credential: Annotated[
+        str,
+        typer.Option(envvar="SPLITRANK_JOIN_CREDENTIAL", help="From `splitrank cluster join-credential`."),
+    ],
+    host: Annotated[
+        str, typer.Option(envvar="SPLITRANK_HOST", help="By default, the address that routes to the store.")
+    ] = "",
+    public_host: Annotated[
+        str, typer.Option(envvar="SPLITRANK_PUBLIC_HOST", help="Where devices reach it, if not at --host.")
+    ] = "",
+    base_port: Annotated[int, typer.Option(envvar="SPLITRANK_BASE_PORT")] = DEFAULT_BASE_PORT,
+    directory: Annotated[
+        Path, typer.Option(envvar="SPLITRANK_DIRECTORY", help="For its files, none of which need to be kept.")
+    ] = Path("splitrank-gateway"),
+    tls_directory: Annotated[
+        Path | None,
+        typer.Option(
+            envvar="SPLITRANK_TLS_DIRECTORY", help="Holds this machine's gateway.crt and gateway.key."
+        ),
+    ] = None,
+    settings: SettingsOption = None,
+) -> None:
+    """Join a cluster as a gateway node. SIGTERM drains the node, and Ctrl-C stops it at once.
+
+    Example: splitrank gateway --store 10.0.0.1,10.0.0.2,10.0.0.3 --join-credential CREDENTIAL
+    """
+    from splitrank.cluster.deployment import parse_address, parse_settings
+    from splitrank.cluster.joining import join_cluster
+
+    store_nodes = [parse_address(entry, "store", DEFAULT_BASE_PORT) for entry in store.strip(", ").split(",")]
+    host = host or _find_local_host(store_nodes[0])
+    joining = join_cluster(
+        directory,
+        store_nodes,
+        join_credential,
+        parse_address(f"{host}={public_host}", f"gateway-{host}-{base_port}", base_port),
+        core_count=len(get_available_cores()),
+        settings=parse_settings(settings or ()),
+        tls_directory=tls_directory,
+    )
+    start_node(asyncio.run(joining))
+
+
+@cluster_app.command("join-credential")
+def print_join_credential(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Print the credential with which gateway nodes join. It gives full access to the cluster.
+
+    Example: splitrank cluster join-credential --config deployment/node-1/node.toml
+    """
+    from splitrank.cluster.joining import format_join_credential
+    from splitrank.membership.connections import require_etcd
+    from splitrank.runtime.secrets import SecretFiles
+
+    require_etcd(node_config := load_node_config(config))
+    typer.echo(format_join_credential(SecretFiles(node_config.secrets_directory)))
+
+
+@cluster_app.command("upgrade")
+def upgrade_cluster_files(
+    directory: Annotated[Path, typer.Option(help="The output of `cluster init` or `up`.")] = Path(
+        "deployment"
+    ),
+    executable: ExecutableOption = DEFAULT_EXECUTABLE,
+) -> None:
+    """Update the files of a cluster from release 0.1.0, so that it can issue certificates.
+
+    Example: splitrank cluster upgrade --directory deployment
+    """
+    from splitrank.cluster.deployment import add_authority
+    from splitrank.cluster.systemd import write_unit_file
+
+    for node_directory in add_authority(directory):
+        write_unit_file(node_directory, executable)
+    console.print(
+        f"Updated splitrank.service and secrets/{{ca.crt,authority.pem,join-secret}} in {directory}/*. "
+        "Install them on the machines during a rolling restart."
+    )
+
+
 @cluster_app.command("init")
 def initialize_cluster(
     hosts: Annotated[
@@ -154,9 +260,7 @@ def initialize_cluster(
     output_directory: Annotated[Path, typer.Option("--output")] = Path("deployment"),
     base_port: int = DEFAULT_BASE_PORT,
     data_directory: Annotated[str, typer.Option(help="On each machine.")] = "/var/lib/splitrank",
-    executable: Annotated[
-        str, typer.Option(help="The splitrank command on each machine.")
-    ] = "/opt/splitrank/bin/splitrank",
+    executable: ExecutableOption = DEFAULT_EXECUTABLE,
     settings: SettingsOption = None,
 ) -> None:
     """Write the configuration, keys, certificates and systemd unit of each machine.
@@ -167,19 +271,16 @@ def initialize_cluster(
         create_node_configs,
         get_node_name,
         merge_settings,
+        parse_address,
         parse_settings,
-        reduce_member_weights,
         write_cluster_files,
     )
     from splitrank.cluster.systemd import CONFIG_DIRECTORY, write_unit_file
 
-    addresses = [
-        NodeAddress(name=get_node_name(index), host=host, base_port=base_port, public_host=public_host)
-        for index, (host, _, public_host) in enumerate(entry.partition("=") for entry in hosts)
-    ]
+    addresses = [parse_address(entry, get_node_name(index), base_port) for index, entry in enumerate(hosts)]
     defaults = {"listen_host": "0.0.0.0", "data_directory": data_directory, "gateway": {"niceness": 10}}
     configs = create_node_configs(addresses, merge_settings(defaults, parse_settings(settings or ())))
-    config_paths = write_cluster_files(output_directory, reduce_member_weights(configs))
+    config_paths = write_cluster_files(output_directory, configs)
     for address, config_path in zip(addresses, config_paths, strict=True):
         write_unit_file(config_path.parent, executable)
         console.print(f"Copy {config_path.parent} to {address.host}:{CONFIG_DIRECTORY}")

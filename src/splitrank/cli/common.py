@@ -25,11 +25,13 @@ if TYPE_CHECKING:
 
 DEFAULT_CLUSTER_DIRECTORY = Path("splitrank-data")
 DEFAULT_CONFIG_PATH = DEFAULT_CLUSTER_DIRECTORY / "node-1" / "node.toml"
+DEFAULT_EXECUTABLE = "/opt/splitrank/bin/splitrank"
 _STORE_TIMEOUT_SECONDS = 5.0
 
 ConfigOption = Annotated[
     Path, typer.Option("--config", envvar="SPLITRANK_CONFIG", help="Configuration file of any node.")
 ]
+ExecutableOption = Annotated[str, typer.Option("--executable", help="The splitrank command on each machine.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 
 ResultT = TypeVar("ResultT")

@@ -52,9 +52,15 @@ def _print_status(status: "ClusterStatus") -> None:
     _print_controls(status.controls)
     console.print()
     print_table(
-        ["node", "state", "gateway", "version", "syncs/s", "uploads/s", "refusals/s"],
+        ["node", "state", "gateway", "version", "busy", "syncs/s", "uploads/s", "refusals/s"],
         (
-            [node.name, node.state, node.url, node.report.model_version or "-"]
+            [
+                node.name,
+                node.state,
+                node.url,
+                node.report.model_version or "-",
+                f"{node.report.utilization:.0%}",
+            ]
             + [
                 f"{sum(rates.values()):.1f}"
                 for rates in (node.report.sync_rates, node.report.upload_rates, node.report.refusal_rates)

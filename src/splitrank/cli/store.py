@@ -1,4 +1,4 @@
-"""Commands that show, back up, restore and recover the store."""
+"""Commands that show, resize, back up, restore and recover the store."""
 
 import asyncio
 from pathlib import Path
@@ -8,7 +8,9 @@ import typer
 
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
+    DEFAULT_EXECUTABLE,
     ConfigOption,
+    ExecutableOption,
     JsonOption,
     console,
     print_json,
@@ -20,9 +22,13 @@ from splitrank.errors import SplitRankError
 
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 
+HostArgument = Annotated[str, typer.Argument(help="The new machine, as HOST[:BASE_PORT][=PUBLIC_HOST].")]
+NameArgument = Annotated[str, typer.Argument(help="A node's name from `splitrank store status`.")]
+OutputOption = Annotated[Path, typer.Option("--output", help="Receives a directory with the node's name.")]
+
 app = typer.Typer()
 store_app = typer.Typer(
-    help="Show, back up, restore and recover the store.\n\nExample: splitrank store status",
+    help="Show, resize, back up, restore and recover the store.\n\nExample: splitrank store status",
     no_args_is_help=True,
 )
 app.add_typer(store_app, name="store")
@@ -43,11 +49,82 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
     if as_json:
         print_json(statuses)
     elif statuses:
-        rows = ((status.group_index, status.node_name, status.state) for status in statuses)
+        rows = (
+            (status.group_index, status.node_name, status.state + " (leaving)" * status.is_leaving)
+            for status in statuses
+        )
         print_table(["group", "node", "state"], rows)
     else:
         console.print("This cluster uses SQLite or an external etcd, so it supervises no member.")
-    raise typer.Exit(0 if all(status.is_voting for status in statuses) else 1)
+    raise typer.Exit(0 if all(status.is_voting and not status.is_leaving for status in statuses) else 1)
+
+
+def _add_node(
+    host: str, replaced_name: str | None, output_directory: Path, executable: str, config: Path
+) -> None:
+    from splitrank.cluster.deployment import parse_address
+    from splitrank.cluster.node_changes import add_store_node
+    from splitrank.cluster.systemd import CONFIG_DIRECTORY, write_unit_file
+    from splitrank.config.node import load_node_config
+
+    node_config = load_node_config(config)
+    address = parse_address(host, "unnamed", node_config.address.base_port)
+    data_directory, node_directory = node_config.data_directory, config.resolve().parent
+    if data_directory.is_relative_to(node_directory):
+        data_directory = data_directory.relative_to(node_directory)
+    path = asyncio.run(
+        add_store_node(
+            node_config, address, output_directory, data_directory=data_directory, replaced_name=replaced_name
+        )
+    )
+    write_unit_file(path.parent, executable)
+    console.print(f"Copy {path.parent}, which holds private keys, to {address.host}:{CONFIG_DIRECTORY}")
+    console.print("Then start that node. `splitrank store status` succeeds once the change is complete.")
+
+
+@store_app.command("add-node")
+def add_node(
+    host: HostArgument,
+    output_directory: OutputOption = Path("deployment"),
+    executable: ExecutableOption = DEFAULT_EXECUTABLE,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Add a store node to the running cluster, and write its files.
+
+    Example: splitrank store add-node 10.0.0.4 --output /tmp/new
+    """
+    _add_node(host, None, output_directory, executable, config)
+
+
+@store_app.command("replace-node")
+def replace_node(
+    name: NameArgument,
+    host: HostArgument,
+    output_directory: OutputOption = Path("deployment"),
+    executable: ExecutableOption = DEFAULT_EXECUTABLE,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Add a store node and write its files. Once it votes, the node NAME leaves, whether it runs or not.
+
+    Example: splitrank store replace-node node-3 10.0.0.4 --output /tmp/new
+    """
+    _add_node(host, name, output_directory, executable, config)
+
+
+@store_app.command("remove-node")
+def remove_node(name: NameArgument, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Remove a store node for good, and wait until it has left. If it runs, it then drains and exits.
+
+    Example: splitrank store remove-node node-4
+    """
+    from splitrank.cluster.node_changes import remove_store_node, wait_for_departure
+    from splitrank.config.node import load_node_config
+
+    asyncio.run(remove_store_node(node_config := load_node_config(config), name))
+    with show_progress() as report_progress:
+        report_progress("Waiting until every other store node votes", 0)
+        asyncio.run(wait_for_departure(node_config, name))
+    console.print(f"{name} has left the store. Erase its files, which hold private keys.")
 
 
 @store_app.command("backup")

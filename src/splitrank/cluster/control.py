@@ -14,9 +14,9 @@ from splitrank.admin.reports import ReportBuilder, write_report
 from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
 from splitrank.catalog.maintenance import run_catalog_maintenance
-from splitrank.cluster.probes import is_gateway_ready
+from splitrank.cluster.announcer import NodeAnnouncer
 from splitrank.config.node import NodeConfig
-from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, send_heartbeat
+from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
@@ -61,19 +61,21 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     registry = CollectorRegistry()
     MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
     report_builder = ReportBuilder()
+    announcer = NodeAnnouncer(config, stores.control)
     versions = VersionFollower(stores)
     assessed_version = 0
 
     async def announce_node() -> None:
         try:
-            await send_heartbeat(stores.control, config.name, is_ready=await is_gateway_ready(config))
+            await announcer.announce_node()
         except StoreUnavailableError:
             STORE_AVAILABLE.set(0)
         else:
             STORE_AVAILABLE.set(1)
 
     async def share_report() -> None:
-        await write_report(stores.control, config.name, report_builder.build_report(registry.collect()))
+        announcer.record_report(report := report_builder.build_report(registry.collect()))
+        await write_report(stores.control, config.name, report)
 
     async def maintain_stores() -> None:
         for group_index, store in enumerate(stores.groups):
@@ -109,11 +111,12 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             await report_format_error()
             raise
 
-    async with asyncio.TaskGroup() as group:
+    async with contextlib.aclosing(announcer), asyncio.TaskGroup() as group:
+        if not config.is_gateway_node:
+            group.create_task(run_service(run_publisher(config, stores)))
         for service in (
             _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),
-            run_publisher(config, stores),
             run_catalog_maintenance(
                 config, stores, lambda: versions.latest.model if versions.latest else None
             ),

@@ -6,17 +6,19 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
-from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
+from splitrank.cluster.certificates import (
+    generate_cluster_secrets,
+    load_cluster_secrets,
+    write_authority,
+    write_node_secrets,
+)
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
-from splitrank.membership.placement import get_supervised_groups
 from splitrank.runtime.files import write_atomically
+from splitrank.runtime.secrets import SecretFiles
 
 CONFIG_FILE_NAME = "node.toml"
 SECRETS_DIRECTORY_NAME = "secrets"
-_MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE = 0.03
-_MIN_MEMBER_WEIGHT = 0.5
 
 
 def get_node_name(index: int) -> str:
@@ -47,6 +49,31 @@ def merge_settings(defaults: Mapping[str, Any], settings: Mapping[str, Any]) -> 
     return merged
 
 
+def convert_settings(settings: Mapping[str, Any]) -> NodeConfig:
+    try:
+        return msgspec.convert(settings, NodeConfig, dec_hook=lambda _, value: Path(value))
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
+
+
+def parse_address(entry: str, name: str, default_base_port: int) -> NodeAddress:
+    """Parse `HOST[:BASE_PORT][=PUBLIC_HOST]`."""
+    endpoint, _, public_host = entry.strip().partition("=")
+    host, _, base_port = endpoint.partition(":")
+    fields = {
+        "name": name,
+        "host": host,
+        "base_port": base_port or default_base_port,
+        "public_host": public_host,
+    }
+    try:
+        return msgspec.convert(fields, NodeAddress, strict=False)
+    except msgspec.ValidationError as error:
+        raise ConfigError(
+            f"the host {entry!r} must have the form HOST[:BASE_PORT][=PUBLIC_HOST]: {error}"
+        ) from error
+
+
 def create_node_configs(addresses: Sequence[NodeAddress], settings: Mapping[str, Any]) -> list[NodeConfig]:
     """Return the validated configuration of each node.
 
@@ -63,32 +90,10 @@ def create_node_configs(addresses: Sequence[NodeAddress], settings: Mapping[str,
         "secrets_directory": SECRETS_DIRECTORY_NAME,
         "store": {"backend": "sqlite" if len(addresses) == 1 else "etcd"},
     }
-    try:
-        return [
-            msgspec.convert(
-                merge_settings(common_settings, settings) | {"name": address.name},
-                NodeConfig,
-                dec_hook=lambda _, value: Path(value),
-            )
-            for address in addresses
-        ]
-    except msgspec.ValidationError as error:
-        raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
-
-
-def reduce_member_weights(configs: Sequence[NodeConfig]) -> list[NodeConfig]:
-    """Give fewer devices to the members of the control group, which every other node polls.
-
-    `configs` holds one entry for each node, in order. Measurements are in journal/scaling.md.
-    """
-    members = {config.address for config in configs if 0 in get_supervised_groups(config)}
-    reduction = _MEMBER_WEIGHT_REDUCTION_PER_CLIENT_NODE * (len(configs) - len(members))
-    factor = max(1 - reduction, _MIN_MEMBER_WEIGHT)
-    nodes = tuple(
-        replace(node, weight=round(node.weight * factor, 3)) if node in members else node
-        for node in configs[0].nodes
-    )
-    return [replace(config, nodes=nodes) for config in configs]
+    return [
+        convert_settings(merge_settings(common_settings, settings) | {"name": node.name})
+        for node in addresses
+    ]
 
 
 def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[Path]:
@@ -101,3 +106,19 @@ def write_cluster_files(directory: Path, configs: Sequence[NodeConfig]) -> list[
         write_node_secrets(cluster_secrets, config.address, path.parent / SECRETS_DIRECTORY_NAME)
         write_atomically(path, format_node_config(config).encode())
     return config_paths
+
+
+def add_authority(directory: Path) -> list[Path]:
+    """Give each node in `directory` an authority that can issue certificates, and return their directories.
+
+    Release 0.1.0 discarded its authority's key. That authority stays trusted, and no certificate changes.
+    """
+    node_files = [SecretFiles(path) for path in sorted(directory.glob(f"*/{SECRETS_DIRECTORY_NAME}"))]
+    node_files = [files for files in node_files if not files.join_credential.exists()]
+    if not node_files:
+        raise ConfigError(f"{directory} holds no cluster; pass the directory of `cluster init` or `up`")
+    upgraded = next((files for files in node_files if files.authority.exists()), None)
+    cluster_secrets = load_cluster_secrets(upgraded) if upgraded else generate_cluster_secrets()
+    for files in node_files:
+        write_authority(cluster_secrets.authority, cluster_secrets.join_secret, files)
+    return [files.directory.parent for files in node_files]

@@ -8,6 +8,7 @@ import contextlib
 import gc
 import logging
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -53,6 +54,7 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
 
 
 def main() -> None:
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # Until a gateway worker is able to drain.
     role, config_path = Role(sys.argv[1]), Path(sys.argv[2])
     config = load_node_config(config_path)
     configure_logging(node_name=config.name, role=role)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -20,17 +21,22 @@ from splitrank.cluster.deployment import (
     merge_settings,
     write_cluster_files,
 )
+from splitrank.cluster.joining import format_join_credential, join_cluster
+from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.cluster.prerequisites import check_prerequisites
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
+from splitrank.membership.topology import get_topology
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.runtime.processes import stop_process
+from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreFormatError
 
 _STOP_TIMEOUT_SECONDS = 30.0
+_DRAIN_TIMEOUT_SECONDS = 300.0
 _POLL_INTERVAL_SECONDS = 0.1
 _DEFAULT_SETTINGS = {"gateway": {"worker_count": 1, "tls_enabled": False}}
 
@@ -45,11 +51,16 @@ class LocalNode:
         self.command_prefix: Sequence[str] = ()
         self.environment: dict[str, str] = {}
         self.cores: Sequence[int] = ()
+        self.is_leaving = False  # Its exit is expected.
         self.process: asyncio.subprocess.Process | None = None
 
     @property
     def is_running(self) -> bool:
         return self.process is not None and self.process.returncode is None
+
+    @property
+    def has_failed(self) -> bool:
+        return self.process is not None and not self.is_running and not self.is_leaving
 
     def list_processes(self) -> list[psutil.Process]:
         """Return the supervisor and all its descendants, etcd included."""
@@ -60,6 +71,7 @@ class LocalNode:
         return []
 
     async def start(self) -> None:
+        self.is_leaving = False
         self.config.format_error_path.unlink(missing_ok=True)
         with self.log_path.open("ab") as log_file:
             self.process = await start_child(
@@ -90,15 +102,24 @@ class LocalNode:
         shutil.rmtree(get_metrics_directory(self.config), ignore_errors=True)
 
     async def stop(self) -> None:
-        """Stop gracefully, also if paused."""
+        """Stop gracefully, also if paused, but without waiting for devices to move."""
         if self.process is not None:
+            assert self.process.stdin
+            self.process.stdin.close()
             self.send_signal(signal.SIGCONT)
             await stop_process(self.process, _STOP_TIMEOUT_SECONDS)
             await self.kill()
 
+    async def drain(self) -> None:
+        """Send SIGTERM, and wait until the node has moved its devices and exited."""
+        if self.process is not None:
+            self.is_leaving = True
+            await stop_process(self.process, _DRAIN_TIMEOUT_SECONDS)
+            await self.kill()
+
     def check_running(self) -> None:
         """Raise, with the last log line, if the supervisor has exited by itself."""
-        if self.process is not None and not self.is_running:
+        if self.has_failed:
             last_line = self.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
             raise SplitRankError(f"{self.config.name} exited; last line of {self.log_path}: {last_line}")
 
@@ -107,11 +128,13 @@ class LocalCluster:
     """As a context manager, starts every node on entry and leaves no process behind on exit."""
 
     def __init__(self, directory: Path, reservations: Sequence[socket.socket] = ()) -> None:
-        """Open the cluster that `create` wrote to `directory`."""
-        directory = directory.resolve()
-        addresses = load_node_config(directory / get_node_name(0) / CONFIG_FILE_NAME).nodes
-        self.nodes = [LocalNode(directory / address.name / CONFIG_FILE_NAME) for address in addresses]
-        self._reservations = reservations
+        """Open the store nodes in `directory`. `nodes` lists them first, and then any added gateway nodes."""
+        self._directory = directory.resolve()
+        configs = map(load_node_config, self._directory.glob(f"*/{CONFIG_FILE_NAME}"))
+        topology = max(map(get_topology, configs), key=lambda topology: topology.revision)
+        self.nodes = [LocalNode(self._directory / node.name / CONFIG_FILE_NAME) for node in topology.nodes]
+        self._removed_nodes: list[LocalNode] = []
+        self._reservations = list(reservations)
 
     @classmethod
     def create(
@@ -149,8 +172,12 @@ class LocalCluster:
         return self.nodes[0].config
 
     @property
+    def store_nodes(self) -> list[LocalNode]:
+        return [node for node in self.nodes if not node.config.is_gateway_node]
+
+    @property
     def gateways(self) -> list[GatewayAddress]:
-        return self.config.list_gateway_addresses()
+        return [self.config.get_gateway_address(node.config.address) for node in self.nodes]
 
     @property
     def gateway_urls(self) -> list[str]:
@@ -168,14 +195,63 @@ class LocalCluster:
             await node.start()
 
     async def stop(self) -> None:
-        await asyncio.gather(*(node.stop() for node in self.nodes))
+        await asyncio.gather(*(node.stop() for node in (*self.nodes, *self._removed_nodes)))
+
+    def _reserve_address(self, name: str, host: str) -> NodeAddress:
+        base_port, reservation = reserve_port_block()
+        self._reservations.append(reservation)
+        return NodeAddress(name, host, base_port)
+
+    async def add_gateway_node(self, *, host: str = "127.0.0.1", core_count: int | None = None) -> LocalNode:
+        """Fetch a new gateway node's files from the running store nodes. The caller starts the node.
+
+        Its weight is that of `core_count` cores, by default those of the first node.
+        """
+        names = (f"gateway-{number}" for number in itertools.count(1))
+        directory = next(path for name in names if not (path := self._directory / name).exists())
+        config_path = await join_cluster(
+            directory,
+            [node.config.address for node in self.store_nodes],
+            format_join_credential(self.secret_files),
+            self._reserve_address(directory.name, host),
+            core_count=core_count or len(self.nodes[0].cores or get_available_cores()),
+            settings={"gateway": {"worker_count": self.config.gateway.worker_count}},
+        )
+        self.nodes.append(node := LocalNode(config_path))
+        return node
+
+    async def add_store_node(
+        self, *, host: str = "127.0.0.1", replaced_node: LocalNode | None = None
+    ) -> LocalNode:
+        """The caller starts the node, and then passes `replaced_node`, if any, to `remove_node`."""
+        config_path = await add_store_node(
+            self.config,
+            self._reserve_address("unnamed", host),
+            self._directory,
+            data_directory=Path("data"),
+            replaced_name=replaced_node.config.name if replaced_node else None,
+        )
+        self.nodes.insert(len(self.store_nodes), node := LocalNode(config_path))
+        return node
+
+    async def remove_node(self, node: LocalNode) -> None:
+        """Drain a gateway node, or wait until a store node has left its groups; it then drains by itself."""
+        if node.config.is_gateway_node:
+            await node.drain()
+        else:
+            config = next(other.config for other in self.store_nodes if other is not node)
+            await remove_store_node(config, node.config.name)
+            node.is_leaving = True
+            await wait_for_departure(config, node.config.name)
+        self.nodes.remove(node)
+        self._removed_nodes.append(node)
 
     @contextlib.asynccontextmanager
     async def watch_nodes(self) -> AsyncIterator[None]:
         """Abort the enclosed block with a node's own error as soon as that node exits."""
 
         async def wait_for_exit() -> None:
-            while all(node.process is None or node.is_running for node in self.nodes):
+            while not any(node.has_failed for node in self.nodes):
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             block_timeout.reschedule(0)
 

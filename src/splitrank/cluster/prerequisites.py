@@ -1,12 +1,26 @@
 """What a node needs from its machine, checked before anything starts."""
 
+import fcntl
 import os
 import socket
+from typing import IO
 
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.config.node import PORTS_PER_NODE, NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_supervised_groups
+
+
+def lock_data_directory(config: NodeConfig) -> IO[str]:
+    """Return a file that keeps other nodes out of the data directory while it is open."""
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    lock_file = (config.data_directory / "lock").open("w")
+    try:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        lock_file.close()
+        raise SplitRankError(f"a running node uses {config.data_directory}; stop it first") from None
+    return lock_file
 
 
 def check_prerequisites(config: NodeConfig) -> None:

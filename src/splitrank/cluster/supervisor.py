@@ -1,20 +1,25 @@
 """The node supervisor: runs this machine's etcd members and keeps its other processes running."""
 
 import asyncio
-import fcntl
+import contextlib
 import logging
 import os
 import shutil
+import signal
 import time
 from pathlib import Path
 
 from prometheus_client.multiprocess import mark_process_dead
 
+from splitrank.cluster.certificates import renew_certificates
 from splitrank.cluster.children import Role, get_metrics_directory, start_child
-from splitrank.cluster.etcd.supervision import run_etcd_members
-from splitrank.cluster.prerequisites import check_prerequisites
+from splitrank.cluster.joining import follow_store_nodes
+from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
+from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.membership.topology import get_topology
+from splitrank.runtime.events import wait_for_event
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
@@ -22,6 +27,10 @@ from splitrank.runtime.secrets import SecretFiles, load_token_keys
 CHILD_STOP_TIMEOUT_SECONDS = 10.0
 _MIN_RESTART_DELAY_SECONDS = 0.1
 _MAX_RESTART_DELAY_SECONDS = 5.0
+_POLL_INTERVAL_SECONDS = 1.0
+_RENEWAL_INTERVAL_SECONDS = 3600.0
+_DRAIN_SYNC_INTERVAL_COUNT = 1.5
+_DRAIN_NOTICE_SECONDS = 5.0  # Until no other gateway lists this one.
 
 logger = logging.getLogger(__name__)
 
@@ -33,16 +42,29 @@ def _create_metrics_directory(metrics_directory: Path) -> None:
         raise SplitRankError(f"{metrics_directory} belongs to another user; delete it")
 
 
-async def _supervise_child(role: Role, config_path: Path, metrics_directory: Path) -> None:
+async def _notify_of_drain(role: Role, process: asyncio.subprocess.Process, draining: asyncio.Event) -> None:
+    """The signal is repeated, because a worker ignores it while it starts."""
+    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    while role is Role.GATEWAY and await draining.wait():
+        with contextlib.suppress(ProcessLookupError):
+            process.send_signal(signal.SIGUSR1)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def _supervise_child(
+    role: Role, config_path: Path, metrics_directory: Path, draining: asyncio.Event
+) -> None:
     restart_delay = _MIN_RESTART_DELAY_SECONDS
     while True:
         started_at = time.monotonic()
         _create_metrics_directory(metrics_directory)
         environment = {"PROMETHEUS_MULTIPROC_DIR": str(metrics_directory)}
         process = await start_child(role, config_path, environment=environment)
+        notifier = asyncio.create_task(_notify_of_drain(role, process, draining))
         try:
             exit_code = await process.wait()
         finally:
+            notifier.cancel()
             await stop_process(process, CHILD_STOP_TIMEOUT_SECONDS)
         mark_process_dead(process.pid, str(metrics_directory))  # type: ignore[no-untyped-call]
         if time.monotonic() - started_at > 2 * _MAX_RESTART_DELAY_SECONDS:
@@ -52,37 +74,79 @@ async def _supervise_child(role: Role, config_path: Path, metrics_directory: Pat
         restart_delay = min(2 * restart_delay, _MAX_RESTART_DELAY_SECONDS)
 
 
-async def _supervise_children(config: NodeConfig, config_path: Path) -> None:
+async def _supervise_children(config: NodeConfig, config_path: Path, draining: asyncio.Event) -> None:
     worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
+    store_roles = [] if config.is_gateway_node else [Role.AGGREGATOR]
     metrics_directory = get_metrics_directory(config)
     shutil.rmtree(metrics_directory, ignore_errors=True)
     _create_metrics_directory(metrics_directory)
     try:
         async with asyncio.TaskGroup() as group:
-            for role in [Role.FOLLOWER, Role.CONTROL, Role.AGGREGATOR, *[Role.GATEWAY] * worker_count]:
-                group.create_task(_supervise_child(role, config_path, metrics_directory))
+            for role in [Role.FOLLOWER, Role.CONTROL, *store_roles, *[Role.GATEWAY] * worker_count]:
+                group.create_task(_supervise_child(role, config_path, metrics_directory, draining))
     finally:
         shutil.rmtree(metrics_directory, ignore_errors=True)
 
 
+def _renew_certificates(config: NodeConfig) -> None:
+    files = SecretFiles(config.secrets_directory)
+    try:
+        for path in renew_certificates(files, config.address) if files.authority.exists() else ():
+            logger.info("issued %s", path)
+    except (SplitRankError, OSError, ValueError, TypeError) as error:
+        logger.error("cannot renew the certificates in %s: %s", files.directory, error)
+
+
+async def _keep_certificates_valid(config: NodeConfig) -> None:
+    while True:
+        await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
+        _renew_certificates(config)
+
+
+def _has_departed(config: NodeConfig) -> bool:
+    return not config.is_gateway_node and all(node.name != config.name for node in get_topology(config).nodes)
+
+
+async def _drain_when_stopped(config: NodeConfig, draining: asyncio.Event) -> None:
+    """Wait for SIGTERM or this node's removal, and then for its devices to move, or for another SIGTERM."""
+    terminated = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
+    while not (_has_departed(config) or await wait_for_event(terminated, _POLL_INTERVAL_SECONDS)):
+        pass
+    terminated.clear()
+    drain_seconds = config.drain_seconds
+    if drain_seconds is None and (config.is_gateway_node or _has_departed(config)):
+        sync_interval_seconds = config.gateway.sync_interval_seconds / config.time_scale
+        drain_seconds = _DRAIN_NOTICE_SECONDS + _DRAIN_SYNC_INTERVAL_COUNT * sync_interval_seconds
+    if drain_seconds:
+        logger.info("draining for %.0f s", drain_seconds)
+        draining.set()
+        await wait_for_event(terminated, drain_seconds)
+
+
 async def run_node(config: NodeConfig, config_path: Path) -> None:
-    """Run until cancelled. etcd stops last, so that draining gateways can finish their uploads."""
+    """Run until cancelled, terminated or removed. etcd stops last, so that uploads can finish."""
+    if _has_departed(config):
+        raise SplitRankError(
+            f"{config.name} was removed from the cluster; disable its service and erase its files"
+        )
     load_token_keys(SecretFiles(config.secrets_directory).token_keys)
     raise_open_file_limit()  # Inherited by etcd and the other children.
-    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with (config.data_directory / "lock").open("w") as lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise SplitRankError(f"a running node uses {config.data_directory}; stop it first") from None
+    with lock_data_directory(config):
         config.format_error_path.unlink(missing_ok=True)
         check_prerequisites(config)
         logger.info("starting; devices connect to port %d", config.address.gateway_port)
-        tasks = [asyncio.create_task(_supervise_children(config, config_path))]
-        if config.store.backend == "etcd":
-            tasks.append(asyncio.create_task(run_etcd_members(config)))
+        _renew_certificates(config)
+        draining = asyncio.Event()
+        services = [_supervise_children(config, config_path, draining), _drain_when_stopped(config, draining)]
+        services.append(
+            follow_store_nodes(config) if config.is_gateway_node else _keep_certificates_valid(config)
+        )
+        if config.store.backend == "etcd" and not config.is_gateway_node:
+            services.append(run_store_services(config))
+        tasks = list(map(asyncio.create_task, services))
         try:
-            done_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+            done_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done_tasks.pop().result()
         finally:
             for task in tasks:

@@ -15,18 +15,20 @@ After=network-online.target
 
 [Service]
 User=splitrank
-ExecStart={executable} node {config_path}
+ExecStart={executable} node {config_directory}/{config_file_name}
 Restart=always
 RestartSec=2
 # SIGTERM goes to the supervisor alone, which drains the gateways before it stops etcd.
 KillMode=mixed
-TimeoutStopSec=45
+TimeoutStopSec=150
 LimitNOFILE=1048576
 StateDirectory=splitrank
 StateDirectoryMode=0700
 AmbientCapabilities=CAP_NET_BIND_SERVICE
 NoNewPrivileges=yes
 ProtectSystem=full
+# The node renews its certificates and records changes of the store nodes there.
+ReadWritePaths={config_directory}/secrets
 PrivateTmp=yes
 
 [Install]
@@ -37,6 +39,7 @@ WantedBy=multi-user.target
 def write_unit_file(node_directory: Path, executable: str) -> None:
     unit = _UNIT_TEMPLATE.format(
         executable=shlex.quote(executable).replace("%", "%%"),
-        config_path=f"{CONFIG_DIRECTORY}/{CONFIG_FILE_NAME}",
+        config_directory=CONFIG_DIRECTORY,
+        config_file_name=CONFIG_FILE_NAME,
     )
     (node_directory / "splitrank.service").write_text(unit)

@@ -16,6 +16,7 @@ from splitrank.protocol.messages import GatewayAddress
 
 DEFAULT_BASE_PORT = 7400
 PORTS_PER_NODE = 20
+MIN_WEIGHT, MAX_WEIGHT = 0.001, 1000.0
 
 
 class ConfigError(SplitRankError):
@@ -33,7 +34,7 @@ class NodeAddress(Section, frozen=True):
     public_host: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = (
         ""  # How devices reach it, if not by `host`.
     )
-    weight: Annotated[float, msgspec.Meta(ge=0.001, le=1000)] = 1.0  # Its relative share of the devices.
+    weight: Annotated[float, msgspec.Meta(ge=MIN_WEIGHT, le=MAX_WEIGHT)] = 1.0  # Its share of the devices.
 
     @property
     def gateway_port(self) -> int:
@@ -70,9 +71,13 @@ class NodeConfig(Section, frozen=True):
     """Every node of a cluster has the same file, except for `name` and local paths."""
 
     name: str
-    nodes: tuple[NodeAddress, ...]
+    nodes: tuple[NodeAddress, ...]  # The store nodes when this file was written; see `get_topology`.
     data_directory: Path
     secrets_directory: Path
+    gateway_node: NodeAddress | None = None  # This node's address, if it is not a store node.
+    # How long the node keeps serving after SIGTERM. Default: 0 for a store node, and for a gateway node
+    # long enough for every scrolling device to sync.
+    drain_seconds: Annotated[float, msgspec.Meta(ge=0, le=86400)] | None = None
     listen_host: str = "127.0.0.1"
     admin_listen_host: str = "127.0.0.1"
     time_scale: PositiveFloat = 1.0  # Accelerates retention and cadence policies, for simulations.
@@ -81,10 +86,11 @@ class NodeConfig(Section, frozen=True):
     aggregation: AggregationConfig = AggregationConfig()
 
     def __post_init__(self) -> None:
-        names = [node.name for node in self.nodes]
+        nodes = (*self.nodes, self.gateway_node) if self.gateway_node else self.nodes
+        names = [node.name for node in nodes]
         if self.name not in names or len(set(names)) != len(names):
             raise ValueError(f"nodes must have distinct names that include {self.name!r}, got {names}")
-        endpoints = [(node.host, node.base_port) for node in self.nodes]
+        endpoints = [(node.host, node.base_port) for node in nodes]
         if len(set(endpoints)) != len(endpoints):
             raise ValueError(f"nodes must differ in host or base_port, got {endpoints}")
         for host in (self.listen_host, self.admin_listen_host):
@@ -94,7 +100,11 @@ class NodeConfig(Section, frozen=True):
 
     @property
     def address(self) -> NodeAddress:
-        return next(node for node in self.nodes if node.name == self.name)
+        return self.gateway_node or next(node for node in self.nodes if node.name == self.name)
+
+    @property
+    def is_gateway_node(self) -> bool:
+        return self.gateway_node is not None
 
     @property
     def format_error_path(self) -> Path:

@@ -14,7 +14,7 @@ class StoreConfig(Section, frozen=True):
     backend: Literal["sqlite", "etcd"] = "sqlite"
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES  # Of each group.
     # The next two are fixed when the cluster is created.
-    member_count: Literal[3, 5] | None = None  # Default: 5 with five nodes or more, otherwise 3.
+    member_count: Literal[3, 5] | None = None  # Default: up to 5, but 3 in a new cluster of four nodes.
     # etcd groups for upload logs, besides the control group. With 0, the control group holds the logs too.
     log_group_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_LOG_GROUP_COUNT)] = 0
     # A member stopped for this long leaves its group, so that the others can restart without it.

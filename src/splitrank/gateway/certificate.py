@@ -44,7 +44,7 @@ def _is_host_named(names: x509.GeneralNames, host: str) -> bool:
         return any(name.lower() in patterns for name in names.get_values_for_type(x509.DNSName))
 
 
-def _find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
+def find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
     names = x509.GeneralNames([])
     for value in (extension.value for extension in certificate.extensions):
         if isinstance(value, x509.ExtendedKeyUsage) and ExtendedKeyUsageOID.SERVER_AUTH not in value:
@@ -66,7 +66,7 @@ class GatewayCertificate:
         self._host = None if config.gateway.load_balancer_url else address.public_host or address.host
         self.terminator = TlsTerminator(create_gateway_tls_context(self._files))
         self.chain = read_certificates(self._files.gateway_certificate)
-        self._identity_error = _find_identity_error(self.chain[0], self._host)
+        self._identity_error = find_identity_error(self.chain[0], self._host)
 
     def find_error(self) -> str:
         """Return why devices refuse the certificate now, or an empty string.
@@ -77,7 +77,7 @@ class GatewayCertificate:
 
     def reload_files(self) -> None:
         chain = read_certificates(self._files.gateway_certificate)
-        errors = [*map(_find_validity_error, chain), _find_identity_error(chain[0], self._host)]
+        errors = [*map(_find_validity_error, chain), find_identity_error(chain[0], self._host)]
         if any(errors):
             raise SplitRankError(self._format_error("; ".join(filter(None, errors))))
         self.terminator.context = create_gateway_tls_context(self._files)

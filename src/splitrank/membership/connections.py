@@ -1,11 +1,13 @@
 """A node's connections to the store groups."""
 
+import zlib
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from splitrank.config.node import NodeConfig
+from splitrank.config.node import ConfigError, NodeConfig
 from splitrank.membership.placement import get_client_url, get_group_count, get_group_nodes
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import Store
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
 
@@ -17,17 +19,42 @@ def get_sqlite_path(config: NodeConfig) -> Path:
     return config.data_directory / "store" / "store.sqlite3"
 
 
-def create_group_client(config: NodeConfig, group_index: int) -> "EtcdClient":
-    """Prefer this node's own member. Nodes without one spread over the members."""
+def create_group_client(config: NodeConfig, group_index: int, *, is_member: bool = False) -> "EtcdClient":
+    """Prefer this node's own member. Nodes without one spread over the members.
+
+    With `is_member`, this node's member stays the first even once it has left the group.
+    """
     from splitrank.store.etcd_client import EtcdClient
 
-    urls = list(config.store.external_endpoints) or [
-        get_client_url(node, group_index) for node in get_group_nodes(config, group_index)
-    ]
     own_url = get_client_url(config.address, group_index)
-    offset = urls.index(own_url) if own_url in urls else config.nodes.index(config.address) % len(urls)
-    tls_directory = Path(config.store.external_tls_directory or config.secrets_directory)
-    return EtcdClient(urls[offset:] + urls[:offset], SecretFiles(tls_directory))
+
+    def list_urls() -> list[str]:
+        urls = list(config.store.external_endpoints) or [
+            get_client_url(node, group_index) for node in get_group_nodes(config, group_index)
+        ]
+        if is_member and own_url not in urls:
+            urls.append(own_url)
+        offset = urls.index(own_url) if own_url in urls else zlib.crc32(config.name.encode()) % len(urls)
+        return urls[offset:] + urls[:offset]
+
+    return EtcdClient(
+        list_urls, SecretFiles(Path(config.store.external_tls_directory or config.secrets_directory))
+    )
+
+
+def require_etcd(config: NodeConfig) -> None:
+    if config.store.backend != "etcd":
+        raise ConfigError(
+            'a cluster on SQLite has exactly one node; see "Backup and restore" in docs/store.md'
+        )
+
+
+def open_topology_store(config: NodeConfig) -> Store:
+    """Return the control group, writable even while it waits for new members after a recovery."""
+    from splitrank.store.etcd import EtcdStore
+
+    require_etcd(config)
+    return EtcdStore(create_group_client(config, 0), config.store.quota_bytes, obeys_barrier=False)
 
 
 async def open_stores(config: NodeConfig) -> Stores:

@@ -8,6 +8,7 @@ import time
 import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
@@ -15,6 +16,8 @@ MAX_MISSED_HEARTBEATS = 3
 _SUSPECT_MISSED_HEARTBEATS = 2
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
+
+_REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gateway rebuild its directory.
 
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
@@ -28,9 +31,21 @@ class Controls(msgspec.Struct, frozen=True):
     is_reranking_enabled: bool = True
 
 
+class NodeLoad(msgspec.Struct, frozen=True, array_like=True):
+    base_weight: float
+    sync_rate: float = 0.0  # Per second.
+    utilization: float = 0.0
+
+
 class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     sent_at: float  # Unix time of the sender's clock.
     is_ready: bool  # Whether the node's gateway serves slates.
+    # Release 0.1.0 neither sends nor reads these.
+    address: NodeAddress | None = None  # With the node's current weight.
+    load: NodeLoad | None = None
+
+
+_HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
 
 
 def _decode_controls(value: bytes | None) -> Controls:
@@ -47,9 +62,25 @@ async def update_controls(store: Store, **changes: bool) -> Controls:
             return controls
 
 
-async def send_heartbeat(store: Store, node_name: str, *, is_ready: bool) -> None:
-    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready))
-    await store.commit(expected={}, puts={_HEARTBEAT_PREFIX + node_name: value})
+def get_heartbeat_key(node_name: str) -> str:
+    return _HEARTBEAT_PREFIX + node_name
+
+
+def is_node_record(key: str) -> bool:
+    """Return whether `key` describes this cluster's machines, so that a backup omits it."""
+    return key == TOPOLOGY_KEY or key.startswith(_HEARTBEAT_PREFIX)
+
+
+async def send_heartbeat(
+    store: Store,
+    node_name: str,
+    *,
+    is_ready: bool,
+    address: NodeAddress | None = None,
+    load: NodeLoad | None = None,
+) -> None:
+    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load))
+    await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
 class MembershipFollower:
@@ -60,15 +91,15 @@ class MembershipFollower:
     """
 
     def __init__(self, config: NodeConfig, store: Store) -> None:
-        self._nodes = config.nodes
+        self._config = config
         self._store = store
         sync_interval_seconds = config.gateway.sync_interval_seconds / config.time_scale
         self._loss_seconds = _LOSS_SYNC_INTERVAL_COUNT * sync_interval_seconds
-        self._loss_end_time = -math.inf
+        self._loss_end_time = self._reweighting_time = -math.inf
         self._loss_times: dict[str, float] = {}
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
-        self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Alive and ready; never empty.
+        self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Ready, by name; never empty.
         self.controls = Controls()
         self.has_polled = False  # Until then, `controls` holds the defaults and not the operator's choice.
 
@@ -77,6 +108,25 @@ class MembershipFollower:
 
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
+
+    def list_nodes(self) -> list[NodeAddress]:
+        """Return the store nodes and then the registered gateway nodes, alive or not."""
+        nodes = {node.name: node for node in get_topology(self._config).nodes}
+        nodes |= {
+            name: heartbeat.address for name, heartbeat in self._heartbeats.items() if heartbeat.address
+        }
+        return list(nodes.values())
+
+    def get_loads(self) -> dict[str, NodeLoad]:
+        """Return the load of each ready node."""
+        return {
+            name: heartbeat.load
+            for name, heartbeat in self._heartbeats.items()
+            if heartbeat.load and self.is_ready(name)
+        }
+
+    def list_silent_names(self, min_missed_count: int) -> list[str]:
+        return [name for name, count in self._missed_counts.items() if count >= min_missed_count]
 
     def get_loss_time(self, node_name: str) -> float:
         """Return the monotonic time at which the node's heartbeats were last found to have stopped."""
@@ -89,10 +139,16 @@ class MembershipFollower:
     async def poll_store(self) -> None:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
         self.controls = _decode_controls(entries.pop(_CONTROLS_KEY, None))
+        for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
+            del self._heartbeats[name], self._missed_counts[name]
+            self._loss_times.pop(name, None)
         for key, value in entries.items():
-            heartbeat = msgspec.msgpack.decode(value, type=Heartbeat)
-            self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), heartbeat)
-        self.live_nodes = tuple(node for node in self._nodes if self.is_ready(node.name)) or self.live_nodes
+            self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
+        ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
+        has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
+        if ready_nodes and (not has_same_names or time.monotonic() >= self._reweighting_time):
+            self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
+            self._reweighting_time = time.monotonic() + _REWEIGHTING_INTERVAL_SECONDS
         self.has_polled = True
 
     async def run(self) -> None:
@@ -104,13 +160,14 @@ class MembershipFollower:
     def _record_loss(self, node_name: str) -> None:
         now = self._loss_times[node_name] = time.monotonic()
         lost_count = sum(now - loss_time < self._loss_seconds for loss_time in self._loss_times.values())
-        if lost_count >= _MIN_LOSS_FRACTION * len(self._nodes):
+        if lost_count >= _MIN_LOSS_FRACTION * len(self.list_nodes()):
             self._loss_end_time = now + self._loss_seconds
 
     def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat) -> None:
         previous = self._heartbeats.get(node_name)
         if previous is None:
-            missed_count = int(abs(time.time() - heartbeat.sent_at) / HEARTBEAT_INTERVAL_SECONDS)
+            age_seconds = abs(time.time() - heartbeat.sent_at)
+            missed_count = min(int(age_seconds / HEARTBEAT_INTERVAL_SECONDS), MAX_MISSED_HEARTBEATS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
         if missed_count == _SUSPECT_MISSED_HEARTBEATS:

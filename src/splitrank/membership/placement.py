@@ -1,6 +1,7 @@
-"""Which nodes hold the members of each etcd group."""
+"""Where the members of each etcd group are, by this node's latest topology."""
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.topology import get_topology
 
 
 def get_group_count(config: NodeConfig) -> int:
@@ -8,19 +9,14 @@ def get_group_count(config: NodeConfig) -> int:
 
 
 def get_group_nodes(config: NodeConfig, group_index: int) -> list[NodeAddress]:
-    """Return consecutive nodes, starting where the previous group ends, so that groups spread evenly."""
-    node_count = len(config.nodes)
-    member_count = min(config.store.member_count or (5 if node_count >= 5 else 3), node_count)
-    return [config.nodes[(group_index * member_count + index) % node_count] for index in range(member_count)]
+    topology = get_topology(config)
+    nodes = {node.name: node for node in topology.nodes}
+    return [nodes[name] for name in (topology.groups[group_index] if topology.groups else nodes)]
 
 
 def get_supervised_groups(config: NodeConfig) -> list[int]:
     """Return the indexes of the groups of which this node runs a member."""
-    if config.store.backend != "etcd" or config.store.external_endpoints:
-        return []
-    return [
-        index for index in range(get_group_count(config)) if config.address in get_group_nodes(config, index)
-    ]
+    return [index for index, names in enumerate(get_topology(config).groups) if config.name in names]
 
 
 def get_client_url(node: NodeAddress, group_index: int) -> str:

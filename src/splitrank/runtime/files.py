@@ -1,8 +1,17 @@
-"""Crash-safe file replacement."""
+"""Crash-safe file replacement, and its detection."""
 
 import os
 import tempfile
 from pathlib import Path
+
+
+def get_file_stamp(path: Path) -> tuple[int, int, int] | None:
+    """Return a value that changes when `path` is rewritten or replaced, or None if it is absent."""
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 def sync_directory(directory: Path) -> None:

@@ -44,6 +44,26 @@ class SecretFiles:
         return self.directory / "admin-credential"
 
     @property
+    def authority(self) -> Path:
+        """On store nodes: the key and certificate with which they issue certificates."""
+        return self.directory / "authority.pem"
+
+    @property
+    def join_secret(self) -> Path:
+        """On store nodes."""
+        return self.directory / "join-secret"
+
+    @property
+    def join_credential(self) -> Path:
+        """On gateway nodes."""
+        return self.directory / "join-credential"
+
+    @property
+    def topology(self) -> Path:
+        """Not secret, but like the secrets it must outlive the data directory."""
+        return self.directory / "topology.json"
+
+    @property
     def ca_certificate(self) -> Path:
         return self.directory / "ca.crt"
 

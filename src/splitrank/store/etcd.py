@@ -81,7 +81,10 @@ class EtcdStore(Store):
     comparison with a corrupt value would make that member diverge. See journal/store-etcd-client.md.
     """
 
-    def __init__(self, client: EtcdClient, quota_bytes: int = DEFAULT_QUOTA_BYTES) -> None:
+    def __init__(
+        self, client: EtcdClient, quota_bytes: int = DEFAULT_QUOTA_BYTES, *, obeys_barrier: bool = True
+    ) -> None:
+        self._obeys_barrier = obeys_barrier
         self.client = client
         self.quota_bytes = quota_bytes
         self._raft_term = 0
@@ -120,7 +123,7 @@ class EtcdStore(Store):
                 key: _Entry(_decode_item(member, items[0])[1], items[0].mod_revision) if items else _ABSENT
                 for key, items in zip(keys, results, strict=True)
             }
-            return entries, bool(barrier_items)
+            return entries, bool(barrier_items) and self._obeys_barrier
 
         member, (entries, has_barrier) = await self.client.call_any_member(read_from)
         return member, entries, has_barrier
@@ -153,9 +156,11 @@ class EtcdStore(Store):
                 if has_barrier or time.monotonic() > deadline:
                     cause = "is rebuilding its replicas" if has_barrier else "is too slow"
                     raise StoreUnavailableError(f"the store {cause}; run `splitrank store status`")
-            comparisons = [_compare_revision(WRITE_BARRIER_KEY, 0)] + [
+            comparisons = [
                 _compare_revision(_encode_key(key), entry.mod_revision) for key, entry in entries.items()
             ]
+            if self._obeys_barrier:
+                comparisons.append(_compare_revision(WRITE_BARRIER_KEY, 0))
             request = rpc.TxnRequest(compare=comparisons, success=writes)
             response = await self.client.call_once(member, request, self._raft_term)
             self._raft_term = response.header.raft_term

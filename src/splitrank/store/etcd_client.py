@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import grpc
 from aetcd import rpc
 
+from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
 
@@ -24,6 +25,7 @@ REQUIRE_LEADER = (("hasleader", "true"),)
 _HEDGE_DELAY_SECONDS = 0.3
 _RETRY_DELAY_SECONDS = 0.1
 _FAILBACK_INTERVAL_SECONDS = 10.0
+_REFRESH_INTERVAL_SECONDS = 1.0
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 200),
@@ -69,10 +71,30 @@ class MemberConnection:
 class EtcdClient:
     """Prefers the first URL, and stays with another member for a while when that one answers sooner."""
 
-    def __init__(self, urls: Sequence[str], secret_files: SecretFiles) -> None:
-        self.members = [MemberConnection(url, secret_files) for url in urls]
+    def __init__(self, urls: Sequence[str] | Callable[[], Sequence[str]], secret_files: SecretFiles) -> None:
+        self._get_urls = urls if callable(urls) else lambda: urls
+        self._secret_files = secret_files
+        self._connections: dict[
+            tuple[str, object], MemberConnection
+        ] = {}  # A former one may still be in use.
+        self._members: list[MemberConnection] = []
         self._responsive_member: MemberConnection | None = None
-        self._failback_time = 0.0
+        self._failback_time = self._refresh_time = 0.0
+
+    @property
+    def members(self) -> list[MemberConnection]:
+        """Follows changes of the URLs and renewals of the node's certificate."""
+        if time.monotonic() >= self._refresh_time:
+            stamp = get_file_stamp(self._secret_files.node_certificate)
+            keys = [(url, stamp) for url in self._get_urls()]
+            for key in keys:
+                if key not in self._connections:
+                    self._connections[key] = MemberConnection(key[0], self._secret_files)
+            self._members = [self._connections[key] for key in keys]
+            self._refresh_time = time.monotonic() + _REFRESH_INTERVAL_SECONDS
+            if self._responsive_member not in self._members:
+                self._responsive_member = None
+        return self._members
 
     def get_responsive_member(self) -> MemberConnection | None:
         """Return the member that answered last, if it is still connected and no failback is due."""
@@ -169,7 +191,7 @@ class EtcdClient:
         return statuses
 
     async def close(self) -> None:
-        for member in self.members:
+        for member in list(self._connections.values()):
             await member.channel.close()
 
 

@@ -8,7 +8,7 @@ import shutil
 import pytest
 from aetcd import rpc
 
-from fixtures.etcd import EtcdCluster
+from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.group import EtcdGroup
@@ -28,14 +28,6 @@ REMOVE_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 2}}
 async def cluster(tmp_path):
     async with EtcdCluster(tmp_path, settings=KEEP_ABSENT_MEMBERS) as cluster:
         yield cluster
-
-
-async def write_value(cluster, key, value=b"acknowledged"):
-    async def commit_once():
-        with contextlib.suppress(StoreUnavailableError):
-            return await cluster.stores.control.commit(expected={}, puts={key: value})
-
-    await wait_until(commit_once)
 
 
 async def assert_on_every_member(cluster, key, value=b"acknowledged"):

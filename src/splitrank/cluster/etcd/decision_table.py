@@ -34,6 +34,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     free_bytes: int | None = None  # None from release 0.1.0.
     group_token: str = ""  # Random. A new group takes its first node's, so it never repeats an old identity.
     state: str = ""  # For the operator.
+    topology_revision: int = 0
 
 
 class Action(StrEnum):

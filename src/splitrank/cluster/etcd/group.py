@@ -10,6 +10,7 @@ from splitrank.cluster.etcd.decision_table import GroupMember, get_quorum_size
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_group_nodes, get_peer_url
+from splitrank.membership.topology import get_topology
 from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
 from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, REQUIRE_LEADER, MemberConnection, RpcError
 
@@ -21,13 +22,26 @@ class EtcdGroup:
     """A membership change goes, once, to the member that last listed the group."""
 
     def __init__(self, config: NodeConfig, group_index: int) -> None:
-        self._client = create_group_client(config, group_index)
-        self.local_member = self._listing_member = self._client.members[0]
+        self.index = group_index
+        self._config = config
+        self._client = create_group_client(config, group_index, is_member=True)
+        self._listing_member = self.local_member
         self.store = EtcdStore(self._client, config.store.quota_bytes)
-        self.peer_urls = {
-            node.name: get_peer_url(node, group_index) for node in get_group_nodes(config, group_index)
-        }
         self.has_write_barrier = False
+
+    @property
+    def local_member(self) -> MemberConnection:
+        return self._client.members[0]
+
+    @property
+    def peer_urls(self) -> dict[str, str]:
+        return {
+            node.name: get_peer_url(node, self.index) for node in get_group_nodes(self._config, self.index)
+        }
+
+    @property
+    def target_size(self) -> int:
+        return len(get_topology(self._config).list_active_members(self.index))
 
     def _convert_members(self, response: Any) -> tuple[GroupMember, ...]:
         names = {url: name for name, url in self.peer_urls.items()}
@@ -55,7 +69,9 @@ class EtcdGroup:
 
     async def add_learner(self, name: str) -> dict[str, str]:
         """Return the peer URLs by member name, with which the learner must start."""
-        request = rpc.MemberAddRequest(peerURLs=[self.peer_urls[name]], isLearner=True)
+        request = rpc.MemberAddRequest(
+            peerURLs=[get_peer_url(self._config.address, self.index)], isLearner=True
+        )
         response = await self._listing_member.cluster.MemberAdd(request, timeout=REQUEST_TIMEOUT_SECONDS)
         return {
             name if response.member.ID == member.ID else f"{member.ID:x}": member.peerURLs[0]
@@ -69,6 +85,10 @@ class EtcdGroup:
     async def remove_member(self, member_id: int) -> None:
         request = rpc.MemberRemoveRequest(ID=member_id)
         await self._listing_member.cluster.MemberRemove(request, timeout=REQUEST_TIMEOUT_SECONDS)
+
+    async def move_leader(self, member_id: int) -> None:
+        request = rpc.MoveLeaderRequest(targetID=member_id)
+        await self.local_member.maintenance.MoveLeader(request, timeout=REQUEST_TIMEOUT_SECONDS)
 
     async def remove_write_barrier(self) -> None:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
@@ -92,4 +112,4 @@ class EtcdGroup:
                         return False
                     other_hashes.append(other.hash)
         agreeing_count = max(map(other_hashes.count, other_hashes), default=0)
-        return True if agreeing_count >= get_quorum_size(len(self.peer_urls)) else None
+        return True if agreeing_count >= get_quorum_size(self.target_size) else None

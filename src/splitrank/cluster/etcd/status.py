@@ -8,12 +8,14 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_group_count
+from splitrank.membership.topology import get_topology
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
     group_index: int
     node_name: str
     state: str  # "leader", "follower", "learner", "unreachable", or what the supervisor is doing and why.
+    is_leaving: bool = False
 
     @property
     def is_voting(self) -> bool:
@@ -37,8 +39,11 @@ async def fetch_member_statuses(config: NodeConfig, *, accept_data_loss: bool = 
         )
     finally:
         await client.close()
+    removed_names = get_topology(config).removed_names
     return [
-        MemberStatus(group_index, node_name, report.state if report else "unreachable")
+        MemberStatus(
+            group_index, node_name, report.state if report else "unreachable", node_name in removed_names
+        )
         for group_index, reports in enumerate(groups)
         for node_name, report in reports.items()
     ]

@@ -1,11 +1,9 @@
-"""Runs this node's etcd members, and starts each only when the decision table allows it."""
+"""Runs one etcd member, and starts it only when the decision table allows it."""
 
 import asyncio
-import contextlib
 import logging
 import secrets
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -18,30 +16,30 @@ from splitrank.cluster.etcd.decision_table import (
     decide_without_quorum,
     get_quorum_size,
 )
+from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
 from splitrank.cluster.etcd.group import EtcdGroup
-from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess, find_etcd
-from splitrank.cluster.etcd.reports import ReportClient, serve_reports
+from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
+from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
-from splitrank.membership.connections import create_group_client
-from splitrank.membership.placement import get_client_url, get_supervised_groups
-from splitrank.store.etcd import EtcdStore
+from splitrank.membership.placement import get_client_url
+from splitrank.membership.topology import get_topology
 from splitrank.store.etcd_client import RpcError, discard_future
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,
     MAINTENANCE_INTERVAL_SECONDS,
     SpaceMaintainer,
 )
+from splitrank.store.fencing import FencedError
 from splitrank.store.interface import StoreUnavailableError
 
 _RETRY_INTERVAL_SECONDS = 0.1
 _MONITOR_INTERVAL_SECONDS = 0.5
-_ABSENCE_INTERVAL_SECONDS = 1.0
 _INTEGRITY_RETRY_SECONDS = 10.0
 _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _OVERRIDE_SECONDS = 15.0
 _DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
-_TRANSIENT_ERRORS = (StoreUnavailableError, RpcError, OSError)
+_TRANSIENT_ERRORS = (StoreUnavailableError, FencedError, RpcError, OSError)
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +56,7 @@ def _get_group_token(reports: dict[str, MemberReport | None]) -> str:
     return next(report.group_token for report in reports.values() if report)
 
 
-class _MemberSupervisor:
+class MemberSupervisor:
     def __init__(self, config: NodeConfig, group_index: int, report_client: ReportClient) -> None:
         self._config = config
         self._group_index = group_index
@@ -72,7 +70,7 @@ class _MemberSupervisor:
         self._exit_count = self._member_id = 0
         self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
         self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
-        self._absence_counts: Counter[int] = Counter()
+        self._evictor = MemberEvictor(config, self._group, report_client)
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
         if state != self._state:
@@ -93,6 +91,7 @@ class _MemberSupervisor:
             free_bytes=free_bytes,
             group_token=self._group_token,
             state=self._state,
+            topology_revision=get_topology(self._config).revision,
         )
 
     async def run(self) -> NoReturn:
@@ -144,6 +143,8 @@ class _MemberSupervisor:
         if action is Action.START and self._process.is_reseed_unfinished:
             # Its log may already make this member the only voter, with no write barrier.
             action, reason = Action.REBUILD if members else Action.RESEED, "an earlier reseed was interrupted"
+        if action is Action.REBUILD and name in get_topology(self._config).removed_names:
+            action, reason = Action.WAIT, "this node was removed from the cluster"
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
@@ -167,7 +168,7 @@ class _MemberSupervisor:
 
     async def _monitor_until_exit(self) -> None:
         self._is_admitted, self._leader_time = True, time.monotonic()
-        self._absence_counts.clear()
+        self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
         tasks = [
             asyncio.create_task(coroutine)
@@ -176,7 +177,7 @@ class _MemberSupervisor:
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
-                self._run_periodic_task(self._remove_absent_member, _ABSENCE_INTERVAL_SECONDS),
+                self._run_periodic_task(self._evict_member, EVICTION_INTERVAL_SECONDS),
                 self._run_periodic_task(self._maintain_space, MAINTENANCE_INTERVAL_SECONDS),
                 self._run_periodic_task(self._check_integrity, min(_INTEGRITY_RETRY_SECONDS, check_interval)),
             )
@@ -250,6 +251,8 @@ class _MemberSupervisor:
             return _RETRY_INTERVAL_SECONDS
         self._listed_time = time.monotonic()
         if members != self._members:
+            # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
+            await self._group.commit_probe()
             await asyncio.to_thread(self._process.save_members, members)
             self._members = members
         voter_names = [member.name for member in members if member.is_voter]
@@ -261,43 +264,23 @@ class _MemberSupervisor:
             if self._has_leader and recorded_count >= get_quorum_size(len(voter_names)):
                 await self._group.promote_learner(own_entry.member_id)
                 return 0.0
-        is_replicated = len(voter_names) >= get_quorum_size(len(self._group.peer_urls))
+        is_replicated = len(voter_names) >= get_quorum_size(self._group.target_size)
         if self._is_leader and self._group.has_write_barrier and is_replicated:
             await self._group.remove_write_barrier()
         return 2 * _MONITOR_INTERVAL_SECONDS if len(voter_names) == len(members) else _RETRY_INTERVAL_SECONDS
 
-    async def _remove_absent_member(self) -> float:
-        """Without this, the loss of one machine would make every later restart wait for that machine."""
-        if not self._is_leader:
-            self._absence_counts.clear()
-            return _ABSENCE_INTERVAL_SECONDS
-        start_time = time.monotonic()
-        reports = await self._report_client.fetch_reports(self._group_index)
-        voter_count = sum(member.is_voter for member in self._members)
-        for member in self._members:
-            if (report := reports.get(member.name)) and report.is_running:
-                self._absence_counts[member.member_id] = 0
-                continue
-            # Capped, so that a pause of this process does not count against the member.
-            elapsed_seconds = min(time.monotonic() - start_time, 2 * _ABSENCE_INTERVAL_SECONDS)
-            self._absence_counts[member.member_id] += 1 + round(elapsed_seconds / _ABSENCE_INTERVAL_SECONDS)
-            absent_seconds = self._absence_counts[member.member_id] * _ABSENCE_INTERVAL_SECONDS
-            keeps_quorum_size = get_quorum_size(voter_count - 1) == get_quorum_size(len(reports))
-            is_removable = member.name != self._config.name and (keeps_quorum_size or not member.is_voter)
-            if is_removable and absent_seconds >= self._config.store.absent_member_timeout_seconds:
-                if await self._group.list_members() == self._members:
-                    logger.warning(
-                        "store group %d: removing the absent member %s", self._group_index, member.name
-                    )
-                    await self._group.remove_member(member.member_id)
-                break
-        return _ABSENCE_INTERVAL_SECONDS
+    async def _evict_member(self) -> float:
+        if self._is_leader:
+            await self._evictor.evict_member(self._members)
+        else:
+            self._evictor.reset_absences()
+        return EVICTION_INTERVAL_SECONDS
 
     async def _fetch_free_bytes(self) -> dict[str, int]:
         reports = await self._report_client.fetch_reports(self._group_index)
         return {
             get_client_url(node, self._group_index): report.free_bytes
-            for node in self._config.nodes
+            for node in get_topology(self._config).nodes
             if (report := reports.get(node.name)) and report.free_bytes is not None
         }
 
@@ -319,32 +302,3 @@ class _MemberSupervisor:
             if is_corrupt is False
             else min(interval_seconds, COMPACTION_INTERVAL_SECONDS + 7)
         )
-
-
-async def _maintain_external_group(config: NodeConfig) -> NoReturn:
-    async with EtcdStore(create_group_client(config, 0), config.store.quota_bytes) as store:
-        maintainer = SpaceMaintainer(store)
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await maintainer.maintain_space()
-            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS * len(config.nodes))
-
-
-async def run_etcd_members(config: NodeConfig) -> None:
-    """Run until cancelled."""
-    group_indexes = get_supervised_groups(config)
-    if config.store.external_endpoints:
-        await _maintain_external_group(config)
-    if not group_indexes:
-        await asyncio.Future()
-    find_etcd()
-    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    async with contextlib.AsyncExitStack() as stack:
-        report_client = ReportClient(config)
-        stack.push_async_callback(report_client.close)
-        supervisors = {index: _MemberSupervisor(config, index, report_client) for index in group_indexes}
-        handlers = {index: supervisor.create_report for index, supervisor in supervisors.items()}
-        await stack.enter_async_context(serve_reports(config, handlers))
-        async with asyncio.TaskGroup() as task_group:
-            for supervisor in supervisors.values():
-                task_group.create_task(supervisor.run())

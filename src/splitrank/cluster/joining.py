@@ -1,0 +1,249 @@
+"""How a gateway node gets its settings, keys and certificates from a store node, and keeps them current."""
+
+import asyncio
+import base64
+import hmac
+import logging
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, NoReturn
+
+import aiohttp
+import msgspec
+from aiohttp import hdrs, web
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
+
+from splitrank.cluster.certificates import (
+    CertificateRequest,
+    create_certificate_request,
+    load_cluster_secrets,
+)
+from splitrank.cluster.deployment import (
+    CONFIG_FILE_NAME,
+    SECRETS_DIRECTORY_NAME,
+    convert_settings,
+    merge_settings,
+)
+from splitrank.cluster.peers import JOIN_PATH, PEER_TIMEOUT_SECONDS
+from splitrank.cluster.prerequisites import lock_data_directory
+from splitrank.config.node import (
+    MAX_WEIGHT,
+    MIN_WEIGHT,
+    NodeAddress,
+    NodeConfig,
+    format_node_config,
+    load_node_config,
+)
+from splitrank.errors import SplitRankError
+from splitrank.gateway.certificate import find_identity_error, read_certificates
+from splitrank.membership.topology import Topology, get_topology, save_topology
+from splitrank.runtime.files import write_atomically
+from splitrank.runtime.resources import get_available_cores
+from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.store.interface import StoreUnavailableError
+
+JOIN_TIMEOUT_SECONDS = 60.0
+_REFRESH_INTERVAL_SECONDS = 5.0
+_RETRY_INTERVAL_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class _JoinRequest(msgspec.Struct, frozen=True):
+    address: NodeAddress
+    node_certificate: CertificateRequest
+    gateway_certificate: CertificateRequest | None  # None if the node has a certificate of its own.
+
+
+class _JoinResponse(msgspec.Struct, frozen=True):
+    settings: dict[str, Any]  # The store node's configuration.
+    weight_per_core: float
+    topology: Topology
+    secret_files: dict[str, bytes]
+
+
+def format_join_credential(files: SecretFiles) -> str:
+    """Return the trusted certificates, which authenticate store nodes, and the join secret."""
+    cluster_secrets = load_cluster_secrets(files)
+    trusted = b"".join(each.public_bytes(Encoding.DER) for each in read_certificates(files.ca_certificate))
+    return (base64.urlsafe_b64encode(trusted).rstrip(b"=") + b"." + cluster_secrets.join_secret).decode()
+
+
+def _parse_join_credential(credential: str) -> tuple[ssl.SSLContext, str]:
+    certificate, _, secret = credential.strip().partition(".")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False  # The address may be an alias, and the authority certifies only nodes.
+    try:
+        context.load_verify_locations(cadata=base64.urlsafe_b64decode(certificate + "=="))
+    except (ValueError, ssl.SSLError):
+        secret = ""
+    if not secret or not secret.isprintable():
+        raise SplitRankError(
+            "the join credential is malformed; `splitrank cluster join-credential` prints it"
+        )
+    return context, secret
+
+
+def _list_gateway_files(config: NodeConfig, request: _JoinRequest) -> dict[Path, bytes]:
+    """Share this node's pair if the shop supplied it and it fits the new node, as a wildcard does."""
+    files, address = SecretFiles(config.secrets_directory), request.address
+    if request.gateway_certificate is None:
+        return {}
+    certificate = read_certificates(files.gateway_certificate)[0]
+    is_supplied = all(
+        certificate.issuer != trusted.subject for trusted in read_certificates(files.ca_certificate)
+    )
+    host = None if config.gateway.load_balancer_url else address.public_host or address.host
+    if is_supplied and not find_identity_error(certificate, host):
+        return {path: read_secret(path) for path in (files.gateway_key, files.gateway_certificate)}
+    authority = load_cluster_secrets(files).authority
+    issued = authority.issue_certificate(request.gateway_certificate, address, is_for_devices=True)
+    return {files.gateway_certificate: issued}
+
+
+def _admit_node(config: NodeConfig, request: _JoinRequest) -> _JoinResponse:
+    files, address, topology = SecretFiles(config.secrets_directory), request.address, get_topology(config)
+    if any(node.name == address.name for node in topology.nodes):
+        raise SplitRankError(f"{address.name!r} is the name of a store node; choose another")
+    authority = load_cluster_secrets(files).authority
+    shared_paths = (files.ca_certificate, files.token_keys, files.receipt_key, files.admin_credential)
+    contents = {
+        **{path: read_secret(path) for path in shared_paths},
+        files.node_certificate: authority.issue_certificate(
+            request.node_certificate, address, is_for_devices=False
+        ),
+        **_list_gateway_files(config, request),
+    }
+    gateway_settings = replace(config.gateway, worker_count=None)
+    settings = replace(config, nodes=topology.nodes, name=topology.nodes[0].name, gateway=gateway_settings)
+    return _JoinResponse(
+        settings=msgspec.to_builtins(settings, enc_hook=str),
+        weight_per_core=config.address.weight / len(get_available_cores()),
+        topology=topology,
+        secret_files={path.name: content for path, content in contents.items()},
+    )
+
+
+def create_join_route(config: NodeConfig) -> web.RouteDef:
+    async def handle_request(request: web.Request) -> web.Response:
+        presented = request.headers.get(hdrs.AUTHORIZATION, "").encode(errors="replace")
+        try:
+            secret = load_cluster_secrets(SecretFiles(config.secrets_directory)).join_secret
+            if not secret or not hmac.compare_digest(presented, b"Bearer " + secret):
+                raise SplitRankError("the join credential is not this cluster's current one")
+            response = _admit_node(config, msgspec.json.decode(await request.read(), type=_JoinRequest))
+        except (SplitRankError, msgspec.DecodeError, ValueError, TypeError, UnsupportedAlgorithm) as error:
+            raise web.HTTPForbidden(text=str(error)) from error
+        return web.Response(body=msgspec.json.encode(response))
+
+    return web.post(JOIN_PATH, handle_request)
+
+
+async def _fetch_secrets(files: SecretFiles, address: NodeAddress, endpoints: Sequence[str]) -> _JoinResponse:
+    """Update `files` from the first of `endpoints` that admits this node."""
+    context, secret = _parse_join_credential(read_secret(files.join_credential).decode())
+    request = _JoinRequest(
+        address,
+        create_certificate_request(files.node_certificate, files.node_key),
+        None
+        if files.gateway_certificate.is_symlink()
+        else create_certificate_request(files.gateway_certificate, files.gateway_key),
+    )
+    refusal = cause = ""
+    headers, timeout = {hdrs.AUTHORIZATION: f"Bearer {secret}"}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
+    async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
+        for endpoint in endpoints:
+            url = f"https://{endpoint}{JOIN_PATH}"
+            try:
+                async with session.post(url, data=msgspec.json.encode(request), ssl=context) as http_response:
+                    body = await http_response.read()
+            except aiohttp.ClientConnectorCertificateError as error:
+                refusal = f"{endpoint} is not of the join credential's cluster: {error.certificate_error}"
+            except (aiohttp.ClientError, OSError) as error:
+                cause = f"{endpoint}: {str(error) or 'timeout'}"
+            else:
+                if http_response.ok:
+                    return _save_secrets(files, msgspec.json.decode(body, type=_JoinResponse))
+                refusal = f"{endpoint} refused this node: {body.decode(errors='replace')}"
+    raise SplitRankError(refusal) if refusal else StoreUnavailableError(f"no store node answered ({cause})")
+
+
+def _save_secrets(files: SecretFiles, response: _JoinResponse) -> _JoinResponse:
+    for name, content in response.secret_files.items():
+        path = files.directory / Path(name).name
+        if not path.exists() or path.read_bytes() != content:
+            write_atomically(path, content)
+    return response
+
+
+async def join_cluster(
+    directory: Path,
+    store_nodes: Sequence[NodeAddress],
+    credential: str,
+    address: NodeAddress,
+    *,
+    core_count: int,
+    settings: Mapping[str, Any],
+    tls_directory: Path | None = None,
+) -> Path:
+    """Write a gateway node's files to `directory`, and return the path of its configuration.
+
+    `tls_directory` holds a certificate for devices and its key, which then stay the shop's to renew.
+    """
+    config_path, files = directory / CONFIG_FILE_NAME, SecretFiles(directory / SECRETS_DIRECTORY_NAME)
+    if config_path.exists() and not load_node_config(config_path).is_gateway_node:
+        raise SplitRankError(f"{directory} holds a store node; choose another directory")
+    _parse_join_credential(credential)
+    if config_path.exists():
+        lock_data_directory(load_node_config(config_path)).close()
+    files.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    write_atomically(files.join_credential, credential.encode())
+    # A machine image may hold the files of another node or cluster.
+    for path in (files.topology, *files.directory.glob("node.*"), *files.directory.glob("gateway.*")):
+        path.unlink(missing_ok=True)
+    if tls_directory:
+        for link in (files.gateway_certificate, files.gateway_key):
+            (target := tls_directory.absolute() / link.name).stat()
+            link.symlink_to(target)
+    endpoints = [f"{node.host}:{node.store_report_port}" for node in store_nodes]
+    deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
+    while True:
+        try:
+            response = await _fetch_secrets(files, address, random.sample(endpoints, len(endpoints)))
+            break
+        except StoreUnavailableError:
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+    weight = min(max(round(response.weight_per_core * core_count, 3), MIN_WEIGHT), MAX_WEIGHT)
+    own_settings = {
+        "name": address.name,
+        "gateway_node": msgspec.to_builtins(replace(address, weight=weight)),
+        "data_directory": "data",
+        "secrets_directory": SECRETS_DIRECTORY_NAME,
+    }
+    config = convert_settings(merge_settings(response.settings | own_settings, settings))
+    write_atomically(config_path, format_node_config(config).encode())
+    save_topology(load_node_config(config_path), response.topology)
+    return config_path
+
+
+async def follow_store_nodes(config: NodeConfig) -> NoReturn:
+    """Keep a gateway node's topology, token keys and certificates current."""
+    files, last_error = SecretFiles(config.secrets_directory), ""
+    while True:
+        await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
+        endpoints = [f"{node.host}:{node.store_report_port}" for node in get_topology(config).nodes]
+        random.Random(config.name).shuffle(endpoints)  # One source, so that keys do not flap in a rotation.
+        try:
+            save_topology(config, (await _fetch_secrets(files, config.address, endpoints)).topology)
+            last_error = ""
+        except (SplitRankError, OSError) as error:
+            if str(error) != last_error:
+                logger.warning("cannot refresh this node's keys and certificates: %s", error)
+            last_error = str(error)

@@ -1,0 +1,102 @@
+"""The operator's changes of the store nodes. Each is one commit, which the supervisors then carry out."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from splitrank.cluster.certificates import load_cluster_secrets, write_node_secrets
+from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
+from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.errors import SplitRankError
+from splitrank.membership.connections import open_topology_store
+from splitrank.membership.topology import (
+    Topology,
+    change_nodes,
+    read_topology,
+    save_topology,
+    update_topology,
+)
+from splitrank.runtime.files import write_atomically
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.interface import StoreUnavailableError
+
+_POLL_INTERVAL_SECONDS = 0.25
+
+
+def _find_node(topology: Topology, address: NodeAddress) -> NodeAddress | None:
+    endpoint = address.host, address.base_port
+    return next((node for node in topology.nodes if (node.host, node.base_port) == endpoint), None)
+
+
+async def add_store_node(
+    config: NodeConfig,
+    address: NodeAddress,
+    directory: Path,
+    *,
+    data_directory: Path,
+    replaced_name: str | None = None,
+) -> Path:
+    """Add a node at `address` under an unused name, and return the path of `directory/NAME/node.toml`.
+
+    If a store node has that address already, its files are written, so the call can be repeated.
+    """
+
+    def add_node(topology: Topology) -> Topology:
+        if (existing := _find_node(topology, address)) is None:
+            used_names = {*topology.removed_names, *(node.name for node in topology.nodes)}
+            name = next(name for name in map(get_node_name, itertools.count()) if name not in used_names)
+            return change_nodes(topology, config.store, replace(address, name=name), replaced_name)
+        if existing.name in topology.removed_names:
+            raise ConfigError(
+                f"{existing.name} has that address and is still leaving; see `splitrank store status`"
+            )
+        if replaced_name not in (None, existing.name, *topology.removed_names):
+            raise ConfigError(
+                f"{existing.name} has that address; use `splitrank store remove-node {replaced_name}`"
+            )
+        return topology
+
+    cluster_secrets = load_cluster_secrets(SecretFiles(config.secrets_directory))
+    async with open_topology_store(config) as store:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        topology = await update_topology(config, store, add_node)
+    node = _find_node(topology, address)
+    assert node is not None
+    path, secrets_directory = (
+        directory / node.name / CONFIG_FILE_NAME,
+        directory / node.name / SECRETS_DIRECTORY_NAME,
+    )
+    node_config = replace(config, name=node.name, nodes=topology.nodes, data_directory=data_directory)
+    if not path.exists():
+        write_node_secrets(cluster_secrets, node, secrets_directory)
+        save_topology(replace(node_config, secrets_directory=secrets_directory), topology)
+        content = format_node_config(replace(node_config, secrets_directory=Path(SECRETS_DIRECTORY_NAME)))
+        write_atomically(path, content.encode())
+    return path
+
+
+async def remove_store_node(config: NodeConfig, name: str) -> None:
+    async with open_topology_store(config) as store:
+        await update_topology(
+            config, store, lambda topology: change_nodes(topology, config.store, None, name)
+        )
+
+
+async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:
+    """Wait until the removed node `name` has left its groups, so that its machine is no longer needed."""
+    deadline = time.monotonic() + timeout
+    async with open_topology_store(config) as store:
+        while time.monotonic() < deadline:
+            with contextlib.suppress(StoreUnavailableError):
+                _, topology = await read_topology(config, store)
+                if all(node.name != name for node in topology.nodes):
+                    return
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    raise SplitRankError(
+        f"{name} is still a member after {timeout:g} s. It leaves once every other store node votes; "
+        "see `splitrank store status`"
+    )

@@ -1,0 +1,62 @@
+"""The HTTPS listener on which a store node's supervisor answers other nodes and the operator's commands."""
+
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Iterable
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
+
+JOIN_PATH = "/v1/join"  # The only path that needs no client certificate. It checks the join secret.
+PEER_TIMEOUT_SECONDS = 2.0
+
+
+@web.middleware
+async def _require_certificate(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.path != JOIN_PATH and not request.get_extra_info("peercert"):
+        raise web.HTTPForbidden(text="a node certificate is required")
+    return await handler(request)
+
+
+@contextlib.asynccontextmanager
+async def serve_peers(config: NodeConfig, routes: Iterable[web.RouteDef]) -> AsyncIterator[None]:
+    application = web.Application(middlewares=[_require_certificate])
+    application.add_routes(routes)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
+        context.verify_mode = ssl.CERT_OPTIONAL  # A certificate that is presented must still be valid.
+        await web.TCPSite(
+            runner, config.listen_host, config.address.store_report_port, ssl_context=context
+        ).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+class PeerClient:
+    def __init__(self, config: NodeConfig) -> None:
+        context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context),
+            timeout=aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS),
+            raise_for_status=True,
+        )
+
+    async def send_request(self, node: NodeAddress, path: str, body: bytes | None = None) -> bytes | None:
+        """GET `path`, or POST `body` to it. Return the response's body, or None if the request failed."""
+        url = f"https://{node.host}:{node.store_report_port}{path}"
+        try:
+            async with self._session.request("GET" if body is None else "POST", url, data=body) as response:
+                return await response.read()
+        except (aiohttp.ClientError, OSError):
+            return None
+
+    async def close(self) -> None:
+        await self._session.close()

@@ -1,0 +1,106 @@
+"""What a store node's supervisor runs itself: its etcd members, its peer listener and topology updates."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from typing import NoReturn
+
+import msgspec
+from aiohttp import web
+
+from splitrank.cluster.etcd.process import find_etcd
+from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
+from splitrank.cluster.etcd.supervision import MemberSupervisor
+from splitrank.cluster.joining import create_join_route
+from splitrank.cluster.peers import PeerClient, serve_peers
+from splitrank.config.node import NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.membership.connections import create_group_client
+from splitrank.membership.placement import get_supervised_groups
+from splitrank.membership.topology import TOPOLOGY_KEY, decode_topology, get_topology, save_topology
+from splitrank.store.etcd import EtcdStore
+from splitrank.store.etcd_maintenance import MAINTENANCE_INTERVAL_SECONDS, SpaceMaintainer
+from splitrank.store.interface import Store, StoreUnavailableError
+
+_TOPOLOGY_PATH = "/v1/topology"
+_POLL_INTERVAL_SECONDS = 0.5
+_GOSSIP_INTERVAL_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+def _adopt_topology(config: NodeConfig, encoded: bytes | None, source: str) -> None:
+    try:
+        if encoded:
+            save_topology(config, decode_topology(encoded, source))
+    except (SplitRankError, OSError) as error:
+        logger.error("cannot adopt a change of the store nodes: %s", error)
+
+
+async def _follow_stored_topology(config: NodeConfig, store: Store) -> NoReturn:
+    while True:
+        await asyncio.sleep(2 * _POLL_INTERVAL_SECONDS)
+        with contextlib.suppress(SplitRankError):
+            _adopt_topology(config, await store.get_value(TOPOLOGY_KEY), "the store")
+
+
+async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:
+    """This reaches a node whose files are too old to find the store, and works without a quorum."""
+    while True:
+        topology = get_topology(config)
+        if peers := [node for node in topology.nodes if node.name != config.name]:
+            peer = random.choice(peers)
+            encoded = await client.send_request(peer, _TOPOLOGY_PATH, msgspec.json.encode(topology))
+            _adopt_topology(config, encoded, peer.name)
+        await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS)
+
+
+async def _maintain_external_group(config: NodeConfig, store: EtcdStore) -> NoReturn:
+    maintainer = SpaceMaintainer(store)
+    while True:
+        with contextlib.suppress(StoreUnavailableError):
+            await maintainer.maintain_space()
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS * len(get_topology(config).nodes))
+
+
+async def run_store_services(config: NodeConfig) -> None:
+    """Run until cancelled, with one member for each group in which the topology places this node."""
+    if get_supervised_groups(config):
+        find_etcd()
+    config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    handlers: dict[int, ReportHandler] = {}
+    member_tasks: dict[int, asyncio.Task[NoReturn]] = {}
+
+    async def exchange_topology(request: web.Request) -> web.Response:
+        _adopt_topology(config, await request.read(), str(request.remote))
+        return web.Response(body=msgspec.json.encode(get_topology(config)))
+
+    routes = [
+        *create_report_routes(handlers),
+        create_join_route(config),
+        web.post(_TOPOLOGY_PATH, exchange_topology),
+    ]
+    async with (
+        contextlib.AsyncExitStack() as stack,
+        EtcdStore(create_group_client(config, 0), config.store.quota_bytes) as store,
+        serve_peers(config, routes),
+        asyncio.TaskGroup() as tasks,
+    ):
+        stack.push_async_callback((client := ReportClient(config)).close)
+        tasks.create_task(_follow_stored_topology(config, store))
+        tasks.create_task(_gossip_topology(config, client))
+        if config.store.external_endpoints:
+            tasks.create_task(_maintain_external_group(config, store))
+        while True:
+            group_indexes = set(get_supervised_groups(config))
+            for index in group_indexes - member_tasks.keys():
+                supervisor = MemberSupervisor(config, index, client)
+                handlers[index], member_tasks[index] = (
+                    supervisor.create_report,
+                    tasks.create_task(supervisor.run()),
+                )
+            for index in member_tasks.keys() - group_indexes:
+                member_tasks.pop(index).cancel()
+                del handlers[index]
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -1,0 +1,106 @@
+"""Store nodes are added, removed and replaced while real members run."""
+
+import asyncio
+
+import pytest
+
+from fixtures.etcd import EtcdCluster, write_value
+from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.status import override_waiting_members
+from splitrank.cluster.node_changes import remove_store_node, wait_for_departure
+from splitrank.config.node import ConfigError
+from splitrank.membership import topology
+from splitrank.membership.connections import open_stores
+from splitrank.membership.topology import get_topology
+from splitrank.runtime.secrets import SecretFiles
+
+pytestmark = pytest.mark.slow
+
+
+async def wait_for_voters(cluster, *indexes):
+    expected = {(cluster.configs[index].name, True) for index in indexes}
+
+    async def has_voters():
+        reports = [
+            report
+            for index in range(len(cluster.stores.groups))
+            for report in await cluster.fetch_reports(index)
+        ]
+        return all(
+            report
+            and report.has_leader
+            and {(each.name, each.is_voter) for each in report.members} == expected
+            for report in reports
+        )
+
+    await wait_until(has_voters)
+    for index in indexes:
+        stores = await open_stores(cluster.configs[index])
+        assert await stores.control.get_value("key") == b"acknowledged"
+        await stores.close()
+
+
+async def test_cluster_grows_to_five_and_shrinks_to_three_without_its_leader(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await write_value(cluster, "key")
+        cluster.start(await cluster.add_node(), await cluster.add_node())
+        await wait_for_voters(cluster, *range(5))
+        while (leader := await cluster.find_leader()) == 0:  # The fixture needs the first node.
+            await cluster.kill(0)
+            cluster.start(0)
+            await wait_for_voters(cluster, *range(5))
+        lost, *kept = (index for index in reversed(range(5)) if index != leader)
+        for index in (leader, lost):
+            await remove_store_node(cluster.configs[0], cluster.configs[index].name)
+            if index == lost:
+                await cluster.kill(lost)
+            await wait_for_departure(cluster.configs[0], cluster.configs[index].name, 120)
+        await cluster.kill(leader, *kept)
+        cluster.start(*kept)
+        await wait_for_voters(cluster, *kept)
+
+
+async def test_replacement_covers_every_group_and_reaches_a_node_with_its_original_files(tmp_path):
+    async with EtcdCluster(tmp_path, settings={"store": {"log_group_count": 1}}) as cluster:
+        await cluster.kill(2)
+        await write_value(cluster, "key")
+        cluster.start(await cluster.add_node(replaced_index=2))
+        await wait_for_voters(cluster, 0, 1, 3)
+        await cluster.kill(0, 1, 3)
+        cluster.erase_disk(1)
+        SecretFiles(cluster.configs[1].secrets_directory).topology.unlink()
+        cluster.start(*range(4))  # The replaced node returns too, and knows nothing of its removal.
+        await wait_for_voters(cluster, 0, 1, 3)
+        await wait_until(lambda: get_topology(cluster.configs[2]).revision and not cluster.list_processes(2))
+
+
+async def test_lost_majority_is_replaced_at_new_addresses(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        await write_value(cluster, "key")
+        await wait_for_voters(cluster, 0, 1, 2)
+        await cluster.kill(1, 2)
+        await asyncio.sleep(3)  # Until the survivor has noticed that it cannot lead.
+        await override_waiting_members(cluster.configs[0], timeout=120)
+        cluster.start(await cluster.add_node(replaced_index=1), await cluster.add_node(replaced_index=2))
+        await wait_for_voters(cluster, 0, 3, 4)
+        await write_value(cluster, "later")
+
+
+async def test_paused_removal_is_checked_again_against_a_later_one(tmp_path, monkeypatch):
+    read_topology, paused, resumed = topology.read_topology, asyncio.Event(), asyncio.Event()
+
+    async def pause_after_read(*arguments):
+        monkeypatch.undo()
+        result = await read_topology(*arguments)
+        paused.set()
+        await resumed.wait()
+        return result
+
+    async with EtcdCluster(tmp_path, node_count=4) as cluster:
+        monkeypatch.setattr(topology, "read_topology", pause_after_read)
+        removal = asyncio.create_task(remove_store_node(cluster.configs[0], "node-3"))
+        await paused.wait()
+        await remove_store_node(cluster.configs[1], "node-4")
+        resumed.set()
+        with pytest.raises(ConfigError, match="at least 3 store nodes"):
+            await removal
