@@ -136,7 +136,7 @@ def test_random_updates_and_restarts_give_the_tiles_of_a_plain_dictionary(seed):
     phone.gateway.response_overrides["is_reranking_enabled"] = False
     phone.open_feed()
     expected = {tile.item_number: [tile.item_id, tile.price, 1] for tile in phone.device.get_next_tiles(999)}
-    bomb = deflate([b"x" * 1_000_000])
+    bomb = deflate([b"1a" * (500_000 if seed % 2 else 4000)])
     for step in range(1, 40):
         slots = sorted(random.sample([*range(250, 262), 511, 512, 9000], 3))
         held = [(index, slot) for index, slot in enumerate(slots) if slot < 2 * BLOCK_SIZE]

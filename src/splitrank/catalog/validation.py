@@ -12,11 +12,11 @@ import numpy as np
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch, apply_patch
 from splitrank.protocol.digests import normalize_text
-from splitrank.protocol.items import CATEGORY_SEPARATOR
+from splitrank.protocol.items import MAX_ITEM_ID_LENGTH, normalize_category
 from splitrank.protocol.tokens import MAX_REGION_BYTES
 
 MAX_TEXT_LENGTHS = {
-    "item_id": 255,
+    "item_id": MAX_ITEM_ID_LENGTH,
     "title": 500,
     "category": 750,
     "brand": 255,
@@ -87,8 +87,7 @@ def check_sale_time(field: str, unix_time: int) -> int:
 
 @lru_cache(maxsize=1 << 14)
 def clean_category(text: str) -> str:
-    levels = [level.strip() for level in text.split(CATEGORY_SEPARATOR.strip())]
-    return clean_text("category", CATEGORY_SEPARATOR.join(filter(None, levels)))
+    return clean_text("category", normalize_category(text))
 
 
 def check_sales_rank(sales_rank: int | None) -> int | None:

@@ -16,7 +16,7 @@ from splitrank.device.storage import Storage
 from splitrank.device.tiles import Tile
 from splitrank.model.history import EventKind
 from splitrank.protocol.framing import encode_frame
-from splitrank.protocol.items import create_external_item
+from splitrank.protocol.items import create_external_item, normalize_category
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.token_format import get_device_id, parse_token
 
@@ -121,7 +121,7 @@ class Device:
         """Record a view outside the feed. The keywords describe the item, in case the device lacks it."""
         item_id = _normalize_item_id(item_id)
         try:
-            external_item = create_external_item(item_id, category.strip(), brand.strip(), price)
+            external_item = create_external_item(item_id, normalize_category(category), brand.strip(), price)
         except ValueError:
             raise ValueError(f"price must be a decimal number such as '129.99', got {price!r}") from None
         self._feed.record_view(item_id, external_item)

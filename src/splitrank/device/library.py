@@ -13,7 +13,13 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.displays import DisplayFields, decode_display, inflate_display
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, compute_identifier_code, compute_price_bucket
+from splitrank.protocol.items import (
+    ITEM_DTYPE,
+    MAX_ITEM_ID_LENGTH,
+    NO_ITEM_NUMBER,
+    compute_identifier_code,
+    compute_price_bucket,
+)
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable
 
@@ -185,7 +191,9 @@ class _Editor:
             item_id, _, _, _, image, *_ = inflate_display(display, self._library.dictionary)
         except ProtocolError:
             return False, 0, 0
-        return bool(item_id), compute_identifier_code(item_id), compute_image_key(image)
+        if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:
+            return False, 0, 0
+        return True, compute_identifier_code(item_id), compute_image_key(image)
 
     def _set_rows(
         self, slots: NDArray[np.uint16], values: Mapping[str, NDArray[Any]], texts: Mapping[str, list[bytes]]

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 VECTOR_DIMENSION = 24
 CATEGORY_SEPARATOR = " > "
+MAX_ITEM_ID_LENGTH = 255
 NO_ITEM_NUMBER = 2**32 - 1  # Of an item that the device does not hold. No catalog assigns this many numbers.
 POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
 UNRANKED_POPULARITY = 128
@@ -52,6 +53,11 @@ def compute_bucket(name: str) -> int:
 def compute_department(category: str) -> int:
     parent = category.rpartition(CATEGORY_SEPARATOR)[0]
     return 1 + compute_bucket(parent) % 0xFF if parent else 0
+
+
+def normalize_category(text: str) -> str:
+    levels = [level.strip() for level in text.split(CATEGORY_SEPARATOR.strip())]
+    return CATEGORY_SEPARATOR.join(filter(None, levels))
 
 
 def compute_price_bucket(price: str) -> int:
