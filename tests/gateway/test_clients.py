@@ -20,9 +20,9 @@ from prometheus_client.parser import text_string_to_metric_families
 from fixtures.cluster import run_cluster
 from fixtures.http_client import HttpConnection, format_request
 from fixtures.waiting import wait_until
-from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import UPLOADS_PATH, UploadKind, UploadRequest
 from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
 from splitrank.runtime.files import write_atomically
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
@@ -50,7 +50,7 @@ class Node:
 
     def encode_upload(self):
         token = parse_token(self.operator.issue_token(f"device-{next(device_numbers)}"))
-        return encode_frame(UploadRequest(token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
+        return encode_message(UploadRequest(token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
 
     async def get_readiness(self):
         async with self.connect() as connection:

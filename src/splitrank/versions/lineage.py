@@ -76,6 +76,7 @@ def create_manifest(
         version=version,
         feature_space=feature_space,
         feature_schema=shape.feature_schema,
+        dimensions=shape.dimensions,
         weights=encoded_weights,
         weights_digest=compute_digest(encoded_weights),
         privacy=replace(
@@ -97,7 +98,6 @@ def create_manifest(
         update_rule=create_update_rule(settings.buffer_size),
         optimizer_state=INITIAL_OPTIMIZER_STATE,
         published_at=time.time(),
-        dimensions=shape.dimensions,
     )
 
 
