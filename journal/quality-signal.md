@@ -33,3 +33,17 @@ difference once there are millions of reports.
 
 The last row remains undetected: it loses exploration, not accuracy. The update rule's bounds exclude it, but weights
 published by an operator can have it.
+
+## One report per device
+
+The test treats reports as independent, and 76 losses reach its threshold. The upload quota allows a device 16 a day, so
+five tokens raised the alert on an idle cluster in minutes, and one token in five days. One token could also promote any
+version to be the reference, with 13 wins.
+
+A lower quota only delays this, because evidence does not decay in an idle cluster. Sketches of the reporting devices in the
+manifests would publish who reported what. The logs hold the devices, but for two days, and a small shop needs longer.
+
+So a publication of at most 512 reports also stores their devices, outside the manifest, and only each device's last report
+counts. The last, not the first: otherwise a small fleet could never report a new defect. 75 colluding devices now move
+neither the alert nor the reference, while 300 devices at a win rate of 0.2 still alert in one version. With 256 versions
+of 512 reports on SQLite, `status` takes 31 ms and a publication 32 ms, against 11 and 13 ms with no reports.
