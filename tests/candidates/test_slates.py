@@ -4,117 +4,125 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from fixtures.catalog import create_claims, create_item, create_items, decode_slate, open_catalog
+from fixtures.catalog import IndexClient, create_item, create_items, create_model
 from fixtures.datasets import get_dataset_path
-from fixtures.waiting import wait_until
-from splitrank.catalog.encoder import compute_bucket
-from splitrank.catalog.item import CatalogItem
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.indexing import get_display_fields
+from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.readers.files import read_catalog
-from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights, encode_weights
-from splitrank.protocol.messages import MAX_RESPONSE_BYTES
+from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, create_initial_weights
+from splitrank.protocol.items import compute_bucket
+
+
+def list_slates(catalog, count, **options):
+    client = IndexClient(**options)
+    return [client.sync(catalog.get_index()) and client.get_slate() for _ in range(count)]
 
 
 def count_categories(slates):
     return Counter(item.display.category for slate in slates for item in slate.values())
 
 
+@pytest.fixture(scope="module")
+def shared_catalog():
+    return LocalCatalog(
+        create_items(8000), related_items={"item-3": ["item-7999", "item-4000"]}, slot_count=6000
+    )
+
+
 @pytest.mark.parametrize("item_count", [1, 7, 299, 300, 301, 317, 640, 6000])
-async def test_slate_has_300_distinct_items_or_the_whole_catalog(tmp_path, item_count):
-    async with open_catalog(tmp_path, create_items(item_count)) as catalog:
-        feature_space, index = await catalog.wait_for_index()
-        for counter in [*range(20), 2**32 - 1]:
-            orders = [f"item-{counter * 13 + offset}" for offset in range(counter % 9)]
-            claims = create_claims(f"device-{counter}", orders=orders)
-            for build_slate in (index.build_slate, index.build_generic_slate):
-                slate = decode_slate(feature_space, index, build_slate(claims, counter))
-                assert min(item_count, 300) <= len(slate) <= 316
-        assert item_count > 1000 or len(await catalog.get_served_items(4)) == item_count
+def test_slate_has_300_distinct_items_or_the_whole_catalog_while_the_library_fills(item_count):
+    catalog, client = LocalCatalog(create_items(item_count)), IndexClient()
+    for counter in range(22):
+        client.sync(catalog.get_index(), fill_bytes=1, is_personalized=counter % 2)
+        assert min(item_count, 300) <= len(client.get_slate()) <= 320
+    assert len(client.get_items()) == item_count
 
 
-async def test_counter_walks_through_new_items_and_exploration_reaches_the_rest(tmp_path):
-    async with open_catalog(tmp_path, create_items(8000)) as catalog:
-        slates = await catalog.get_slates(16)
-        assert len(set().union(*slates)) > 0.97 * 16 * 300
-        assert (await catalog.get_slates(device="another"))[0].keys() != slates[0].keys()
-        assert len(await catalog.get_served_items(1000)) > 0.99 * 8000
+def test_slate_stays_full_when_most_best_sellers_become_unavailable():
+    catalog, client = LocalCatalog(create_items(4000)), IndexClient()
+    client.sync(catalog.get_index(), fill_bytes=0)
+    catalog.apply_changes([], [f"item-{index}" for index in range(3000)], plans_libraries=False)
+    for each in (client, IndexClient()):
+        each.sync(catalog.get_index(), fill_bytes=0)
+        assert len(each.get_slate()) >= 300 and min(each.get_items().values()).item_number >= 3000
 
 
-async def test_server_order_is_ranked_and_varied(tmp_path):
-    async with open_catalog(tmp_path, create_items(8000)) as catalog:
-        for slate in await catalog.get_slates(5, orders=["item-3"]):
-            ranks = [item.item_number for item in slate.values()]
-            assert np.median(ranks[:100]) < np.median(ranks[-100:])
-            assert len({item.display.category for item in islice(slate.values(), 40)}) >= 4
+def test_consecutive_slates_differ_and_explore_items_outside_the_library(shared_catalog):
+    slates = list_slates(shared_catalog, 16)
+    assert len(set().union(*slates)) > 0.97 * 16 * 300
+    assert list_slates(shared_catalog, 1, device="another")[0].keys() != slates[0].keys()
+    assert any(item.item_number > 6500 for slate in slates for item in slate.values())
 
 
-async def test_orders_add_items_of_their_categories(tmp_path):
-    async with open_catalog(tmp_path, create_items(8000)) as catalog:
-        await catalog.writer.apply_changes([create_item(9004)], ["item-7"])
-        without_orders = count_categories(await catalog.get_slates(8))
-        for order, category in [("item-3", 3), ("item-9004", 4), ("item-7", 7)]:
-            counts = count_categories(await catalog.get_slates(8, orders=["unknown", order]))
-            name = f"Shop > Category {category}"
-            assert counts[name] >= without_orders[name] + 8 * 8
+def test_server_order_is_ranked_and_varied(shared_catalog):
+    for slate in list_slates(shared_catalog, 5, orders=["item-3"]):
+        ranks = [item.item_number for item in slate.values()]
+        assert np.median(ranks[:100]) < np.median(ranks[-100:])
+        assert len({item.display.category for item in islice(slate.values(), 40)}) >= 4
 
 
-async def test_three_slates_cover_hundreds_of_categories(tmp_path):
-    items = [create_item(index, category=f"Category {index % 1000}") for index in range(10_000)]
-    async with open_catalog(tmp_path, items) as catalog:
-        assert len(count_categories(await catalog.get_slates(3))) >= 400
+def test_orders_add_their_related_items_and_categories_but_not_themselves(shared_catalog):
+    slates = list_slates(shared_catalog, 16, orders=["unknown", "item-3"])
+    assert all({"item-7999", "item-4000"} <= slate.keys() and "item-3" not in slate for slate in slates)
+    counts = count_categories(slates) - count_categories(list_slates(shared_catalog, 16))
+    assert counts["Shop > Category 3"] >= 16 * 8
 
 
-async def test_regions_restrict_every_source_of_items(tmp_path):
+def test_cached_inline_item_follows_changes():
+    catalog = LocalCatalog(create_items(1000), related_items={"item-3": ["item-999"]}, slot_count=512)
+    for values, expected_price in [
+        ({}, "19.00"),
+        ({"price": "1"}, "1"),
+        ({"available": False}, None),
+        ({"available": True}, "1"),
+    ]:
+        catalog.apply_changes([ItemPatch("item-999", values)])
+        item = list_slates(catalog, 1, orders=["item-3"])[0].get("item-999")
+        assert (item and item.offer.price) == expected_price
+
+
+def test_order_history_puts_unranked_best_sellers_first():
+    orders = [(f"buyer-{buyer}", f"item-{index}") for index in range(900, 1000) for buyer in range(3)]
+    catalog = LocalCatalog([create_item(index, sales_rank=None) for index in range(3000)], orders=orders)
+    assert sorted(catalog.view.get_plan("")[0][:100]) == list(range(900, 1000))
+
+
+def test_regions_restrict_every_source_of_items():
     region_sets = [(), ("US",), ("DE", "US"), ("DE",)]
-    items = {
-        f"item-{index}": create_item(index, regions=region_sets[index // 20 % 4]) for index in range(2400)
-    }
-    async with open_catalog(tmp_path, list(items.values())[:2000]) as catalog:
-        items["item-0"] = create_item(0, regions=("JP",))
-        await catalog.writer.apply_changes([items["item-0"], *list(items.values())[2000:]], [])
-        for region in ("US", "DE", "JP", "BR", ""):
-            slates = await catalog.get_slates(30, region=region, orders=["item-20", "item-60", "item-1"])
-            served_region_sets = {items[item_id].regions for slate in slates for item_id in slate}
-            assert served_region_sets == {
-                codes for codes in [*region_sets, ("JP",)] if region in codes or not codes
-            }
-            assert min(map(len, slates)) >= 300
+    items = [create_item(index, regions=region_sets[index // 20 % 4]) for index in range(2400)]
+    catalog = LocalCatalog(items[:2000], slot_count=512)
+    items[0] = create_item(0, regions=("JP",))
+    catalog.apply_changes([items[0], *items[2000:]])
+    for region in ("US", "DE", "JP", "BR", ""):
+        client = IndexClient(region=region, orders=["item-20", "item-60", "item-1"])
+        bodies = [client.sync(catalog.get_index()) for _ in range(30)]
+        tables = [table for body in bodies for table in (*body.updates, *body.groups) if table.displays]
+        sent_sets = {items[number].regions for table in tables for number in table.attributes["item_number"]}
+        assert sent_sets == {codes for codes in [*region_sets, ("JP",)] if region in codes or not codes}
+        assert len(client.get_slate()) >= 300
 
 
-async def test_region_without_items_gets_an_empty_slate(tmp_path):
-    async with open_catalog(tmp_path, [create_item(0, regions=("US",))]) as catalog:
-        assert await catalog.get_slates(region="DE") == [{}]
+def test_region_without_items_gets_an_empty_slate():
+    assert list_slates(LocalCatalog([create_item(0, regions=("US",))]), 1, region="DE") == [{}]
 
 
-@pytest.mark.parametrize("added_count", [3, 200, 1500])
-async def test_new_items_get_their_share_of_slates(tmp_path, added_count):
-    async with open_catalog(tmp_path, create_items(8000)) as catalog:
-        added = [create_item(index, sales_rank=None) for index in range(8000, 8000 + added_count)]
-        await catalog.writer.apply_changes(added, [])
-        for _ in ("as a delta", "after compaction"):
-            numbers = [item.item_number for slate in await catalog.get_slates(32) for item in slate.values()]
-            assert np.mean(np.array(numbers) >= 8000) >= 0.9 * added_count / (8000 + added_count)
-            _, old_index = await catalog.wait_for_index()
-            await catalog.writer.compact()
-            await wait_for_next_index(catalog, old_index)
+@pytest.mark.parametrize("slot_count", [2048, None])
+@pytest.mark.parametrize("added_count", [1, 30, 200, 1500])
+def test_new_items_get_1_to_20_times_their_share_of_slates(added_count, slot_count):
+    catalog = LocalCatalog(create_items(4000), slot_count=slot_count)
+    catalog.apply_changes([create_item(index, sales_rank=None) for index in range(4000, 4000 + added_count)])
+    numbers = np.array([item.item_number for slate in list_slates(catalog, 40) for item in slate.values()])
+    assert 1 <= np.mean(numbers >= 4000) / (added_count / (4000 + added_count)) <= 20
 
 
-async def wait_for_next_index(catalog, old_index):
-    async def is_replaced():
-        return (await catalog.wait_for_index())[1] is not old_index
-
-    await wait_until(is_replaced)
-
-
-async def test_learned_model_changes_selection_and_server_order(tmp_path):
-    favourite = "Shop > Category 11"
-    weights = create_initial_weights()
+def test_learned_model_changes_selection_and_server_order():
+    favourite, weights = "Shop > Category 11", create_initial_weights()
     weights[FEATURE_COUNT + compute_bucket(favourite) % CATEGORY_BIAS_COUNT] = 3
-    async with open_catalog(tmp_path, create_items(16_000)) as catalog:
-        feature_space, index = await catalog.wait_for_index()
-        before = await catalog.get_slates(16)
-        await catalog.writer.apply_model(feature_space, encode_weights(weights))
-        await wait_for_next_index(catalog, index)
-        after = await catalog.get_slates(16)
+    catalog = LocalCatalog(create_items(16_000))
+    before = list_slates(catalog, 16)
+    catalog.apply_model(create_model(catalog.feature_space, weights))
+    after = list_slates(catalog, 16)
     assert count_categories(after)[favourite] > 1.3 * count_categories(before)[favourite]
     first_counts = [
         sum(next(iter(slate.values())).display.category == favourite for slate in slates)
@@ -123,25 +131,11 @@ async def test_learned_model_changes_selection_and_server_order(tmp_path):
     assert first_counts[0] < 8 < first_counts[1]
 
 
-async def test_slate_of_the_largest_items_fits_in_a_response(tmp_path):
-    rng = np.random.default_rng(1)
-    items = [CatalogItem(f"{index:04}", image=rng.bytes(1498).hex()) for index in range(400)]
-    async with open_catalog(tmp_path, items) as catalog:
-        _, index = await catalog.wait_for_index()
-        assert sum(map(len, index.build_slate(create_claims(), 0)[1])) < 0.95 * MAX_RESPONSE_BYTES
-        assert len((await catalog.get_slates())[0]) >= 300
-
-
-async def test_slate_of_a_real_shop_is_exact_and_below_20_kilobytes(tmp_path):
+def test_real_shop_arrives_exactly_and_later_syncs_are_below_1_kilobyte():
     items = read_catalog(get_dataset_path("catalogs/shopify_fashion.csv")).items
-    expected = {
-        item.item_id: (item.title, item.category, item.brand, item.price, item.image) for item in items
-    }
-    async with open_catalog(tmp_path, items) as catalog:
-        feature_space, index = await catalog.wait_for_index()
-        for counter in range(40):
-            orders = [item.item_id for item in items[counter::200]][: counter % 6]
-            slate = index.build_slate(create_claims(orders=orders), counter)
-            assert sum(map(len, slate[1])) + len(index.display_dictionary) < 19_800
-            for item_id, item in decode_slate(feature_space, index, slate).items():
-                assert item.display[1:] == expected[item_id]
+    catalog, client = LocalCatalog(items), IndexClient()
+    for _ in range(2):
+        client.sync(catalog.get_index())
+    assert client.response_size < 1000
+    held = {(item.display, item.offer.price) for item in client.get_items().values()}
+    assert held == {(get_display_fields(item), item.price) for item in items}

@@ -51,6 +51,7 @@ class AccessLink:
         "eligible_time",
         "ignores_backoff",
         "is_online",
+        "reconnects",
         "rng",
         "round_trip_seconds",
         "validation_time",
@@ -76,6 +77,7 @@ class AccessLink:
         )
         skew_seconds = rng.uniform(-1, 1) * misbehaviour.clock_skew_sim_s * is_skewed
         self.clock = DeviceClock(context.time_scale, skew_seconds)
+        self.reconnects = draw_bernoulli(rng, connectivity.reconnect_fraction)
 
     def draw_parameter(self, name: str, fraction: float) -> bool:
         return self.context.draw_parameter(name, fraction, self.rng)
@@ -169,7 +171,8 @@ class SimulatedTransport(Transport):
         self.link = link
         self.sync_attempt_count = 0
         self.is_failing = False  # The last sync got no response.
-        self._attempts: dict[Request, list[_Attempt]] = {}
+        # By the identity of the body, which a hedge keeps when it copies the request for another port.
+        self._attempts: dict[int, list[_Attempt]] = {}
         self._last_use_time = 0.0
         self._defects = DefectInjector(context, link.device_index, link.rng)
 
@@ -177,7 +180,7 @@ class SimulatedTransport(Transport):
         connection = super().acquire_connection(request, gateway)
         assert isinstance(connection, SimulatedConnection)
         connection.attempt = _Attempt(connection, time.time())
-        self._attempts[request].append(connection.attempt)
+        self._attempts[id(request.body)].append(connection.attempt)
         return connection
 
     def disconnect(self) -> None:
@@ -212,8 +215,11 @@ class SimulatedTransport(Transport):
         if self._last_use_time and idle_seconds > context.workload.connectivity.idle_timeout_sim_s:
             context.usage_counts["idle_timeout_sim_s"] += 1
             self.close_idle_connection()
+        if link.reconnects and self._last_use_time:
+            context.usage_counts["reconnect_fraction"] += 1
+            self.close_idle_connection()
         self._defects.inject_extra_requests(request)
-        attempts = self._attempts[request] = []
+        attempts = self._attempts[id(request.body)] = []
         response = None
         try:
             response = await super().send(request)
@@ -221,7 +227,7 @@ class SimulatedTransport(Transport):
                 response = None
                 raise TransportError("the device is offline")
         finally:
-            del self._attempts[request]
+            del self._attempts[id(request.body)]
             self._last_use_time = time.time()
             is_corrupt = self._record_attempts(request, intended_time, attempts, response)
         self._defects.inject_conflicting_retry(request, response)

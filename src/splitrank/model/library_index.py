@@ -1,0 +1,128 @@
+"""Inverted indexes over the library, and the neighbours of an item. docs/model.md is the specification."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.arrays import create_triangular_kernel
+from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+from splitrank.protocol.tables import MAX_RELATED_COUNT
+
+# The most slots that are scanned for one item's neighbours.
+CATEGORY_SCAN_COUNT = 256
+BRAND_SCAN_COUNT = 128
+IDENTIFIER_SCAN_RADIUS = 128
+MAX_CLOSENESS = 16
+# Terms of the affinity, in units of popularity. It only selects what the model scores, so it can be coarse.
+_CATEGORY_AFFINITY = 96
+_BRAND_AFFINITY = 48
+_CLOSENESS_AFFINITY = 8
+_CACHED_ITEM_COUNT = 32
+_SORTED_FIELDS = ("popularity", "category", "brand")
+# By the distance between two codes: MAX_CLOSENESS minus its bit length. The last entry is 0.
+IDENTIFIER_CLOSENESS = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
+_PRICE_CLOSENESS = (MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(np.int32)
+
+SlotArray = NDArray[np.uint16]
+KeyT = TypeVar("KeyT")
+ValueT = TypeVar("ValueT")
+
+
+def _call_cached(cache: dict[KeyT, ValueT], function: Callable[[KeyT], ValueT], key: KeyT) -> ValueT:
+    """Unlike `lru_cache` on a method, this makes no reference cycle that would keep an old library alive."""
+    cached = cache.pop(key, None)
+    value = cache[key] = function(key) if cached is None else cached
+    if len(cache) > _CACHED_ITEM_COUNT:
+        cache.pop(next(iter(cache.copy())), None)
+    return value
+
+
+class _InvertedIndex:
+    """Slots by ascending key, and for equal keys in the order of `slots`."""
+
+    def __init__(self, keys_by_slot: NDArray[np.unsignedinteger], slots: SlotArray) -> None:
+        self.slots: SlotArray = slots.take(keys_by_slot.take(slots).argsort(kind="stable"))
+        self._keys = keys_by_slot.take(self.slots).data
+
+    def find_start(self, key: int) -> int:
+        return bisect_left(self._keys, key)
+
+    def get_slots(self, key: int) -> SlotArray:
+        return self.slots[bisect_left(self._keys, key) : bisect_right(self._keys, key)]
+
+
+class LibraryIndex:
+    """Immutable, so devices with the same library can share one. `items` has one record for each slot.
+
+    The sort orders of `previous` are reused where their fields have not changed.
+    """
+
+    popular_slots: SlotArray
+    categories: _InvertedIndex
+    brands: _InvertedIndex
+    identifiers: _InvertedIndex
+
+    def __init__(
+        self, items: ItemArray, related_slots: SlotArray, previous: "LibraryIndex | None" = None
+    ) -> None:
+        self.items = items
+        self._related_slots = related_slots
+        if previous and all(np.array_equal(items[name], previous.items[name]) for name in _SORTED_FIELDS):
+            self.popular_slots = previous.popular_slots
+            self.categories, self.brands = previous.categories, previous.brands
+        else:
+            self.popular_slots = (~items["popularity"]).argsort(kind="stable").astype(np.uint16)
+            self.categories = _InvertedIndex(items["category"].copy(), self.popular_slots)
+            self.brands = _InvertedIndex(items["brand"].copy(), self.popular_slots)
+        codes = items["identifier_code"].copy()
+        if previous and np.array_equal(codes, previous.items["identifier_code"]):
+            self.identifiers = previous.identifiers
+        else:
+            self.identifiers = _InvertedIndex(codes, np.arange(len(items), dtype=np.uint16))
+        # Anchors outlast many events, so an event computes these for at most one item.
+        self._related_cache: dict[tuple[int, int], list[int]] = {}
+        self._neighbour_cache: dict[bytes, SlotArray] = {}
+
+    def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
+        """Return the slots that the server related to an item; none unless the library holds it."""
+        return _call_cached(self._related_cache, self._compute_related_slots, (item_number, identifier_code))
+
+    def find_neighbours(self, item: np.void) -> SlotArray:
+        """Return slots by descending affinity to `item`, which the library need not hold. Some repeat."""
+        return _call_cached(self._neighbour_cache, self._compute_neighbours, item.tobytes())
+
+    def _compute_related_slots(self, key: tuple[int, int]) -> list[int]:
+        item_number, identifier_code = key
+        slots = self.identifiers.get_slots(identifier_code)
+        if item_number not in (numbers := self.items["item_number"][slots].tolist()):
+            return []
+        related_slots = self._related_slots[slots[numbers.index(item_number)]].tolist()
+        return [slot for slot in related_slots if slot < len(self.items)]
+
+    def _compute_neighbours(self, record: bytes) -> SlotArray:
+        (item,) = np.frombuffer(record, ITEM_DTYPE)
+        category, brand, price = int(item["category"]), int(item["brand"]), int(item["price_bucket"])
+        code = int(item["identifier_code"])
+        start = self.identifiers.find_start(code)
+        scans = [
+            self.identifiers.slots[max(start - IDENTIFIER_SCAN_RADIUS, 0) : start + IDENTIFIER_SCAN_RADIUS]
+        ]
+        if category:
+            scans.append(self.categories.get_slots(category)[:CATEGORY_SCAN_COUNT])
+        if brand:
+            scans.append(self.brands.get_slots(brand)[:BRAND_SCAN_COUNT])
+        slots = np.concatenate(scans)
+        others = self.items.take(slots)
+        distances = np.abs(others["identifier_code"].astype(np.intp) - code)
+        closeness = IDENTIFIER_CLOSENESS.take(distances, mode="clip")
+        affinities = _CLOSENESS_AFFINITY * (closeness + _PRICE_CLOSENESS[price].take(others["price_bucket"]))
+        affinities += others["popularity"]
+        affinities[others["category"] == category] += _CATEGORY_AFFINITY if category else 0
+        affinities[others["brand"] == brand] += _BRAND_AFFINITY if brand else 0
+        return np.sort(slots - (affinities << 16)).astype(np.uint16)
+
+
+EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))

@@ -1,0 +1,116 @@
+"""Choosing the few hundred items of the library and the slate that the model scores."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+from splitrank.model.features import Candidates, prepare_candidates
+from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchors
+from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
+from splitrank.protocol.items import ITEM_DTYPE, ItemArray
+
+CANDIDATE_COUNT = 192
+NEIGHBOUR_COUNTS = (48, 24, 12, 12)  # For each anchor, newest first.
+INTEREST_CATEGORY_COUNT = 6
+ROWS_PER_CATEGORY = 4
+DISCOVERY_SCAN_COUNT = 320
+
+
+class Pool:
+    """All that a device can show. A row is a library slot, or the slot count plus an inline item's index.
+
+    `slate_rows` is in server order, without repetitions. `is_listed` is False for a row that is empty, is
+    out of stock or repeats another row's item.
+    """
+
+    def __init__(
+        self,
+        library: LibraryIndex,
+        inline_items: ItemArray,
+        slate_rows: NDArray[np.integer],
+        slate_scores: NDArray[np.integer],
+        is_listed: MaskArray,
+    ) -> None:
+        self.library = library
+        self.inline_items = inline_items
+        self.slate_rows = slate_rows.astype(np.intp)
+        self.is_listed = is_listed
+        self.categories = np.concatenate([library.items["category"], inline_items["category"]])
+        self.slate_rows_by_category: dict[int, list[int]] = {}
+        for row, category in zip(slate_rows.tolist(), self.categories[self.slate_rows].tolist(), strict=True):
+            self.slate_rows_by_category.setdefault(category, []).append(row)
+        self._server_scores = np.concatenate(
+            [library.items["popularity"], inline_items["popularity"]], dtype=np.int16
+        )
+        self._server_scores[self.slate_rows] = slate_scores
+
+    def get_items(self, rows: NDArray[np.integer]) -> ItemArray:
+        if not (slot_count := len(self.library.items)):
+            return self.inline_items.take(rows)
+        items = self.library.items.take(rows, mode="clip")
+        if len(inline_indexes := np.flatnonzero(rows >= slot_count)):
+            items.put(inline_indexes, self.inline_items.take(rows.take(inline_indexes) - slot_count))
+        return items
+
+    def get_candidates(self, rows: IndexArray) -> Candidates:
+        return prepare_candidates(self.get_items(rows), self._server_scores.take(rows))
+
+
+def create_slate_pool(items: ItemArray, server_scores: NDArray[np.integer]) -> Pool:
+    """Return a pool without a library, whose slate is `items` in that order."""
+    return Pool(EMPTY_LIBRARY, items, np.arange(len(items)), server_scores, np.ones(len(items), np.bool_))
+
+
+EMPTY_POOL = create_slate_pool(np.zeros(0, ITEM_DTYPE), np.zeros(0, np.intp))
+
+
+def find_available_rows(
+    rows: NDArray[np.integer], is_available: MaskArray, count: int
+) -> NDArray[np.integer]:
+    """Return the first `count` available `rows`, reading little more of a long array than is needed."""
+    scan_count = 4 * count + 64
+    while True:
+        head = rows[:scan_count]
+        available_rows = head.compress(is_available.take(head))
+        if len(available_rows) >= count or scan_count >= len(rows):
+            return available_rows[:count]
+        scan_count *= 4
+
+
+def retrieve_rows(
+    pool: Pool, interests: EventArray, is_available: MaskArray, count: int = CANDIDATE_COUNT
+) -> IndexArray:
+    """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""
+    # Few rows are taken from each list, so plain loops over buffers are faster than array operations.
+    library, is_remaining = pool.library, bytearray(is_available.data)
+
+    def take_rows(rows: Iterable[int], max_count: int) -> list[int]:
+        taken_rows = []
+        for row in rows:
+            if is_remaining[row]:
+                is_remaining[row] = False
+                taken_rows.append(row)
+                if len(taken_rows) == max_count:
+                    break
+        return taken_rows
+
+    rows = []
+    for (key, index), neighbour_count in zip(find_anchors(interests).items(), NEIGHBOUR_COUNTS, strict=False):
+        rows += take_rows(library.find_related_slots(*key), count)
+        rows += take_rows(library.find_neighbours(interests["item"][index]).data, neighbour_count)
+
+    categories = interests["item"]["category"][interests["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
+    for category in list(dict.fromkeys(filter(None, reversed(categories))))[:INTEREST_CATEGORY_COUNT]:
+        rows += take_rows(pool.slate_rows_by_category.get(category, ()), ROWS_PER_CATEGORY)
+        rows += take_rows(library.categories.get_slots(category).data, ROWS_PER_CATEGORY)
+
+    # Items of a skipped category are never displayed, so without a limit they would fill the result.
+    remaining_mask, scan_count = np.frombuffer(is_remaining, np.bool_), max(count, DISCOVERY_SCAN_COUNT)
+    slate_rows = find_available_rows(pool.slate_rows, remaining_mask, scan_count)
+    remaining_mask[slate_rows] = False
+    popular_rows = find_available_rows(library.popular_slots, remaining_mask, scan_count - len(slate_rows))
+    others = np.concatenate([slate_rows, popular_rows])
+    is_surplus = count_earlier_occurrences(pool.categories.take(others)) >= ROWS_PER_CATEGORY
+    return np.concatenate([np.array(rows, np.intp), others[~is_surplus], others[is_surplus]])[:count]
