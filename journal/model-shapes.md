@@ -7,9 +7,9 @@ not gain a feature without a new cluster. These choices were made by reasoning; 
 a record that is kept forever. A manifest names a schema and its sizes instead, and the code keeps every schema. A store
 written by 0.1.0 is audited in the tests, so a schema cannot change unnoticed.
 
-**Where the sizes live.** They were first planned as a field of `Model`. That struct is an array which devices of 0.1.0 have
-stored, and msgspec does not omit trailing defaults from arrays. They are the last field of `Manifest` instead. For the same
-reason, a publication now compares the stored bytes of the latest record, not a new encoding of it.
+**Where the sizes live.** They were first the last field of `Manifest`: protocol 1 sent `Model` as an array of fixed length,
+and msgspec does not omit trailing defaults from arrays. With protocol 2 they moved to `Model`, so devices receive them.
+Because records gained fields, a publication now compares the stored bytes of the latest record, not a new encoding of it.
 
 **Uploads in flight.** Declaring them stale, as a change of feature space does, keeps the promise but discards up to a day
 of late deltas whenever the model grows. Weights have names, and a name has one meaning, so a delta on the old shape is

@@ -20,12 +20,13 @@ SyncResponse = namedtuple(
 Upload = namedtuple("Upload", "token upload_id base_version kind payload")
 Model = namedtuple(
     "Model",
-    "version feature_space schema weights digest privacy reference_version reference_weights fraction",
+    "version feature_space schema weights digest privacy reference_version reference_weights fraction "
+    "dimensions",
 )
 Manifest = namedtuple(
     "Manifest",
     "model kind parent_version source_version epoch min_base_version log_ends tallies update_rule "
-    "optimizer_state published_at dimensions",
+    "optimizer_state published_at",
 )
 Item = namedtuple("Item", "item_number vector item_id")
 

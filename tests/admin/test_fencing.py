@@ -120,15 +120,15 @@ async def test_aggregator_acknowledges_nothing_into_an_erased_store(harness):
 
 
 async def test_maintenance_collects_no_restored_blob_and_continues(harness, monkeypatch):
-    collector_type, collection_count = maintenance.GarbageCollector, 0
+    collection_count = 0
 
-    class ImmediateCollector:
+    class ImmediateCollector(maintenance.GarbageCollector):
         def __init__(self, store):
-            self._collector = collector_type(store, 0, 0)
+            super().__init__(store, 0, 0)
 
         async def collect_while_crowded(self):
             nonlocal collection_count
-            await self._collector.collect_garbage()
+            await super().collect_garbage()
             collection_count += 1
 
     monkeypatch.setattr(maintenance, "GarbageCollector", ImmediateCollector)

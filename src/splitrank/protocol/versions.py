@@ -39,6 +39,7 @@ class Model(Message, frozen=True):
     reference_version: UInt32  # The known-good version for comparison reports; 0 if there is none.
     reference_weights: bytes
     comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
+    dimensions: tuple[UInt32, ...] = ()  # Of its `ModelShape`. Release 0.1.0 stored no such field.
 
 
 class VersionKind(StrEnum):
@@ -88,8 +89,7 @@ class Manifest(Message, frozen=True):
     update_rule: UpdateRule
     optimizer_state: bytes
     published_at: float  # Unix time of the publisher's clock.
-    dimensions: tuple[UInt32, ...] = ()  # Absent from the manifests of release 0.1.0.
 
     @property
     def shape(self) -> ModelShape:
-        return ModelShape(self.model.feature_schema, self.dimensions)
+        return ModelShape(self.model.feature_schema, self.model.dimensions)

@@ -84,6 +84,7 @@ def create_manifest(
         reference_version=0,
         reference_weights=b"",
         comparison_fraction=0.0,
+        dimensions=shape.dimensions,
     )
     return Manifest(
         model=model,
@@ -97,7 +98,6 @@ def create_manifest(
         update_rule=create_update_rule(settings.buffer_size),
         optimizer_state=INITIAL_OPTIMIZER_STATE,
         published_at=time.time(),
-        dimensions=shape.dimensions,
     )
 
 
