@@ -138,14 +138,15 @@ def test_slots_change_only_by_the_allowed_swaps_unless_the_ranking_is_replaced()
     items = create_items(6000)
     catalog, client = LocalCatalog(items, slot_count=3072), IndexClient()
     client.sync(catalog.get_index())
-    # Every rank moves a little, and 40 items become best sellers.
+    # Every rank moves a little, 40 items rise into the library's range, and one of them to the top.
     catalog.apply_changes(
         [replace(item, sales_rank=item.sales_rank * 9 // 8) for item in items[:-40]]
-        + [replace(item, sales_rank=3) for item in items[-40:]]
+        + [replace(item, sales_rank=3 if item is items[-1] else 1500) for item in items[-40:]]
     )
     catalog.plan_libraries(swap_count=10)
-    assert [table.row_count for table in client.sync(catalog.get_index()).updates] == [20]
-    assert np.count_nonzero(client.cache.library.columns["item_number"][:1024] >= 5960) == 10
+    assert [table.row_count for table in client.sync(catalog.get_index()).updates] == [11]
+    item_numbers = client.cache.library.columns["item_number"]
+    assert np.count_nonzero(item_numbers >= 5960) == 10 and 5999 in item_numbers[:1024]
     catalog.apply_changes([replace(item, sales_rank=6001 - item.sales_rank) for item in items])
     catalog.plan_libraries()
     assert client.sync(catalog.get_index()).response.kept_block_count == 0

@@ -16,6 +16,7 @@ from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.writer import CatalogWriter
+from splitrank.model.weights import create_initial_weights
 
 
 async def test_sale_of_the_whole_catalog_is_applied_in_place(tmp_path):
@@ -61,7 +62,10 @@ async def test_item_number_is_never_reused(tmp_path):
         await catalog.writer.apply_changes([], ["item-0", "item-1", "item-2"])
         assert not await catalog.get_served_items()
         await catalog.writer.compact()
-        await catalog.writer.reencode()
+        await catalog.writer.apply_model(await catalog.writer.reencode(), create_initial_weights())
+        await catalog.writer.plan_libraries(1)
+        await catalog.writer.improve_dictionary()
+        assert not await catalog.get_served_items(orders=["item-1"])
         await catalog.writer.apply_changes([create_item(2)], [])
         assert (await catalog.get_served_items())["item-2"].item_number == 3
 

@@ -102,6 +102,23 @@ async def test_store_and_cache_stay_flat_under_churn(tmp_path):
     await store.close()
 
 
+async def test_compaction_outlasts_the_collection_of_replaced_deltas(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.catalog.blobs._MAX_INLINE_BYTES", 0)
+    async with open_catalog(tmp_path, create_items(100)) as catalog:
+        await catalog.writer.apply_changes([], ["item-0"])
+        put_blob = BlobStore.put_blob
+
+        async def change_before_upload(blobs, content):
+            monkeypatch.setattr(BlobStore, "put_blob", put_blob)
+            await catalog.writer.apply_changes([], ["item-1"])
+            await GarbageCollector(catalog.store, 0).collect_garbage()
+            return await put_blob(blobs, content)
+
+        monkeypatch.setattr(BlobStore, "put_blob", change_before_upload)
+        await catalog.writer.compact()
+        assert len(await catalog.get_served_items()) == 98
+
+
 def create_config(directory):
     return NodeConfig(
         name="a", nodes=(NodeAddress("a"),), data_directory=directory, secrets_directory=directory

@@ -45,12 +45,15 @@ def find_compaction_start(chain: Chain) -> int | None:
 
 async def merge_chains(blobs: BlobStore, head: CatalogHead, is_full: bool) -> tuple[MergedChain, MergedChain]:
     """Return the source and the index. Only a merge that includes the snapshot drops removed items."""
+    # Changes soon replace the small deltas, so they are read before any long download or merge.
+    small_blobs = [blob for blob in (*head.source, *head.index) if blob.size < SMALL_DELTA_BYTES]
+    loaded = {blob: await blobs.get_blob(blob) for blob in small_blobs}
 
     async def merge_chain(chain: Chain, merge_deltas: Merge, merge_all: Merge) -> MergedChain:
         start = 0 if is_full else find_compaction_start(chain)
         if start is None:
             return MergedChain(chain, chain)
-        contents = [await blobs.get_blob(blob) for blob in chain[start:]]
+        contents = [loaded.get(blob) or await blobs.get_blob(blob) for blob in chain[start:]]
         content = await asyncio.to_thread(merge_deltas if start else merge_all, contents)
         return MergedChain(chain, (*chain[:start], await blobs.put_blob(content)))
 

@@ -24,7 +24,7 @@ from splitrank.store.stores import Stores
 PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 SWAP_INTERVAL_SECONDS = 3600.0
-SWAPS_PER_INTERVAL = 8  # With as many promotions, at most 40 KB a day for each device.
+SWAPS_PER_INTERVAL = 12  # About 22 KB a day for each device.
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.

@@ -34,6 +34,7 @@ _ROW_BYTES = 24  # Besides the display fields and related slots.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
 _FIRST_SLOT_COUNT = 4 * BLOCK_SIZE  # Those that every device holds.
+_TOP_ITEM_COUNT = 2 * BLOCK_SIZE  # Such a best seller gets an early slot at once.
 _MAX_OVERSIZE_FACTOR = 1.5
 # In items times plans. Maintenance plans what a commit leaves out.
 _FREE_PLANNING_COST = 5000
@@ -66,7 +67,7 @@ def create_snapshot(segment: Segment, revision: int, slot_count: int | None = No
 def plan_libraries(
     view: CatalogView, revision: int, swap_count: int = 0, slot_count: int | None = None
 ) -> Segment:
-    """Fill each plan's free slots, and move at most `swap_count` more items into it or towards its start.
+    """Fill each plan's free slots, admit the top best sellers, and replace at most `swap_count` more items.
 
     `slot_count` replaces the limit of MAX_LIBRARY_BYTES.
     """
@@ -140,15 +141,13 @@ def _assign_slots(
     missing_ranks = np.flatnonzero(~is_held)
     free_count = min(int(np.sum(ranks == free_rank)), len(missing_ranks))
     admitted_count = int(np.sum(missing_ranks < _ADMISSION_FRACTION * capacity))
-    count = max(free_count, min(admitted_count, free_count + swap_count))
+    top_count = int(np.sum(missing_ranks < _TOP_ITEM_COUNT))
+    count = max(free_count, min(admitted_count, max(free_count + swap_count, top_count)))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
 
-    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(
-        ranks[2 * _FIRST_SLOT_COUNT :] < _FIRST_SLOT_COUNT // 2
-    )
-    if len(late_slots) > _FIRST_SLOT_COUNT // 4 or admitted_count - count > capacity // 2:
+    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * _FIRST_SLOT_COUNT :] < _TOP_ITEM_COUNT)
+    if len(late_slots) > _TOP_ITEM_COUNT // 2 or admitted_count - count > capacity // 2:
         return None
-    late_slots = late_slots[:swap_count]
     early_slots = np.argsort(-ranks[:_FIRST_SLOT_COUNT])[: len(late_slots)]
     plan = np.pad(old_plan, (0, len(ranks) - len(old_plan)))
     plan[ranks < free_rank] = ideal_order[ranks[ranks < free_rank]]
