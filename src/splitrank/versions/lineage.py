@@ -76,6 +76,7 @@ def create_manifest(
         version=version,
         feature_space=feature_space,
         feature_schema=shape.feature_schema,
+        dimensions=shape.dimensions,
         weights=encoded_weights,
         weights_digest=compute_digest(encoded_weights),
         privacy=replace(
@@ -84,6 +85,7 @@ def create_manifest(
         reference_version=0,
         reference_weights=b"",
         comparison_fraction=0.0,
+        dimensions=shape.dimensions,
     )
     return Manifest(
         model=model,
@@ -97,7 +99,6 @@ def create_manifest(
         update_rule=create_update_rule(settings.buffer_size),
         optimizer_state=INITIAL_OPTIMIZER_STATE,
         published_at=time.time(),
-        dimensions=shape.dimensions,
     )
 
 
