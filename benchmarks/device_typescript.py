@@ -18,12 +18,8 @@ from fixtures.catalog import create_claims, create_model
 from fixtures.scripted_gateway import create_token
 from splitrank.candidates.local import LocalCatalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
-from splitrank.model.weights import FEATURE_SCHEMA, create_initial_weights, encode_weights
-from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.digests import compute_digest
+from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncRequest, SyncResponse
-from splitrank.protocol.tokens import TokenClaims
-from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import decode_response
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
@@ -58,7 +54,9 @@ def record_responses():
         request = SyncRequest(token=b"", slate_counter=len(bodies), max_block_count=MAX_BLOCK_COUNT, **cursor)
         body = catalog.answer_sync(request, create_claims(), model)
         response = decode_response(body, SyncResponse)
-        cursor.update({name: getattr(response, name) for name in CURSOR_FIELDS}, feature_space=model.feature_space)
+        cursor.update(
+            {name: getattr(response, name) for name in CURSOR_FIELDS}, feature_space=model.feature_space
+        )
         bodies.append(body.hex())
         return response
 
@@ -66,10 +64,18 @@ def record_responses():
         pass
     for _ in range(OVERLAY_COUNT):
         changed_items = random.sample(items, CHANGES_PER_OVERLAY)
-        catalog.apply_changes([replace(item, price=f"{random.randrange(9, 99)}.99") for item in changed_items])
+        catalog.apply_changes(
+            [replace(item, price=f"{random.randrange(9, 99)}.99") for item in changed_items]
+        )
         sync()
-    print(f"a library of {response.block_count * BLOCK_SIZE:,} slots, filled in {len(bodies) - OVERLAY_COUNT} syncs")
-    return {"token": create_token(), "fillBodies": bodies[:-OVERLAY_COUNT], "overlayBodies": bodies[-OVERLAY_COUNT:]}
+    print(
+        f"a library of {response.block_count * BLOCK_SIZE:,} slots, filled in {len(bodies) - OVERLAY_COUNT} syncs"
+    )
+    return {
+        "token": create_token(),
+        "fillBodies": bodies[:-OVERLAY_COUNT],
+        "overlayBodies": bodies[-OVERLAY_COUNT:],
+    }
 
 
 def run_in_hermes(responses):
@@ -84,8 +90,12 @@ async def run_in_chromium(responses, throttling_rate):
     async with launch_chromium() as browser:
         page = await browser.new_page()
         await page.route("**", lambda route: route.fulfill(body="", content_type="text/html"))
-        await page.route("**/splitrank.js", lambda route: route.fulfill(path=STATIC_DIRECTORY / "splitrank.js"))
-        await page.route("**/measure.js", lambda route: route.fulfill(path=SDK_DIRECTORY / "benchmark/measure.js"))
+        await page.route(
+            "**/splitrank.js", lambda route: route.fulfill(path=STATIC_DIRECTORY / "splitrank.js")
+        )
+        await page.route(
+            "**/measure.js", lambda route: route.fulfill(path=SDK_DIRECTORY / "benchmark/measure.js")
+        )
         session, results = await page.context.new_cdp_session(page), []
         for step in ("fillLibrary", "runSessions"):
             await page.goto("https://benchmark.test/")
@@ -96,14 +106,20 @@ async def run_in_chromium(responses, throttling_rate):
 
 def print_results(engine, fill, sessions):
     memory = f", {sessions['heapBytes'] / 1e6:.1f} MB in memory" if sessions.get("heapBytes") else ""
-    print(f"{engine}: {fill['libraryFraction']:.0%} of the library, {fill['storedBytes'] / 1e6:.2f} MB stored{memory}")
+    print(
+        f"{engine}: {fill['libraryFraction']:.0%} of the library, {fill['storedBytes'] / 1e6:.2f} MB stored{memory}"
+    )
     for name, durations_ms in (fill["durations"] | sessions["durations"]).items():
         median, p99, maximum = np.percentile(durations_ms, [50, 99, 100])
-        print(f"  {name:<34} median {median:6.2f} ms  p99 {p99:6.2f} ms  max {maximum:6.2f} ms  n={len(durations_ms)}")
+        print(
+            f"  {name:<34} median {median:6.2f} ms  p99 {p99:6.2f} ms  max {maximum:6.2f} ms  n={len(durations_ms)}"
+        )
 
 
 if __name__ == "__main__":
     recorded_responses = record_responses()
     print_results("Hermes", *run_in_hermes(recorded_responses))
     for rate in (1, 4):
-        print_results(f"Chromium, {rate}x CPU throttling", *asyncio.run(run_in_chromium(recorded_responses, rate)))
+        print_results(
+            f"Chromium, {rate}x CPU throttling", *asyncio.run(run_in_chromium(recorded_responses, rate))
+        )

@@ -13,6 +13,7 @@ export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "s
 export const [ITEMS, PRIORS, VECTORS, RELATED, OFFERS, SALES] = [0, 1, 2, 3, 4, 5];
 
 const CURRENCY_LENGTH = 3;
+const MAX_ITEM_ID_LENGTH = 255; // In code points.
 const ITEMS_PER_STEP = 16;
 const CHANGES_PER_STEP = 128;
 
@@ -192,10 +193,14 @@ class BlockEditor {
   }
 }
 
+const isTooLong = (itemId: string) =>
+  itemId.length > MAX_ITEM_ID_LENGTH &&
+  [...itemId.slice(0, 2 * MAX_ITEM_ID_LENGTH + 1)].length > MAX_ITEM_ID_LENGTH;
+
 /** Return the columns that follow from `display`, or undefined if it is invalid. */
 function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array) {
   const fields = readOrSkip(() => inflateDisplay(display, dictionary));
-  if (!fields?.[0]) return undefined;
+  if (!fields?.[0] || isTooLong(fields[0])) return undefined;
   return {
     identifierCode: [computeIdentifierCode(fields[0])],
     itemIdHash: [hashText(fields[0])],

@@ -46,11 +46,11 @@ export class Installer {
     }
   }
 
-  /** Blocks that are not held yet count as large as the largest held one. */
+  /** Blocks that are not held yet count as large as the largest held one, and one more is left as a margin. */
   private countFittingBlocks({ blocks, dictionary }: Cache): number {
     const sizes = blocks.map(countBytes);
     let freeBytes = this.settings.maxLibraryBytes - dictionary.length;
     const index = sizes.findIndex((size) => (freeBytes -= size) < 0);
-    return index >= 0 ? index : sizes.length + Math.floor(freeBytes / Math.max(1, ...sizes));
+    return index >= 0 ? index : sizes.length + Math.max(Math.floor(freeBytes / Math.max(1, ...sizes)) - 1, 0);
   }
 }

@@ -146,8 +146,12 @@ test("a model with an empty tag re-ranks nothing", async () => {
 
 const BOMB = deflateRawSync(new Uint8Array(60 << 20).fill(49));
 
-test("a display that inflates to 60 MiB only empties its slot", async () => {
-  phone.slate = createSlate({ updates: [createItems([0, 1]), createItems(createRange(1, 60), BOMB)] });
+test.each([
+  ["inflates to 60 MiB", BOMB],
+  ["has an identifier of 256 characters", deflateRawSync("x".repeat(256))],
+  ["is truncated", deflateRawSync("item").subarray(0, -1)],
+])("a display that %s only empties its slot", async (_, display) => {
+  phone.slate = createSlate({ updates: [createItems([0, 1]), createItems(createRange(1, 60), display)] });
   await phone.runSession(5, 0);
   expect(phone.device.getNextTiles(100).map((tile) => tile.itemId)).toEqual(["0"]);
 });
