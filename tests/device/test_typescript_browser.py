@@ -84,6 +84,18 @@ async def test_withdrawal_in_one_tab_stops_the_uploads_of_another(open_tab, is_n
     assert not any(url.endswith("/uploads") for url in urls)
 
 
+async def test_hidden_items_reach_an_idle_tab_and_survive_every_sync(open_tab):
+    tab, idle_tab = await open_tab(), await open_tab()
+    item_ids = await tab.evaluate("device.getNextTiles(10).map((tile) => tile.itemId)")
+    for item_id in item_ids:
+        await tab.evaluate("(id) => (events.length = 0, device.hideItem(id), device.requestSync())", item_id)
+        await tab.wait_for_function("events.includes('install')")
+    await tab.evaluate("device.setConsent(false)")
+    await idle_tab.wait_for_function("events.includes('consent')")
+    shown_ids = await idle_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
+    assert len(shown_ids) == 390 and not set(shown_ids) & set(item_ids)
+
+
 async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):
     tab = await open_tab()
     await tab.evaluate("device.setConsent(true)")  # It resolves after the commits of the install.

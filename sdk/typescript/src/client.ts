@@ -77,7 +77,7 @@ export class ProtocolClient {
     this.transport = new Transport(options.gateways, options.fetch ?? fetch);
     this.state = new DeviceState(store, getDeviceId(this.token), this.settings);
     this.transport.setListed(listAddresses(this.state.cache.cursor));
-    this.state.onChange = (changes) => this.handleForeignCommit(changes);
+    this.state.onChange = (changes, isReset) => this.handleForeignCommit(changes, isReset);
     this.feed = this.state.feed;
   }
 
@@ -205,7 +205,7 @@ export class ProtocolClient {
     return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
   }
 
-  private handleForeignCommit(changes: Records): void {
+  private handleForeignCommit(changes: Records, isReset: boolean): void {
     if (changes.cursor) {
       const { cursor } = this.state.cache;
       this.syncs.recordSuccess(cursor.nextSyncMs);
@@ -217,8 +217,8 @@ export class ProtocolClient {
       this.emit({ type: "consent", hasConsent: this.state.account.hasConsent });
       if (!this.hasCurrentIdentity) this.emit({ type: "tokenRefused" });
     }
-    // After a reset, this also erases a history that this device stored at the same moment.
-    if (changes.cursor || changes.account) void this.enqueue(() => this.saveHistory());
+    // This erases a history that this device stored at the moment of the reset.
+    if (isReset) void this.enqueue(() => this.saveHistory());
   }
 
   private async queueUpload(session: Session, trainingId: number): Promise<void> {

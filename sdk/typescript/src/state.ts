@@ -47,7 +47,7 @@ export class DeviceState {
   queue: UploadQueue;
   budget: Budget;
   /** Called after another device's commit to the same storage has been adopted. */
-  onChange?: (changes: Records) => void;
+  onChange?: (changes: Records, isReset: boolean) => void;
   private storedAccount: Account;
   private unsavedAccount?: Partial<Account>;
 
@@ -144,7 +144,7 @@ export class DeviceState {
   }
 
   private readonly adoptChanges = (changes: Records): void => {
-    const { trainingId } = this.storedAccount;
+    const { historyId, trainingId } = this.storedAccount;
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
     this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
@@ -157,6 +157,6 @@ export class DeviceState {
     const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
-    this.onChange?.(changes);
+    this.onChange?.(changes, historyId !== this.storedAccount.historyId);
   };
 }
