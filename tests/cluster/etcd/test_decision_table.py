@@ -1,4 +1,5 @@
 import itertools
+import random
 
 import pytest
 from hypothesis import given, settings
@@ -231,3 +232,47 @@ def test_no_order_of_starts_can_elect_a_leader_without_an_acknowledged_write(nam
         # A quorum elects only a member whose log is at least as recent as each voter's.
         assert all(max(voters) >= 10 for voters in itertools.combinations(indexes, quorum_size))
     assert len(names) - len(stopped) >= quorum_size
+
+
+@pytest.mark.parametrize(
+    ("voters", "second_report", "expected"),
+    [
+        ("ABCDE", {}, START),
+        ("ABCD", {}, START),
+        ("ABC", {}, WAIT),
+        ("ABCDE", None, WAIT),
+        ("ABCDE", {"log": None}, WAIT),
+        ("ABCDE", {"is_damaged": True}, WAIT),
+        ("ABCDE", {"members": create_members("ABE")}, WAIT),
+        ("ABCD", {"target_size": 3}, WAIT),
+    ],
+)
+def test_one_absent_node_is_tolerated_only_with_a_quorum_of_three_and_no_other_fault(
+    voters, second_report, expected
+):
+    reports = {name: create_report(name, 9, voters=voters, target_size=len(voters)) for name in voters}
+    reports |= {
+        voters[-1]: None,
+        "B": None if second_report is None else replace(reports["B"], **second_report),
+    }
+    assert decide_without_quorum("A", reports, has_timed_out=True).action is expected
+
+
+@settings(max_examples=200)
+@given(st.sampled_from(["ABCD", "ABCDE"]), st.integers().map(random.Random))
+def test_no_sequence_of_silences_and_crashes_lets_an_old_disk_complete_a_quorum(names, rng):
+    """Three members acknowledged index 10, and one has forgotten it. A silent member may be running."""
+    others = rng.sample(names, len(names) - 1)  # All but the one with the old disk.
+    indexes = {name: rng.randint(10, 11) if name in others[:2] else rng.randint(8, 9) for name in names}
+    running = set(rng.sample(others, rng.randint(0, 2)))
+    for _ in range(40):
+        name, silent = rng.sample(names, 2)
+        reports = {
+            each: create_report(each, indexes[each], voters=names, target_size=5, is_running=each in running)
+            for each in names
+        }
+        if decide_without_quorum(name, reports | {silent: None}, has_timed_out=True).action is START:
+            running.add(name)
+        assert sum(indexes[each] < 10 for each in running) < 3
+        if rng.random() < 0.2:
+            running.discard(rng.choice(names))

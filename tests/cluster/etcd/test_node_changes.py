@@ -13,6 +13,7 @@ from splitrank.membership import topology
 from splitrank.membership.connections import open_stores
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.fencing import FencedError, fence_store
 
 pytestmark = pytest.mark.slow
 
@@ -78,12 +79,15 @@ async def test_lost_majority_is_replaced_at_new_addresses(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         await write_value(cluster, "key")
         await wait_for_voters(cluster, 0, 1, 2)
+        paused_writer = await fence_store(cluster.stores.control)
         await cluster.kill(1, 2)
         await asyncio.sleep(3)  # Until the survivor has noticed that it cannot lead.
         await override_waiting_members(cluster.configs[0], timeout=120)
         cluster.start(await cluster.add_node(replaced_index=1), await cluster.add_node(replaced_index=2))
         await wait_for_voters(cluster, 0, 3, 4)
         await write_value(cluster, "later")
+        with pytest.raises(FencedError):
+            await paused_writer.commit(expected={}, puts={"key": b"outdated"})
 
 
 async def test_paused_removal_is_checked_again_against_a_later_one(tmp_path, monkeypatch):

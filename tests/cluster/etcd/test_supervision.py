@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from aetcd import rpc
+from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
@@ -167,6 +168,35 @@ async def test_five_members_survive_two_lost_disks_while_all_are_stopped(tmp_pat
         cluster.erase_disk(1)
         cluster.start(*range(5))
         await assert_on_every_member(cluster, "key")
+
+
+async def test_four_of_five_resume_although_one_holder_is_silent_and_another_has_an_old_disk(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        restore_disk = copy_disk(cluster, 0)
+        await cluster.kill(3, 4)
+        await write_value(cluster, "key")
+        await cluster.kill(0, 1, 2)
+        restore_disk()
+        store_settings = replace(cluster.configs[0].store, **REMOVE_ABSENT_MEMBERS["store"])
+        cluster.configs = [replace(config, store=store_settings) for config in cluster.configs]
+        cluster.start(0, 2, 3, 4)
+        await write_value(cluster, "other")
+        assert await cluster.stores.control.get_value("key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("is_disk_replaced", [False, True])
+async def test_etcd_that_dies_under_its_supervisor_resumes_only_on_the_same_disk(cluster, is_disk_replaced):
+    restore_disk = copy_disk(cluster, B)
+    await cluster.kill(C)
+    await write_value(cluster, "key")
+    cluster.list_processes(B)[0].kill()
+    if is_disk_replaced:
+        restore_disk()
+        await wait_for_state(cluster, B, "no answer from node-3")
+    else:
+        await write_value(cluster, "other")
+    cluster.start(C)
+    await assert_on_every_member(cluster, "key")
 
 
 async def test_survivors_of_a_lost_machine_restart_without_it_and_accept_its_replacement(tmp_path):

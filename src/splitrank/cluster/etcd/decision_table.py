@@ -35,6 +35,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     group_token: str = ""  # Random. A new group takes its first node's, so it never repeats an old identity.
     state: str = ""  # For the operator.
     topology_revision: int = 0
+    target_size: int = 0  # Of the group, by that revision.
 
 
 class Action(StrEnum):
@@ -79,13 +80,18 @@ def _wait_for_override(cause: str) -> Decision:
 
 
 def decide_without_quorum(
-    name: str, reports: Mapping[str, MemberReport | None], *, accept_data_loss: bool = False
+    name: str,
+    reports: Mapping[str, MemberReport | None],
+    *,
+    accept_data_loss: bool = False,
+    has_timed_out: bool = False,
 ) -> Decision:
     """Decide when no member has a leader. `reports` has each node of the group; None if it is silent.
 
     Every acknowledged write is on a majority of the voters, of which at least one is assumed to have kept
     its disk. So the most up-to-date log among all voters holds them all. That member starts first, and
     only enough others follow to make one quorum, which therefore cannot elect a leader that is behind it.
+    `has_timed_out` says that the silent nodes have been so for long enough to count as absent.
     """
     answers = {node_name: report for node_name, report in reports.items() if report is not None}
     logs = {node_name: report.log for node_name, report in answers.items() if report.log is not None}
@@ -96,7 +102,9 @@ def decide_without_quorum(
     is_recorded = len(recorded_names) >= get_quorum_size(len(reports))
     is_recorded &= any(_is_recorded_voter(answers, node_name) for node_name in logs)
     required_names = recorded_names if is_recorded else set(reports)
-    if (silent_names := sorted(required_names - answers.keys())) and not (accept_data_loss and logs):
+    silent_names = sorted(required_names - answers.keys())
+    tolerated_count = _count_tolerated_silences(answers, logs) if is_recorded and has_timed_out else 0
+    if len(silent_names) > tolerated_count and not (accept_data_loss and logs):
         cause = f"no answer from {', '.join(silent_names)}, which may hold acknowledged writes"
         return _wait_for_override(cause) if logs else Decision(Action.WAIT, f"{cause}; start every node")
     if not recorded_names and all(log.position[0] <= _BOOTSTRAP_TERM for log in logs.values()):
@@ -161,6 +169,30 @@ def decide_without_quorum(
     if is_learner and len(voter_ids) % 2 and len(usable) - len(stopped) >= quorum_size:
         return Decision(Action.START, "this learner may have been promoted, and its vote is then needed")
     return Decision(Action.WAIT, "the members with more recent logs start first")
+
+
+def _count_tolerated_silences(answers: Mapping[str, MemberReport], logs: Mapping[str, RaftLog]) -> int:
+    """Return how many nodes may be silent, so that each write is on an answering disk even if one is old.
+
+    That is two fewer than the quorum, provided that nothing else is wrong: the answering voters can start,
+    and agree on the group. Its quorum shrinks only after every remaining node reports the smaller size.
+    """
+    members = answers[max(sorted(logs), key=lambda name: logs[name].position)].members
+    for member in members:
+        if not member.is_voter:
+            return 0
+        if (report := answers.get(member.name)) is not None:
+            is_same_member = report.log is not None and report.log.member_id == member.member_id
+            if (
+                not is_same_member
+                or report.members != members
+                or report.is_damaged
+                or not report.has_free_space
+            ):
+                return 0
+    return max(
+        get_quorum_size(min(len(members), *(report.target_size for report in answers.values()))) - 2, 0
+    )
 
 
 def _is_recorded_voter(answers: Mapping[str, MemberReport], name: str) -> bool:

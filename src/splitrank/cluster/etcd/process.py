@@ -1,6 +1,7 @@
 """One member's etcd process and its files."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import os
@@ -9,7 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -119,6 +120,15 @@ class EtcdProcess:
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
+
+    @contextlib.contextmanager
+    def hold_directory(self) -> Iterator[Callable[[], bool]]:
+        """Keep the directory mounted. The yielded function returns whether its path still leads to it."""
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            yield lambda: os.path.samestat(os.fstat(descriptor), self.directory.stat())
+        finally:
+            os.close(descriptor)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self._config.data_directory).free

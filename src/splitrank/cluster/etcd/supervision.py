@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -39,6 +40,7 @@ _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
 _OVERRIDE_SECONDS = 15.0
 _DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
+_MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of its exit.
 _TRANSIENT_ERRORS = (StoreUnavailableError, FencedError, RpcError, OSError)
 
 logger = logging.getLogger(__name__)
@@ -67,9 +69,11 @@ class MemberSupervisor:
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._state = "starting"
         self._is_admitted = self._has_leader = self._is_leader = False
-        self._exit_count = self._member_id = 0
+        self._exit_count = self._member_id = self._commit_index = 0
+        self._status_time = -math.inf
         self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
         self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
+        self._silent_since: dict[str, float] = {}  # By node name, while the group has no leader.
         self._evictor = MemberEvictor(config, self._group, report_client)
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
@@ -91,6 +95,7 @@ class MemberSupervisor:
             free_bytes=free_bytes,
             group_token=self._group_token,
             state=self._state,
+            target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
         )
 
@@ -99,7 +104,7 @@ class MemberSupervisor:
             while True:
                 try:
                     if await self._start_if_safe():
-                        await self._monitor_until_exit()
+                        await self._run_member()
                 except _TRANSIENT_ERRORS as error:
                     self._set_state(f"waiting: {_describe_error(error)}", logging.WARNING)
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -113,7 +118,14 @@ class MemberSupervisor:
 
     def _decide_without_quorum(self, reports: dict[str, MemberReport | None]) -> Decision:
         accept_data_loss = time.monotonic() < self._override_deadline
-        return decide_without_quorum(self._config.name, reports, accept_data_loss=accept_data_loss)
+        now, timeout_seconds = time.monotonic(), self._config.store.absent_member_timeout_seconds
+        self._silent_since = {
+            name: self._silent_since.get(name, now) for name in reports if reports[name] is None
+        }
+        has_timed_out = now - max(self._silent_since.values(), default=now) >= timeout_seconds
+        return decide_without_quorum(
+            self._config.name, reports, accept_data_loss=accept_data_loss, has_timed_out=has_timed_out
+        )
 
     async def _commit_probe(self) -> bool:
         """Return False as soon as the others have lost their leader, rather than after the timeout."""
@@ -166,14 +178,25 @@ class MemberSupervisor:
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
 
-    async def _monitor_until_exit(self) -> None:
-        self._is_admitted, self._leader_time = True, time.monotonic()
+    async def _run_member(self) -> None:
+        self._is_admitted = True
+        try:
+            while await self._monitor_until_exit():
+                await self._process.start(self._group.peer_urls)
+        finally:
+            await self._process.stop()
+            self._is_admitted = self._has_leader = self._is_leader = False
+            self._retry_time = time.monotonic() + _DAMAGED_RETRY_SECONDS
+
+    async def _monitor_until_exit(self) -> bool:
+        """Return whether etcd may be restarted without a new decision."""
+        self._leader_time, self._status_time = time.monotonic(), -math.inf
         self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
         tasks = [
             asyncio.create_task(coroutine)
             for coroutine in (
-                self._process.wait_for_exit(),
+                self._wait_for_exit(),
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
@@ -184,16 +207,32 @@ class MemberSupervisor:
         ]
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            if tasks[0] in finished:
-                self._exit_count += 1
-                self._set_state("etcd exited", logging.ERROR)
-            finished.pop().result()
+            return all(task.result() for task in finished)
         finally:
             for task in tasks:
                 task.cancel()
-            await self._process.stop()
-            self._is_admitted = self._has_leader = self._is_leader = False
-            self._retry_time = time.monotonic() + _DAMAGED_RETRY_SECONDS
+
+    async def _wait_for_exit(self) -> bool:
+        """Return whether etcd died while this process watched. To Raft, a restart is then only a pause.
+
+        The disk cannot have been replaced, since the machine kept running. In case the files were, the log
+        must be in the same directory and hold all that etcd reported, and this process was not paused.
+        """
+        with self._process.hold_directory() as is_same_directory:
+            await self._process.wait_for_exit()
+            is_observed = time.monotonic() - self._status_time < _MAX_UNOBSERVED_SECONDS
+            self._exit_count += 1
+            self._has_leader = self._is_leader = False
+            self._set_state("etcd exited", logging.ERROR)
+            return (
+                is_observed
+                and self._exit_count < _DAMAGED_EXIT_COUNT
+                and self._process.get_free_bytes() >= MIN_FREE_BYTES
+                and (log := await self._process.read_log()) is not None
+                and log.member_id == self._member_id
+                and log.position[1] >= self._commit_index
+                and is_same_directory()
+            )
 
     async def _run_periodic_task(
         self, run_task: Callable[[], Awaitable[float | None]], first_delay: float
@@ -209,18 +248,24 @@ class MemberSupervisor:
                 delay = max(first_delay, _MONITOR_INTERVAL_SECONDS)
 
     async def _poll_status(self) -> float | None:
+        request_time = time.monotonic()
         try:
             status = await self._group.local_member.get_status()
         except RpcError:
             self._has_leader = self._is_leader = False
         else:
-            self._member_id = status.header.member_id
+            self._member_id, self._status_time, self._commit_index = (
+                status.header.member_id,
+                request_time,
+                status.raftIndex,
+            )
             # A learner has no election timeout, so it names its last leader even when that one is gone.
             is_outdated = status.isLearner and time.monotonic() - self._listed_time > _ELECTION_SECONDS
             self._has_leader = bool(status.leader) and not is_outdated
             self._is_leader = status.leader == self._member_id
         if self._has_leader:
             self._leader_time, self._override_deadline = time.monotonic(), 0.0
+            self._silent_since = {}
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
         if self._state in ("leader", "follower", "learner"):
