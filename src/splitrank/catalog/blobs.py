@@ -37,6 +37,7 @@ COMMITTED = b"committed"
 
 _CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _CHUNKS_PER_COMMIT = 3
+_MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
 _RETRY_TIMEOUT_SECONDS = 10
@@ -54,6 +55,7 @@ class BlobReference(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     nonce: str  # Distinguishes uploads of equal content, so that a deleted marker is never recreated.
     size: int
+    content: bytes = b""  # A tiny blob is stored in its reference, and has no marker or chunks.
 
     @property
     def name(self) -> str:
@@ -64,7 +66,16 @@ class BlobReference(msgspec.Struct, frozen=True, array_like=True):
         return MARKER_PREFIX + self.name
 
 
-_uploaded_blobs: ContextVar[list[BlobReference]] = ContextVar("uploaded_blobs")
+_uploads: ContextVar[set[BlobReference]] = ContextVar("uploads")
+
+
+async def delete_blob(store: Store, marker_key: str, state: bytes) -> None:
+    """Do nothing unless the marker has `state`."""
+    deleted_ranges = [
+        (marker_key, marker_key + "\0"),
+        get_chunk_range(marker_key.removeprefix(MARKER_PREFIX)),
+    ]
+    await store.commit(expected={marker_key: state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 def get_cache_directory(config: NodeConfig) -> Path:
@@ -73,14 +84,6 @@ def get_cache_directory(config: NodeConfig) -> Path:
 
 def get_chunk_range(blob_name: str) -> tuple[str, str]:
     return get_prefix_range(f"catalog/chunks/{blob_name}/")
-
-
-async def delete_blob(store: Store, marker_key: str, expected_state: bytes) -> None:
-    deleted_ranges = [
-        (marker_key, marker_key + "\0"),
-        get_chunk_range(marker_key.removeprefix(MARKER_PREFIX)),
-    ]
-    await store.commit(expected={marker_key: expected_state}, puts={}, deleted_ranges=deleted_ranges)
 
 
 def _get_chunk_key(reference: BlobReference, offset: int) -> str:
@@ -107,27 +110,27 @@ class BlobStore:
         self._cache_directory = cache_directory
 
     @asynccontextmanager
-    async def discard_blobs_on_failure(self) -> AsyncIterator[None]:
-        """If the block raises, delete the blobs that it uploaded and no head has adopted."""
-        references: list[BlobReference] = []
-        token = _uploaded_blobs.set(references)
+    async def delete_uncommitted_blobs(self) -> AsyncIterator[set[BlobReference]]:
+        """Collect the blobs that the body uploads, and afterwards delete those that are still pending."""
+        uploads: set[BlobReference] = set()
+        token = _uploads.set(uploads)
         try:
-            yield
-        except SplitRankError:
-            with suppress(SplitRankError):  # The garbage collector deletes the rest.
-                for reference in references:
-                    await delete_blob(self._store, reference.marker_key, PENDING)
-            raise
+            yield uploads
         finally:
-            _uploaded_blobs.reset(token)
+            _uploads.reset(token)
+            with suppress(SplitRankError):  # Garbage collection deletes the rest.
+                for reference in uploads:
+                    await delete_blob(self._store, reference.marker_key, PENDING)
 
     async def put_blob(self, content: bytes) -> BlobReference:
         """Upload `content` as a pending blob."""
+        if len(content) <= _MAX_INLINE_BYTES:
+            return BlobReference("", os.urandom(4).hex(), len(content), content)
         digest = await asyncio.to_thread(_compute_digest, content)
         reference = BlobReference(digest, os.urandom(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
         await _retry_call(partial(wait_for_space, self._store, len(content)))
-        _uploaded_blobs.get([]).append(reference)
+        _uploads.get(set()).add(reference)
         # A failed comparison here means that an attempt with an unknown outcome has created the marker.
         await _retry_call(partial(self._store.commit, expected=dict.fromkeys(marker), puts=marker))
         offsets = range(0, len(content), _CHUNK_BYTES)
@@ -146,6 +149,8 @@ class BlobStore:
 
     async def get_blob(self, reference: BlobReference) -> memoryview:
         """Return the verified content. One process of a node downloads it, and the others map its file."""
+        if reference.content:
+            return memoryview(reference.content)
         if reference.size < _MIN_CACHED_BYTES:
             return memoryview(bytes(await self._download_blob(reference)))
         lock_file = await self._lock_download(reference)

@@ -19,19 +19,22 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
-from splitrank.catalog.item import CATEGORY_SEPARATOR, CatalogError, CatalogItem
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.model.weights import FEATURE_SCHEMA
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.items import (
     ITEM_DTYPE,
-    PRICE_BUCKETS_PER_DOUBLING,
+    POPULARITY_PER_DOUBLING,
+    UNRANKED_POPULARITY,
     VECTOR_DIMENSION,
     ItemArray,
+    compute_bucket,
+    compute_department,
+    compute_identifier_code,
+    compute_price_bucket,
     pack_vectors,
 )
 
-POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
-UNRANKED_POPULARITY = 128
-
-_PRICE_BUCKET_OF_ONE = 56  # Buckets span 0.01 to 30 million currency units.
 _SAMPLE_SIZE = 50_000
 _BATCH_SIZE = 20_000
 _MAX_VOCABULARY_SIZE = 20_000
@@ -61,16 +64,24 @@ class ItemEncoder:
         records = np.zeros(len(items), ITEM_DTYPE)
         for start in range(0, len(items), _BATCH_SIZE):
             batch, batch_records = items[start : start + _BATCH_SIZE], records[start : start + _BATCH_SIZE]
+            batch_records["identifier_code"] = [compute_identifier_code(item.item_id) for item in batch]
             batch_records["category"] = [compute_bucket(item.category) for item in batch]
-            batch_records["department"] = [_compute_department(item.category) for item in batch]
+            batch_records["department"] = [compute_department(item.category) for item in batch]
             batch_records["brand"] = [compute_bucket(item.brand) for item in batch]
-            batch_records["price_bucket"] = [_compute_price_bucket(item.price) for item in batch]
-            batch_records["popularity"] = [_compute_popularity(item.sales_rank) for item in batch]
+            batch_records["price_bucket"] = [compute_price_bucket(item.price) for item in batch]
+            batch_records["popularity"] = [compute_popularity(item.sales_rank) for item in batch]
             batch_records["typical_price_bucket"] = [
                 self.typical_price_buckets.get(category, 0) for category in batch_records["category"].tolist()
             ]
-            batch_records["vector"] = pack_vectors(self._compute_vectors(batch, batch_records["category"]))
+        records["vector"] = self.encode_vectors(items)
         return records
+
+    def encode_vectors(self, items: Sequence[CatalogItem]) -> NDArray[np.uint8]:
+        vectors = np.zeros((len(items), VECTOR_DIMENSION // 2), np.uint8)
+        for start in range(0, len(items), _BATCH_SIZE):
+            batch = slice(start, start + _BATCH_SIZE)
+            vectors[batch] = pack_vectors(self._compute_vectors(items[batch]))
+        return vectors
 
     def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:
         """Return the vectors before centring, and 1 for each that came from the shop's vector."""
@@ -82,10 +93,10 @@ class ItemEncoder:
             vectors[sources == 1] = shop_vectors @ self.shop_projection
         return vectors, sources
 
-    def _compute_vectors(self, items: Sequence[CatalogItem], categories: NDArray[np.uint16]) -> Matrix:
+    def _compute_vectors(self, items: Sequence[CatalogItem]) -> Matrix:
         vectors, sources = self.project_items(items)
         undescribed = np.flatnonzero(~vectors.any(axis=1)).tolist()
-        rows = [self.category_rows.get(category, -1) for category in categories.tolist()]
+        rows = [self.category_rows.get(compute_bucket(item.category), -1) for item in items]
         vectors -= self.category_means[sources, rows]
         # An item with nothing to describe it is similar only to items with the same title.
         texts = [items[index].title or items[index].item_id for index in undescribed]
@@ -128,6 +139,10 @@ def deserialize_encoder(serialized: bytes | memoryview) -> ItemEncoder:
     )
 
 
+def compute_feature_space(serialized_encoder: bytes) -> bytes:
+    return compute_digest(FEATURE_SCHEMA.to_bytes(4, "little") + serialized_encoder)
+
+
 def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray:
     """Return the records of `items` in a feature space fitted to them. Each `seed` gives other vectors."""
     records = fit_encoder(items, seed).encode_items(items)
@@ -137,10 +152,7 @@ def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray
 
 
 def compute_numbering_key(item: CatalogItem) -> str:
-    """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers.
-
-    Neighbours in a shop's own numbering are often browsed together, and the re-ranker uses that.
-    """
+    """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers."""
     return _DIGITS_PATTERN.sub(lambda match: match[0].zfill(20), item.item_id)
 
 
@@ -167,34 +179,15 @@ def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
     return encoder
 
 
-@lru_cache(maxsize=1 << 16)
-def compute_bucket(name: str) -> int:
-    """Return the 16-bit bucket of a category or brand; 0 if `name` is empty."""
-    return 1 + zlib.crc32(name.casefold().encode()) % 0xFFFF if name else 0
-
-
-@lru_cache(maxsize=1 << 16)
-def _compute_department(category: str) -> int:
-    parent = category.rpartition(CATEGORY_SEPARATOR)[0]
-    return 1 + compute_bucket(parent) % 0xFF if parent else 0
-
-
-def _compute_price_bucket(price: str) -> int:
-    if not price:
-        return 0
-    doublings = math.log2(min(max(float(price), 1e-3), 1e9))
-    return min(max(_PRICE_BUCKET_OF_ONE + round(doublings * PRICE_BUCKETS_PER_DOUBLING), 1), 255)
-
-
 def _fit_typical_price_buckets(sample: Sequence[CatalogItem]) -> dict[int, int]:
     price_buckets = defaultdict(list)
     for item in sample:
         if item.category and item.price:
-            price_buckets[compute_bucket(item.category)].append(_compute_price_bucket(item.price))
+            price_buckets[compute_bucket(item.category)].append(compute_price_bucket(item.price))
     return {category: median_low(buckets) for category, buckets in price_buckets.items()}
 
 
-def _compute_popularity(sales_rank: int | None) -> int:
+def compute_popularity(sales_rank: int | None) -> int:
     if sales_rank is None:
         return UNRANKED_POPULARITY
     return max(255 - round(math.log2(sales_rank) * POPULARITY_PER_DOUBLING), 0)
