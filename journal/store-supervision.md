@@ -80,6 +80,23 @@ that every commit tests. The leader deletes it once a majority has joined.
 The second row first read 5 of 5 as well. The fault was in the experiment: five concurrent runs had patched and
 restored one module attribute out of order, which left the patch in place.
 
+A crash between `--force-new-cluster` and the barrier did let one copy acknowledge, if the other disk then reappeared. A marker
+file now makes the member repeat the reseed, or be rebuilt, before it serves.
+
+## When an intact majority need not wait
+
+| Case | Safe against one old disk? |
+|---|---|
+| Four of five answer, or three of four | Yes: a write is on three disks, of which one may be silent and one old. The group first waits 20 s, so that a slow boot does not use up its tolerance for a second bad disk |
+| etcd dies under a running supervisor | Yes: the machine kept its disk. The supervisor also checks the directory's inode, the log's length, and that it was not paused |
+| Two of three restart after a power loss | No: the silent one and the old one may be a write's only holders |
+| One of two voters runs on, and the node that was removed earlier returns | No. The running voter has every write and could reseed. But its old disk and the silent voter's disk list only each other, and could later restart the group without the newer writes |
+
+## Which etcd
+
+The supervisor reads and appends to etcd's private log, so it accepts only the series on which the store tests pass: 3.4 and
+3.5 (3.5.30, from Debian testing). conda-forge offered nothing after 3.4.16, and Debian no 3.6, so 3.6 is untested and refused.
+
 ## A learner that is ahead
 
 The table ranked only recorded voters. A review found a hole by reading, and showed it on the table, not with etcd: C is
@@ -101,5 +118,5 @@ random, and taken from the first node's report.
 
 `etcdctl snapshot restore` needs another program, works for one group and one backend, and has to run on every
 node. Copying records through the store interface into an SQLite file works for SQLite, an external etcd and any
-number of groups, and so doubles as the way to resize a cluster. It needs a fixed revision for as long as the copy
+number of groups. It needs a fixed revision for as long as the copy
 takes, so a backup holds a lease that suspends compaction.

@@ -1,8 +1,8 @@
 """A synthetic shop behind the product's library and slate code, without a store or sockets."""
 
 from msgspec.structs import asdict, replace
-from splitrank.candidates.local import LocalCatalog
 
+from splitrank.candidates.local import LocalCatalog
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY

@@ -25,6 +25,7 @@ from splitrank.cluster.joining import follow_store_nodes, format_join_credential
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import NodeAddress, load_node_config
+from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.secrets import SecretFiles
@@ -46,7 +47,19 @@ async def join(config, directory, *, name="gateway", credential=None, public_hos
     )
 
 
-async def test_node_joins_from_the_environment_and_serves_while_it_drains(tmp_path):
+async def test_node_joins_from_the_environment_and_drains_without_a_failed_request(tmp_path, monkeypatch):
+    run_attempt, served_urls, failures = Transport.run_attempt, [], []
+
+    async def record_attempt(transport, request, attempt, enter_stage):
+        try:
+            response = await run_attempt(transport, request, attempt, enter_stage)
+        except Exception as error:
+            failures.append(error)
+            raise
+        served_urls.append(attempt.gateway.url)
+        return response
+
+    monkeypatch.setattr(Transport, "run_attempt", record_attempt)
     base_port, reservation = reserve_port_block()
     name, observer = f"gateway-127.0.0.1-{base_port}", RecordingObserver()
     async with (
@@ -82,15 +95,20 @@ async def test_node_joins_from_the_environment_and_serves_while_it_drains(tmp_pa
             lambda: files.token_keys.read_bytes() == cluster.secret_files.token_keys.read_bytes()
         )
         gateways = [config.get_gateway_address(config.address)]
-        stack.callback(asyncio.create_task(add_uploading_devices(stack, gateways, operator, observer)).cancel)
+        traffic = asyncio.create_task(add_uploading_devices(stack, gateways, operator, observer))
+        stack.callback(traffic.cancel)
         await wait_for_new_acknowledgments(observer)
 
         process.terminate()
         await wait_for_state("starting")
         assert not await is_gateway_ready(config)
         await wait_for_new_acknowledgments(observer)  # These devices know no other gateway at first.
+        traffic.cancel()
+        served_urls.clear()
+        await wait_until(lambda: served_urls[-100:] == cluster.gateway_urls * 100)
         process.terminate()
         assert await process.wait() == 0
+        assert failures == []
         assert await get_node_states(operator) == {"node-1": "ready"}
 
 

@@ -16,7 +16,7 @@ import msgspec
 import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
-from rich.table import Table
+from rich.table import Column, Table
 
 from splitrank.errors import SplitRankError
 
@@ -38,6 +38,7 @@ ResultT = TypeVar("ResultT")
 
 # Markup is off because catalog text is printed.
 console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
+_pipe_console = Console(markup=False, highlight=False, emoji=False, width=10_000)  # Keeps a row on one line.
 error_console = Console(stderr=True, markup=False, highlight=False, emoji=False, soft_wrap=True)
 
 
@@ -46,10 +47,10 @@ def print_json(result: object) -> None:
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    table = Table(*headers, box=None, pad_edge=False)
+    table = Table(*(Column(header, overflow="fold") for header in headers), box=None, pad_edge=False)
     for row in rows:
         table.add_row(*map(str, row))
-    console.print(table, soft_wrap=False)
+    (console if console.is_terminal else _pipe_console).print(table, soft_wrap=False)
 
 
 @contextlib.contextmanager
