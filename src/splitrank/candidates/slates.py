@@ -32,6 +32,9 @@ _MAX_INLINE_GROUP_BYTES = 100_000
 # At a time, all devices share this many groups of new and of explored items, so that they stay cached.
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
+_CATEGORY_BATCH_COUNT = (
+    128  # A miss encodes this fraction of the categories, which costs little more than one.
+)
 _MAX_CACHED_GROUP_COUNT = 20_000
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
@@ -71,6 +74,8 @@ class SlateBuilder:
         self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
         self._categories: ItemNumbers | None = None  # By slot.
+        # Each category's groups, by batch and held block count.
+        self._category_batches: dict[tuple[int, int], dict[int, list[_Group]]] = {}
         self._counts = counts
         self.follow_library(counts)
 
@@ -104,6 +109,7 @@ class SlateBuilder:
 
     def _discard_groups(self) -> None:
         self._groups, self._group_keys, self._encoded_group_count, self._categories = {}, {}, 0, None
+        self._category_batches = {}
 
     def build_slate(
         self, step: int, block_count: int, ordered_items: Sequence[OrderedItem] | None, server_time: int
@@ -121,17 +127,21 @@ class SlateBuilder:
         keys: list[_GroupKey] = [(SlateBuilder._list_explored_items, turn, prefix * is_whole)]
         if step * _GOLDEN_RATIO_32 & 0xFFFFFFFF < self._new_group_threshold:
             keys.append((SlateBuilder._list_new_items, self._new_range_key << 40 | turn, prefix * is_whole))
+        groups += [self._groups.get(key) or self._create_group(key) for key in keys]
         order_count = len(ordered_items)
         for index in range(min(order_count, ORDERS_PER_SLATE)):
             item_number, category, has_related_items = ordered_items[
                 (step * ORDERS_PER_SLATE + index) % order_count
             ]
             if has_related_items:
-                keys.append((SlateBuilder._list_related_items, item_number, held_count))
-            if category:
-                position = (step + index) % CATEGORY_WALK_LENGTH
-                keys.append((SlateBuilder._list_category_items, position << 16 | category, held_count))
-        groups += [self._groups.get(key) or self._create_group(key) for key in keys]
+                key = SlateBuilder._list_related_items, item_number, held_count
+                groups.append(self._groups.get(key) or self._create_group(key))
+            batch_key = category % _CATEGORY_BATCH_COUNT, held_count
+            batch = self._category_batches.get(batch_key)
+            if batch is None:
+                batch = self._encode_category_batch(*batch_key)
+            if category and (walk := batch.get(category)):
+                groups.append(walk[(step + index) % CATEGORY_WALK_LENGTH % len(walk)])
         return groups
 
     def _check_page(self, key: tuple[int, int], page: Page) -> _Group:
@@ -204,16 +214,28 @@ class SlateBuilder:
         related_items = self._encoder.view.get_related_items(np.array([item_number], np.uint32))[0]
         return np.asarray(related_items[related_items < self._counts.next_item_number])
 
-    def _list_category_items(self, position_and_category: int, held_count: int) -> ItemNumbers:
-        position, category = divmod(position_and_category, 1 << 16)
-        plan = self._encoder.plan
+    def _encode_category_batch(self, batch_index: int, held_count: int) -> dict[int, list[_Group]]:
+        encoder, item_numbers = self._encoder, self._encoder.plan.item_numbers
         if self._categories is None:
-            self._categories = self._encoder.view.get_chain(ITEMS).get_rows(
-                plan.item_numbers, _CATEGORY_DTYPE
-            )["category"]
-        slots = np.flatnonzero(self._categories[: held_count * BLOCK_SIZE] == category)
-        start = position % max(-(-len(slots) // CATEGORY_GROUP_SIZE), 1) * CATEGORY_GROUP_SIZE
-        return plan.item_numbers[slots[start : start + CATEGORY_GROUP_SIZE]]
+            self._categories = encoder.view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)[
+                "category"
+            ]
+        slots = np.flatnonzero(
+            self._categories[: held_count * BLOCK_SIZE] % _CATEGORY_BATCH_COUNT == batch_index
+        )
+        categories, scores = self._categories[slots], encoder.get_popularities(item_numbers[slots])
+        batch = self._category_batches[batch_index, held_count] = {}
+        for category in set(categories.tolist()):
+            rows = np.flatnonzero(categories == category)[: CATEGORY_WALK_LENGTH * CATEGORY_GROUP_SIZE]
+            parts = (
+                rows[start : start + CATEGORY_GROUP_SIZE]
+                for start in range(0, len(rows), CATEGORY_GROUP_SIZE)
+            )
+            batch[category] = [
+                _Group(encoder.encode_references(slots[part], scores[part]), bytes([CATEGORY_SCORE]))
+                for part in parts
+            ]
+        return batch
 
 
 def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:
@@ -227,5 +249,4 @@ _GROUP_KINDS: dict[_ListItems, tuple[int, int]] = {
     SlateBuilder._list_explored_items: (EXPLORATION_SCORE, EXPLORATION_GROUP_SIZE),
     SlateBuilder._list_new_items: (NEW_ITEM_SCORE, MAX_NEW_ITEM_COUNT),
     SlateBuilder._list_related_items: (RELATED_SCORE, MAX_INLINE_RELATED_COUNT),
-    SlateBuilder._list_category_items: (CATEGORY_SCORE, 0),
 }
