@@ -10,7 +10,7 @@ import numpy as np
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
 from splitrank.catalog.pages import PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
-from splitrank.catalog.view import ITEMS, PAGES, SINGLE_KEY, Availability, ItemNumbers
+from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, ItemNumbers
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
 
@@ -39,7 +39,6 @@ _MAX_CACHED_GROUP_COUNT = 20_000
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
 _GOLDEN_RATIO_32 = 0x9E3779B1
-_CATEGORY_DTYPE = np.dtype([("category", "<u2")])
 _PREFIXES = [
     PREFIX_BLOCK_COUNTS[max(bisect_right(PREFIX_BLOCK_COUNTS, count) - 1, 0)] for count in range(256)
 ]
@@ -73,13 +72,12 @@ class SlateBuilder:
         self._groups: dict[_GroupKey, _Group] = {}
         self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
-        self._categories: ItemNumbers | None = None  # By slot.
         # Each category's groups, by batch and held block count.
         self._category_batches: dict[tuple[int, int], dict[int, list[_Group]]] = {}
         self._counts = counts
-        self.follow_library(counts)
+        self.follow_library(counts, np.zeros(0, np.uint32))
 
-    def follow_library(self, counts: CatalogCounts) -> None:
+    def follow_library(self, counts: CatalogCounts, changed_items: ItemNumbers) -> None:
         """Discard what the library's new revision has outdated."""
         old, encoder = self._encoder, self._library.encoder
         self._encoder, self._checked_pages = encoder, {}
@@ -90,12 +88,11 @@ class SlateBuilder:
         if encoded_pages != self._encoded_pages or encoder.plan is not old.plan:
             self._encoded_pages, self._pages = encoded_pages, {}
             self._page_sets = msgspec.msgpack.decode(encoded_pages, type=PageSets)
-        changed_items = np.concatenate(encoder.list_changed_items(old.revision))
         if encoder.plan is not old.plan or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
             self._discard_groups()
         else:
-            for item_number in self._group_keys.keys() & changed_items.tolist():
-                for key in self._group_keys.pop(item_number):
+            for item_number in changed_items.tolist():
+                for key in self._group_keys.pop(item_number, ()):
                     self._groups.pop(key, None)
 
         # Groups of new items are keyed by their range. It is renewed when it has grown by a quarter.
@@ -108,7 +105,7 @@ class SlateBuilder:
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
-        self._groups, self._group_keys, self._encoded_group_count, self._categories = {}, {}, 0, None
+        self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
         self._category_batches = {}
 
     def build_slate(
@@ -216,14 +213,10 @@ class SlateBuilder:
 
     def _encode_category_batch(self, batch_index: int, held_count: int) -> dict[int, list[_Group]]:
         encoder, item_numbers = self._encoder, self._encoder.plan.item_numbers
-        if self._categories is None:
-            self._categories = encoder.view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)[
-                "category"
-            ]
         slots = np.flatnonzero(
-            self._categories[: held_count * BLOCK_SIZE] % _CATEGORY_BATCH_COUNT == batch_index
+            encoder.plan.categories[: held_count * BLOCK_SIZE] % _CATEGORY_BATCH_COUNT == batch_index
         )
-        categories, scores = self._categories[slots], encoder.get_popularities(item_numbers[slots])
+        categories, scores = encoder.plan.categories[slots], encoder.get_popularities(item_numbers[slots])
         batch = self._category_batches[batch_index, held_count] = {}
         for category in set(categories.tolist()):
             rows = np.flatnonzero(categories == category)[: CATEGORY_WALK_LENGTH * CATEGORY_GROUP_SIZE]
