@@ -6,6 +6,7 @@ import random
 import socket
 import ssl
 import time
+from functools import partial
 from http import HTTPStatus
 
 import pytest
@@ -30,12 +31,13 @@ LARGE_BODY = random.Random(0).randbytes(1 << 20)
 class EchoServer:
     def __init__(self, secret_files, **limits):
         self.bodies = []
+        self.load_monitor = LoadMonitor()
         self.deferred_responses = []
         self.connections = []
         self.client_context = secret_files and ssl.create_default_context(cafile=secret_files.ca_certificate)
         self.server = HttpServer(
             self.handle_request,
-            LoadMonitor(),
+            self.load_monitor,
             ServerLimits(**{"max_connections": 1000, "idle_timeout_seconds": 600} | limits),
             secret_files and TlsTerminator(create_gateway_tls_context(secret_files)),
         )
@@ -272,3 +274,22 @@ async def test_burst_of_handshakes_is_served_whole(start_server):
     echo = await start_server(tls_enabled=True, max_burst_seconds=60, request_expiry_seconds=60)
     connections = await asyncio.gather(*(echo.connect() for _ in range(200)))
     assert {(await connection.send_request("/echo")).status for connection in connections} == {200}
+
+
+@with_and_without_tls
+async def test_requests_are_answered_while_rounds_are_coalesced_and_afterwards(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled)
+
+    async def exchange_and_check_mode(is_coalescing):
+        for index in range(2, 22):
+            streams = await asyncio.open_connection(
+                "127.0.0.1", echo.port, ssl=echo.client_context, local_addr=(f"127.0.0.{index}", 0)
+            )
+            with contextlib.closing(HttpConnection(*streams)) as connection:
+                assert (await connection.send_request("/echo", b"body")).body == b"body"
+        return echo.server._is_coalescing == is_coalescing
+
+    for utilization in (1.0, 0.0):
+        echo.load_monitor.utilization = utilization
+        await wait_until(partial(exchange_and_check_mode, bool(utilization)))
+        assert (await (await echo.connect()).send_request("/large")).body == LARGE_BODY

@@ -90,7 +90,7 @@ class GatewayClient:
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def gateway(tmp_path_factory):
-    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT}}
+    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT, "hedge_delay_ms": 70}}
     async with (
         LocalCluster.create(tmp_path_factory.mktemp("cluster"), settings=settings) as cluster,
         open_operator(cluster.config) as operator,
@@ -219,6 +219,10 @@ async def test_flooding_device_is_limited_and_others_are_not(gateway):
 
     assert {refusal.code for refusal in await wait_until(send_burst)} == {RefusalCode.RATE_LIMITED}
     await gateway.sync()
+
+
+async def test_retry_parameters_reach_devices(gateway):
+    assert (await gateway.sync()).retry.hedge_delay_ms == 70
 
 
 async def test_operator_switches_reach_devices(gateway):

@@ -18,7 +18,7 @@ from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
-ADOPTION_INTERVAL_SECONDS = 2.0  # Each adopted revision costs a few overlays to encode.
+ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
 _WATCH_TIMEOUT_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5

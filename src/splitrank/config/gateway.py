@@ -6,7 +6,8 @@ from typing import Annotated
 import msgspec
 
 from splitrank.config.section import PositiveFloat, PositiveInt, Section
-from splitrank.protocol.messages import Port
+from splitrank.protocol.framing import UInt32
+from splitrank.protocol.messages import Port, RetryParameters
 
 _CONNECTIONS_PER_CORE = 60_000
 _MAX_WORKERS_PER_CORE = 3
@@ -32,6 +33,15 @@ class GatewayConfig(Section, frozen=True):
     idle_timeout_seconds: PositiveFloat | None = None  # Wall time. Default: see `get_idle_timeout_seconds`.
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.
     device_request_limit: PositiveInt = 100  # For each device and worker, in 10 s of wall time.
+    # Sent to devices, which hold them to their own bounds. 0 selects the SDK's default.
+    initial_backoff_ms: UInt32 = 0
+    max_backoff_ms: UInt32 = 0
+    hedge_delay_ms: UInt32 = 0
+    hedge_budget_percent: UInt32 = 0
+
+    def get_retry_parameters(self) -> RetryParameters | None:
+        values = {name: getattr(self, name) for name in RetryParameters.__struct_fields__}
+        return RetryParameters(**values) if any(values.values()) else None
 
     def get_idle_timeout_seconds(self) -> float:
         """Outlast the sync interval, or a load balancer's own timeout: closing first would cause 502s."""

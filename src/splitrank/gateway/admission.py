@@ -55,6 +55,7 @@ class LoadMonitor:
 
     def __init__(self) -> None:
         self.shed_level = ShedLevel.NONE
+        self.utilization = 0.0
         self._delays: list[float] = []
         self._accept_delays: list[float] = []
         self._is_shedding = False

@@ -4,6 +4,7 @@ import asyncio
 import math
 import socket
 import ssl
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from splitrank.gateway import metrics
@@ -85,40 +86,48 @@ class Connection:
         self._is_discarding = False  # The peer may still be sending a refused request.
         context.table.connections[self.descriptor] = self
 
-    def serve(self) -> bool:
-        """Do one step, with at most one read and one request. Return whether it read any bytes."""
+    def serve(self) -> Iterator[None]:
+        """Do at most one read and one request. Yield between stages; see `run_in_stages`."""
+        tls, session, received = self._context.tls, self._tls_session, b""
         self.anonymous_cost += 1
-        received = b""
         try:
-            if self._unsent:
-                unsent, self._unsent = self._unsent, b""
-                self._send(unsent)
-            elif self.is_awaiting_handler:
+            if self.is_awaiting_handler and not self._unsent:
                 self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
-                return False
-            elif self._has_buffered_request:
-                self._answer_request()
-            else:
-                received = plaintext = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING)
+                return
+            if not (self._unsent or self._has_buffered_request):
+                received = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING)
                 if not received:
                     self.close()
-                    return False
-                if self._is_closing:
-                    plaintext = b""
-                elif self._tls_session:
-                    plaintext = self._decrypt(received)
-                if not plaintext:
-                    self._wait_for_transfer(WRITABLE if self._unsent else READABLE)
-                    return True
+                    return
+            yield
+            plaintext = b"" if self._is_closing else received
+            if plaintext and self._is_handshaking:
+                plaintext = self._continue_handshake(plaintext)
+            yield
+            if plaintext and tls and session:
+                plaintext = tls.decrypt(session, plaintext)
+            yield
+            response = b""
+            if plaintext or (self._has_buffered_request and not self._unsent):
                 self._received += plaintext
-                self._answer_request()
-            self._wait_for_next_step()
-        except BlockingIOError:
-            if not self._polled_events:
+                response = self._answer_request()
+            yield
+            if response:
+                self._queue_bytes(response)
+            yield
+            if self._unsent:
+                self._send_queued_bytes()
+            yield
+            if self.descriptor < 0:  # It was evicted for another connection.
+                return
+            if received and not (plaintext or self._unsent):
                 self._wait_for_transfer(READABLE)
+            else:
+                self._wait_for_next_step()
+        except BlockingIOError:
+            self._poll_events(READABLE)
         except OSError:
             self.close()
-        return bool(received)
 
     def get_queue_delay(self) -> float:
         return get_queue_delay(self._socket)
@@ -143,41 +152,39 @@ class Connection:
             self.descriptor = -1
             self._socket.close()  # This also removes it from the poller.
 
-    def _decrypt(self, received: bytes) -> bytes:
+    def _continue_handshake(self, received: bytes) -> bytes:
+        """Return the bytes that follow the handshake."""
         tls, session = self._context.tls, self._tls_session
         assert tls and session
-        if not self._is_handshaking:
-            return tls.decrypt(session, received)
         reply, remainder, error = tls.continue_handshake(session, received)
         if error or remainder is not None:
             self._is_handshaking = False
             metrics.HANDSHAKES.counts["failed" if error else "completed"] += 1
         if reply:
             self._progress = "greeted"
-            self._send(reply)
+            self._unsent += reply
         if error:
+            self._send_queued_bytes()  # The alert.
             raise ssl.SSLError(error)
-        return tls.decrypt(session, remainder) if remainder else b""
+        return remainder or b""
 
-    def _answer_request(self) -> None:
+    def _answer_request(self) -> bytes:
+        """Return the plaintext to send now."""
         self._has_buffered_request = False
         try:
             request = split_request(self._received)
         except RefusalError as error:
             metrics.REFUSALS.counts[error.refusal.code] += 1
             self._received, self._is_discarding = b"", True
-            self._send_response(_UNREADABLE_HEAD, format_refusal(error.refusal))
-            return
+            return self._encode_response(_UNREADABLE_HEAD, format_refusal(error.refusal))
         if request is None:
-            if is_awaiting_continue(self._received):
-                self._encrypt_and_send(CONTINUE_RESPONSE)
-            return
+            return CONTINUE_RESPONSE if is_awaiting_continue(self._received) else b""
         head, body, self._received = request
         response = self._context.handle_request(head, body)
         if isinstance(response, Response):
-            self._send_response(head, response)
-        else:
-            self._await_response(head, response)
+            return self._encode_response(head, response)
+        self._await_response(head, response)
+        return b""
 
     def _await_response(self, head: RequestHead, future: asyncio.Future[Response]) -> None:
         def send_result(_: object) -> None:
@@ -186,7 +193,8 @@ class Connection:
                 self.close()
                 return
             try:
-                self._send_response(head, future.result())
+                self._queue_bytes(self._encode_response(head, future.result()))
+                self._send_queued_bytes()
                 self._wait_for_next_step()
             except OSError:
                 self.close()
@@ -195,7 +203,7 @@ class Connection:
         self._context.table.leave_pool(self)
         future.add_done_callback(send_result)
 
-    def _send_response(self, head: RequestHead, response: Response) -> None:
+    def _encode_response(self, head: RequestHead, response: Response) -> bytes:
         table = self._context.table
         if head.method == "POST" and response.head.startswith(OK_STATUS_LINE):  # Each POST needs a token.
             self.anonymous_cost = 0
@@ -212,21 +220,20 @@ class Connection:
         self._is_closing = not (head.is_persistent and table.can_keep_connection())
         if self._received:
             self._has_buffered_request, self._is_discarding = not self._is_closing, self._is_closing
-        self._encrypt_and_send(encode_response(response, head.method, is_persistent=not self._is_closing))
+        return encode_response(response, head.method, is_persistent=not self._is_closing)
 
-    def _encrypt_and_send(self, plaintext: bytes) -> None:
+    def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
-        self._send(
+        self._unsent += (
             tls.encrypt(session, plaintext, is_last=self._is_closing) if tls and session else plaintext
         )
 
-    def _send(self, data: bytes) -> None:
+    def _send_queued_bytes(self) -> None:
         try:
-            sent_count = 0 if self._unsent else self._socket.send(data, _NON_BLOCKING)
+            sent_count = self._socket.send(self._unsent, _NON_BLOCKING)
         except BlockingIOError:
             sent_count = 0
-        if sent_count < len(data):
-            self._unsent += data[sent_count:]
+        self._unsent = self._unsent[sent_count:]
 
     def _wait_for_next_step(self) -> None:
         if self._unsent:

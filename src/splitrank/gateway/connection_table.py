@@ -3,7 +3,7 @@
 import math
 import time
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -31,7 +31,7 @@ class TableEntry(Protocol):
     anonymous_cost: int
     pool: "EvictionPool | None"
 
-    def serve(self) -> bool: ...
+    def serve(self) -> Iterator[None]: ...
 
     def get_queue_delay(self) -> float: ...
 

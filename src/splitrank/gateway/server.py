@@ -8,7 +8,9 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import deque
 from enum import IntEnum
+from itertools import zip_longest
 from typing import NamedTuple
 
 from splitrank.gateway import metrics
@@ -25,6 +27,15 @@ _HANDSHAKES_PER_ROUND = 8  # For each port.
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
+# A busy worker starts a round only this often, so that each has a batch. See journal/devices-per-core.md.
+_COALESCING_SECONDS = 0.012
+_COALESCING_UTILIZATION = 0.5
+_COALESCING_HOST_COUNT = 16  # Addresses that have connected since the last sweep.
+
+
+def run_in_stages(connections: list[TableEntry]) -> None:
+    """Run each stage for all connections in turn. The processor's caches hold the code of one stage only."""
+    deque(zip_longest(*[connection.serve() for connection in connections]), maxlen=0)
 
 
 class Port(IntEnum):
@@ -65,9 +76,12 @@ class HttpServer:
         self._listeners: dict[int, Listener] = {}  # By descriptor.
         self._traffic_classes: list[_TrafficClass] = []  # Highest priority first.
         self._queues: list[AdmissionQueue] = []
-        self._next_round: asyncio.Handle | None = None  # Set while work is queued in the process.
+        self._next_round: asyncio.Handle | None = None
         self._reads_until_sample = 1
-        self._is_backlog_expiring = False
+        self._has_queued_sockets = False
+        self._is_coalescing = False  # Rounds start on a timer, and not as soon as a socket is ready.
+        self._period_end_time = 0.0
+        self._recent_hosts: set[str] = set()
         self._loop.add_reader(self.table.poller.fileno(), self._serve_round)
 
     def listen(self, host: str, port_number: int, port: Port) -> int:
@@ -97,59 +111,90 @@ class HttpServer:
                 await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
                 self.table.close_overdue_connections()
                 self._reputation.end_window()
+                self._update_coalescing()
                 metrics.OPEN_CONNECTIONS.set(len(self.table.connections))
         finally:
             await self._stop()
 
+    def _update_coalescing(self) -> None:
+        """Waiting for a batch suits many independent clients, but would throttle a few in a closed loop."""
+        min_utilization = _COALESCING_UTILIZATION / (2 if self._is_coalescing else 1)
+        is_coalescing = (
+            len(self._recent_hosts) >= _COALESCING_HOST_COUNT
+            and self._load_monitor.utilization >= min_utilization
+        )
+        self._recent_hosts.clear()
+        self._set_coalescing(is_coalescing)
+
+    def _set_coalescing(self, is_coalescing: bool) -> None:
+        if is_coalescing and not self._is_coalescing:
+            self._loop.remove_reader(self.table.poller.fileno())
+            self._schedule_round()
+        elif self._is_coalescing and not is_coalescing:
+            self._loop.add_reader(self.table.poller.fileno(), self._serve_round)
+        self._is_coalescing = is_coalescing
+
     def _serve_round(self) -> None:
         connections, deferred_connections = self.table.connections, self.table.deferred_connections
-        events = self.table.poller.poll(0, _EVENTS_PER_ROUND)
-        ready_listeners = []
-        for descriptor, _ in events:
-            connection = connections.get(descriptor)
-            if connection is None:
-                if descriptor in self._listeners:
-                    ready_listeners.append(self._listeners[descriptor])
-            elif connection.anonymous_cost > MAX_ANONYMOUS_COST and not connection.is_awaiting_handler:
-                connection.defer()
-            elif self._reads_until_sample > 1 and not self._is_backlog_expiring:
-                self._reads_until_sample -= 1
-                connection.serve()
-            else:
-                self._serve_and_sample(connection)
-        is_busy = len(events) >= _EVENTS_PER_ROUND
-        if not (ready_listeners or is_busy or self._next_round or deferred_connections):
-            return
         if self._next_round:
             self._next_round.cancel()
             self._next_round = None
-        has_queued_sockets = self._admit_connections(ready_listeners, is_busy=is_busy)
-        for _ in range(min(len(deferred_connections), _DEFERRED_STEPS_PER_ROUND)):
-            if (connection := deferred_connections.popleft()).descriptor >= 0:
-                connection.serve()
-        if has_queued_sockets or deferred_connections:
-            self._schedule_round()
+        events = self.table.poller.poll(0, _EVENTS_PER_ROUND)
+        is_busy = len(events) >= _EVENTS_PER_ROUND
+        try:
+            ready_connections, ready_listeners = [], []
+            for descriptor, _ in events:
+                connection = connections.get(descriptor)
+                if connection is None:
+                    ready_listeners.append(self._listeners.get(descriptor))
+                elif connection.anonymous_cost > MAX_ANONYMOUS_COST and not connection.is_awaiting_handler:
+                    connection.defer()
+                else:
+                    ready_connections.append(connection)
+            if ready_connections:
+                self._serve_connections(ready_connections)
+            if ready_listeners or is_busy or self._has_queued_sockets:
+                self._has_queued_sockets = self._admit_connections(ready_listeners, is_busy=is_busy)
+            if deferred_connections:
+                count = min(len(deferred_connections), _DEFERRED_STEPS_PER_ROUND)
+                batch = [deferred_connections.popleft() for _ in range(count)]
+                run_in_stages([connection for connection in batch if connection.descriptor >= 0])
+        finally:
+            if self._has_queued_sockets or deferred_connections or (is_busy and self._is_coalescing):
+                self._schedule_round()
+            elif self._is_coalescing and not self._next_round:
+                self._period_end_time = max(self._period_end_time + _COALESCING_SECONDS, self._loop.time())
+                self._next_round = self._loop.call_at(self._period_end_time, self._serve_round)
 
     def _schedule_round(self) -> None:
         self._next_round = self._next_round or self._loop.call_soon(self._serve_round)
 
-    def _serve_and_sample(self, connection: TableEntry) -> None:
-        """The queueing delay costs a system call, so it is sampled unless requests are about to expire."""
-        queue_delay = connection.get_queue_delay()
-        started_at = time.perf_counter()
-        if queue_delay > self._limits.request_expiry_seconds and connection.has_unread_bytes():
-            metrics.CONNECTION_EVENTS.counts["expired"] += 1
-            connection.close()
-        elif not connection.serve():
-            return  # The peer closed the connection: `queue_delay` is the time since its last request.
-        self._is_backlog_expiring = queue_delay > self._limits.request_expiry_seconds / 2
-        self._reads_until_sample -= 1
-        if not self._reads_until_sample:
+    def _serve_connections(self, connections: list[TableEntry]) -> None:
+        """The queueing delay costs system calls, so it is sampled unless requests are about to expire."""
+        self._reads_until_sample -= len(connections)
+        # For a connection that its peer has closed, the delay would be the time since its last request.
+        sample = None
+        if self._reads_until_sample <= 0:
+            sample = next((each for each in connections if each.has_unread_bytes()), None)
+        if sample is None:
+            run_in_stages(connections)
+            return
+        queue_delay, started_at = sample.get_queue_delay(), time.perf_counter()
+        if queue_delay > self._limits.request_expiry_seconds / 2:
+            for connection in connections:
+                if (
+                    connection.get_queue_delay() > self._limits.request_expiry_seconds
+                    and connection.has_unread_bytes()
+                ):
+                    metrics.CONNECTION_EVENTS.counts["expired"] += 1
+                    connection.close()
+        else:
             self._reads_until_sample = _READS_PER_SAMPLE
-            self._load_monitor.record_delay(queue_delay)
-            metrics.REQUEST_SECONDS.observe(queue_delay + time.perf_counter() - started_at)
+        run_in_stages([connection for connection in connections if connection.descriptor >= 0])
+        self._load_monitor.record_delay(queue_delay)
+        metrics.REQUEST_SECONDS.observe(queue_delay + time.perf_counter() - started_at)
 
-    def _admit_connections(self, ready_listeners: list[Listener], *, is_busy: bool) -> bool:
+    def _admit_connections(self, ready_listeners: list[Listener | None], *, is_busy: bool) -> bool:
         """Accept, shed and start new connections, and return whether any remain."""
         now = time.monotonic()
         for listener in self._listeners.values():
@@ -168,12 +213,13 @@ class HttpServer:
                     if traffic.queue.last_shed_time == now:
                         self._load_monitor.record_shedding()
                 elif has_spare_time:
-                    self._start_connections(traffic, traffic.batch_size // 4, now)
+                    self._start_connections(traffic, traffic.batch_size // 2, now)
                 has_queued_sockets |= bool(traffic.queue) or traffic.listener.is_flooded
         return has_queued_sockets
 
     def _start_connections(self, traffic: _TrafficClass, max_count: int, now: float) -> None:
-        while traffic.queue and max_count:
+        connections: list[TableEntry] = []
+        while traffic.queue and len(connections) < max_count:
             queued = traffic.listener.take_socket(traffic.queue, now)
             queue_delay = now - queued.accept_time
             # A device closes the slower of two hedged connections; its handshake would be wasted.
@@ -182,12 +228,13 @@ class HttpServer:
             ):
                 shed_connection(queued)
                 continue
-            max_count -= 1
+            self._recent_hosts.add(queued.source_host)
             metrics.CONNECTION_EVENTS.counts["accepted"] += 1
             self._reputation.record_connection(queued.source_host)
-            Connection(traffic.context, queued.socket, queued.source_host).serve()
+            connections.append(Connection(traffic.context, queued.socket, queued.source_host))
             if not (self._tls or traffic.is_low_priority):
                 self._load_monitor.record_accept_delay(queue_delay)
+        run_in_stages(connections)
 
     def _free_descriptors(self, now: float) -> int:
         """Return how many sockets may be accepted. At the limit, shorten the largest queue or pool first."""
@@ -209,7 +256,8 @@ class HttpServer:
     async def _stop(self) -> None:
         table = self.table
         table.is_draining = True
-        self._admit_connections([], is_busy=True)
+        self._set_coalescing(False)
+        self._has_queued_sockets = self._admit_connections([], is_busy=True)
         while self._listeners:
             self._listeners.popitem()[1].close()
         self._schedule_round()

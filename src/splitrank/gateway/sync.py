@@ -50,6 +50,7 @@ class SyncService:
         self._receipt_key = receipt_key
         self._get_outcome = get_outcome
         self._format_error_path = config.format_error_path
+        self._retry_parameters = config.gateway.get_retry_parameters()
         self._time_scale = config.time_scale
         self._sync_interval_ms = int(config.gateway.sync_interval_seconds * 1000)
         self._shared_fields = b""  # What every response has in common, encoded once a second.
@@ -100,6 +101,7 @@ class SyncService:
         interval_factor = 1 if shed_level < ShedLevel.SLATE_REFRESHES else _OVERLOAD_INTERVAL_FACTOR
         return encode_fields(
             SyncResponse,
+            retry=self._retry_parameters,
             next_sync_ms=self._sync_interval_ms * interval_factor,
             is_training_enabled=self.controls.is_training_enabled,
             is_reranking_enabled=self.controls.is_reranking_enabled,

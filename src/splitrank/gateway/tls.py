@@ -79,9 +79,8 @@ class TlsTerminator:
         except ssl.SSLWantReadError as error:
             error.__traceback__ = None
         finally:
-            if incoming.pending:
+            if incoming.pending or self._outgoing.pending:  # A read can only produce a fatal alert.
                 incoming.read()
-            if self._outgoing.pending:  # After the handshake, a read can only produce a fatal alert.
                 self._outgoing.read()
         return plaintext
 

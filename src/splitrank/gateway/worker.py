@@ -183,7 +183,8 @@ class GatewayWorker:
         release = self._sync_service.release
         self._update_readiness()
         metrics.export_counters()
-        metrics.UTILIZATION.set(self._utilization_meter.measure_utilization() / self._worker_count)
+        self.load_monitor.utilization = self._utilization_meter.measure_utilization()
+        metrics.UTILIZATION.set(self.load_monitor.utilization / self._worker_count)
         metrics.SHED_LEVEL.set(self.load_monitor.shed_level)
         metrics.SERVED_VERSION.set(release.model.version if release else 0)
 
