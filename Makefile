@@ -27,7 +27,7 @@ schema: .venv/installed-dev
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
-bench-setup: .venv/installed .venv-peers/installed etcd
+bench-setup: .venv/installed .venv-peers/installed .tools/release/.venv/installed etcd
 	@scripts/install-program nginx nginx nginx libpcre2-8-0
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
 
@@ -64,6 +64,12 @@ test-lowest: .venv-lowest/installed etcd
 .venv/installed-dev: pyproject.toml constraints.txt | .venv/bin/pip
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@ .venv/installed
+
+# Release 0.1.0, from this repository's history.
+.tools/release/.venv/installed:
+	mkdir -p .tools/release
+	git archive c75f5ca | tar -x -C .tools/release
+	$(MAKE) -C .tools/release install
 
 .venv-peers/installed: benchmarks/peers/requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv-peers

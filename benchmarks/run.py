@@ -3,22 +3,27 @@
 Usage: make bench [ARGS="--items 1000000 --seconds 10 --rounds 3"]
 
 Every rate is per server CPU second, over plaintext keep-alive connections. A ratio is SplitRank's median
-rate divided by the peer's.
+rate divided by the peer's. The well-served devices per core are then compared with those of release 0.1.0,
+on the reference fleet, until the whole has taken about 40 minutes.
 """
 
 import asyncio
 import contextlib
 import json
+import math
 import os
 import statistics
 import sys
 import tempfile
+import time
 from argparse import Namespace
 from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
+from benchmarks.devices_per_core import CapacityBenchmark
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
 from benchmarks.serving.saturation import get_free_port, run_server
@@ -28,6 +33,9 @@ from splitrank.catalog.encoder import encode_catalog
 from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
+_RELEASE_PYTHON = REPOSITORY / ".tools" / "release" / ".venv" / "bin" / "python"
+_LAST_TRIAL_START_SECONDS = 36 * 60
+_INITIAL_DEVICES_PER_CORE = {"current": 50_000, "release": 16_000}
 _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
@@ -91,9 +99,46 @@ async def measure_slates(directory: Path, arguments: Namespace, measurements: Me
                 measurements.response_bytes[name] = result.bytes_per_response
 
 
+class CapacitySearch:
+    """Takes growing steps until a passing and a failing load are known, and then bisects."""
+
+    def __init__(self, initial_count: int) -> None:
+        self.trials: list[dict[str, Any]] = []
+        self.passing_count, self.failing_count = 0, math.inf
+        self.next_count = initial_count
+
+    def add_trial(self, trial: dict[str, Any]) -> None:
+        self.trials.append(trial)
+        step = 1.12**2 ** (len(self.trials) - 1)
+        if trial["is_well_served"]:
+            self.passing_count = self.next_count
+        else:
+            self.failing_count, step = self.next_count, 1 / step
+        product = self.passing_count * self.failing_count
+        self.next_count = int(
+            round(math.sqrt(product) if 0 < product < math.inf else self.next_count * step, -2)
+        )
+
+
+async def measure_capacities(directory: Path, item_count: int, deadline: float) -> dict[str, CapacitySearch]:
+    searches = {name: CapacitySearch(count) for name, count in _INITIAL_DEVICES_PER_CORE.items()}
+    benchmarks = {
+        name: CapacityBenchmark(directory=directory / name, item_count=item_count, release_python=python)
+        for name, python in (("current", None), ("release", _RELEASE_PYTHON))
+    }
+    await asyncio.gather(*(benchmark.prepare_cluster() for benchmark in benchmarks.values()))
+    for name, search in [*searches.items()] * 5:
+        is_precise = search.failing_count <= 1.07 * search.passing_count
+        if not search.passing_count or (time.monotonic() < deadline and not is_precise):
+            search.add_trial(await benchmarks[name].run_trial(search.next_count))
+            print(name, json.dumps(search.trials[-1]), file=sys.stderr)
+    return searches
+
+
 async def main() -> None:
     arguments, measurements = parse_arguments(__doc__), Measurements()
     initial_load_average = os.getloadavg()[0]
+    deadline = time.monotonic() + _LAST_TRIAL_START_SECONDS
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
         await measure_slates(directory, arguments, measurements)
@@ -104,9 +149,24 @@ async def main() -> None:
             measurements.add_rate(
                 "flower_uploads", await measure_flower_updates(PEER_PYTHON, arguments.seconds)
             )
+        searches = await measure_capacities(Path(temporary_name), arguments.items, deadline)
+    current, release = searches["current"], searches["release"]
     medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
     results = {
-        "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()},
+        "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()}
+        | {
+            "devices_per_core_vs_release": round(
+                current.passing_count / (release.passing_count or math.inf), 3
+            )
+        },
+        "download_kib_per_scroll_minute": max(
+            trial["download_kib_per_scroll_minute"] for trial in current.trials
+        ),
+        "devices_per_core": {name: search.passing_count for name, search in searches.items()},
+        "slate_p99_ms_by_devices_per_core": {
+            name: {trial["devices_per_core"]: min(trial["slate_ms"]["p99"], 1e6) for trial in search.trials}
+            for name, search in searches.items()
+        },
         "rates_per_server_cpu_second": measurements.rates,
         "response_bytes": measurements.response_bytes,
         "item_count": arguments.items,

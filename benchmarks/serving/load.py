@@ -70,7 +70,7 @@ class LoadPlan:
     ignore_backoff_fraction: float = 0.0
 
 
-def _create_connection_type(fleet: "_Fleet") -> type[Connection]:
+def _create_connection_type(fleet: "Fleet") -> type[Connection]:
     path_prefix = fleet.plan.protocol.path_prefix.encode()
 
     class MeasuredConnection(PooledConnection if fleet.plan.is_pooled else HarnessConnection):
@@ -90,7 +90,7 @@ def _create_connection_type(fleet: "_Fleet") -> type[Connection]:
     return MeasuredConnection
 
 
-class _Fleet(Clock):
+class Fleet(Clock):
     def __init__(self, plan: LoadPlan) -> None:
         self.plan = plan
         self.end = plan.end
@@ -176,7 +176,7 @@ class _Fleet(Clock):
 
 
 class _Device:
-    def __init__(self, fleet: _Fleet) -> None:
+    def __init__(self, fleet: Fleet) -> None:
         plan, token = fleet.plan, draw_token(fleet.token_keys, fleet.rng, fleet.plan.item_count)
         self.has_upload = False
         self.last_response_time = -math.inf
@@ -326,4 +326,4 @@ def run_load(plan: LoadPlan) -> LoadResult:
     gc.set_threshold(
         10_000, 10**9, 10**9
     )  # A collection of old objects would add its pause to the latencies.
-    return uvloop.run(_Fleet(plan).run())
+    return uvloop.run(Fleet(plan).run())

@@ -94,6 +94,12 @@ class Node:
 async def node(tmp_path_factory):
     settings = {"gateway": {"tls_enabled": True, "worker_count": 1, "max_connections": MAX_CONNECTIONS}}
     async with run_cluster(tmp_path_factory.mktemp("cluster"), settings=settings) as (cluster, operator):
+
+        def is_admin_listening():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", cluster.config.address.admin_port)) == 0
+
+        await wait_until(is_admin_listening)
         yield Node(cluster, operator)
 
 
