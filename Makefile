@@ -27,7 +27,8 @@ schema: .venv/installed-dev
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
-bench-setup: .venv/installed .venv-peers/installed .tools/release/.venv/installed etcd
+bench-setup: .venv/installed .venv-peers/installed etcd
+	-@$(MAKE) .tools/release/.venv/installed
 	@scripts/install-program nginx nginx nginx libpcre2-8-0
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
 

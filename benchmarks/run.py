@@ -135,6 +135,19 @@ async def measure_capacities(directory: Path, item_count: int, deadline: float) 
     return searches
 
 
+def summarize_searches(searches: dict[str, CapacitySearch]) -> dict[str, Any]:
+    return {
+        "download_kib_per_scroll_minute": max(
+            trial["download_kib_per_scroll_minute"] for trial in searches["current"].trials
+        ),
+        "devices_per_core": {name: search.passing_count for name, search in searches.items()},
+        "slate_p99_ms_by_devices_per_core": {  # JSON has no infinity.
+            name: {trial["devices_per_core"]: min(trial["slate_ms"]["p99"], 1e6) for trial in search.trials}
+            for name, search in searches.items()
+        },
+    }
+
+
 async def main() -> None:
     arguments, measurements = parse_arguments(__doc__), Measurements()
     initial_load_average = os.getloadavg()[0]
@@ -149,24 +162,20 @@ async def main() -> None:
             measurements.add_rate(
                 "flower_uploads", await measure_flower_updates(PEER_PYTHON, arguments.seconds)
             )
-        searches = await measure_capacities(Path(temporary_name), arguments.items, deadline)
-    current, release = searches["current"], searches["release"]
-    medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
-    results = {
-        "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()}
-        | {
-            "devices_per_core_vs_release": round(
-                current.passing_count / (release.passing_count or math.inf), 3
+        medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
+        ratios = {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()}
+        capacities = {}
+        if _RELEASE_PYTHON.exists():
+            capacities = summarize_searches(
+                await measure_capacities(Path(temporary_name), arguments.items, deadline)
             )
-        },
-        "download_kib_per_scroll_minute": max(
-            trial["download_kib_per_scroll_minute"] for trial in current.trials
-        ),
-        "devices_per_core": {name: search.passing_count for name, search in searches.items()},
-        "slate_p99_ms_by_devices_per_core": {
-            name: {trial["devices_per_core"]: min(trial["slate_ms"]["p99"], 1e6) for trial in search.trials}
-            for name, search in searches.items()
-        },
+            current_count, release_count = capacities["devices_per_core"].values()
+            ratios["devices_per_core_vs_release"] = round(current_count / (release_count or math.inf), 3)
+        else:
+            print(f"{_RELEASE_PYTHON} is missing; `make bench-setup` needs the Git history", file=sys.stderr)
+    results = {
+        "ratios": ratios,
+        **capacities,
         "rates_per_server_cpu_second": measurements.rates,
         "response_bytes": measurements.response_bytes,
         "item_count": arguments.items,
