@@ -39,15 +39,11 @@ class Model(Message, frozen=True):
     reference_version: UInt32  # The known-good version for comparison reports; 0 if there is none.
     reference_weights: bytes
     comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
-<<<<<<< HEAD
     dimensions: tuple[UInt32, ...] = ()  # Absent from the manifests of release 0.1.0.
 
     @property
     def shape(self) -> ModelShape:
         return ModelShape(self.feature_schema, self.dimensions)
-=======
-    dimensions: tuple[UInt32, ...] = ()  # Of its `ModelShape`. Release 0.1.0 stored no such field.
->>>>>>> library
 
 
 class VersionKind(StrEnum):
@@ -100,8 +96,4 @@ class Manifest(Message, frozen=True):
 
     @property
     def shape(self) -> ModelShape:
-<<<<<<< HEAD
         return self.model.shape
-=======
-        return ModelShape(self.model.feature_schema, self.model.dimensions)
->>>>>>> library
