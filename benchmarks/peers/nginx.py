@@ -28,7 +28,7 @@ def configure_nginx(directory: Path, http_directives: str, worker_count: int = 0
     path = directory / "nginx.conf"
     path.write_text(
         f"""
-        daemon off; {process_directive}; pid {directory}/nginx.pid; error_log stderr;
+        daemon off; {process_directive}; pid {directory}/nginx.pid; error_log stderr crit;
         events {{ worker_connections 19000; }}
         http {{ access_log off; keepalive_requests 100000000; {temporary_paths} {http_directives}
         }}
