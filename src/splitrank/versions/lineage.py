@@ -85,7 +85,6 @@ def create_manifest(
         reference_version=0,
         reference_weights=b"",
         comparison_fraction=0.0,
-        dimensions=shape.dimensions,
     )
     return Manifest(
         model=model,
