@@ -297,7 +297,7 @@ class DeviceUnderFaults(RuleBasedStateMachine):
     @rule()
     def close_feed(self):
         self.run(self.phone.device.end_session)
-        self.phone.device.allow_background_upload()
+        self.run(self.phone.device.allow_background_upload)
 
     @rule(space=st.sampled_from(b"AABC"))
     def publish(self, space):

@@ -15,6 +15,7 @@ from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import Storage
 from splitrank.device.tiles import Tile
 from splitrank.model.history import EventKind
+from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.items import create_external_item, normalize_category
 from splitrank.protocol.messages import GatewayAddress
@@ -28,9 +29,9 @@ def call_now(function: Callable[[], None]) -> None:
 def _normalize_item_id(item_id: object) -> str:
     if not isinstance(item_id, str):
         raise TypeError(f"item_id must be a string, got {type(item_id).__name__}")
-    if not item_id.strip():
+    if not (item_id := normalize_text(item_id)):
         raise ValueError("item_id must not be empty")
-    return " ".join(item_id.split())
+    return item_id
 
 
 class Device:
@@ -121,7 +122,9 @@ class Device:
         """Record a view outside the feed. The keywords describe the item, in case the device lacks it."""
         item_id = _normalize_item_id(item_id)
         try:
-            external_item = create_external_item(item_id, normalize_category(category), brand.strip(), price)
+            external_item = create_external_item(
+                item_id, normalize_category(normalize_text(category)), normalize_text(brand), price
+            )
         except ValueError:
             raise ValueError(f"price must be a decimal number such as '129.99', got {price!r}") from None
         self._feed.record_view(item_id, external_item)
