@@ -145,6 +145,7 @@ def create_sync_sequence():
     for name, model_fields in {
         "wrong weights digest": {"weights_digest": bytes(16)},
         "unknown feature schema": {"feature_schema": 999},
+        "unknown dimensions": {"dimensions": (7,)},
         "weights that are not finite": {"weights": np.full(WEIGHT_COUNT, np.inf, "<f4").tobytes()},
         "empty tag": {"feature_space": b""},
     }.items():

@@ -92,6 +92,7 @@ def test_first_40_tiles_avoid_the_previous_session_also_offline_and_after_a_rest
     "model_fields",
     [
         {"feature_schema": 999},
+        {"dimensions": (7,)},
         {"weights": np.full(WEIGHT_COUNT, np.nan, "<f4").tobytes()},
         {"weights": bytes(4 * WEIGHT_COUNT - 4)},
     ],

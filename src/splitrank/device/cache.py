@@ -83,7 +83,7 @@ def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_sc
     if model.feature_schema > min(max_feature_schema, FEATURE_SCHEMA):
         return None
     try:
-        shape = ModelShape(model.feature_schema)
+        shape = ModelShape(model.feature_schema, model.dimensions)
         weights = decode_weights(model.weights, get_layout(shape).weight_count)
         return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA))
     except (ProtocolError, ShapeError) as error:
