@@ -68,9 +68,7 @@ def record_responses():
             [replace(item, price=f"{random.randrange(9, 99)}.99") for item in changed_items]
         )
         sync()
-    print(
-        f"a library of {response.block_count * BLOCK_SIZE:,} slots, filled in {len(bodies) - OVERLAY_COUNT} syncs"
-    )
+    print(f"{response.block_count * BLOCK_SIZE:,} slots, filled in {len(bodies) - OVERLAY_COUNT} syncs")
     return {
         "token": create_token(),
         "fillBodies": bodies[:-OVERLAY_COUNT],
@@ -106,13 +104,11 @@ async def run_in_chromium(responses, throttling_rate):
 
 def print_results(engine, fill, sessions):
     memory = f", {sessions['heapBytes'] / 1e6:.1f} MB in memory" if sessions.get("heapBytes") else ""
-    print(
-        f"{engine}: {fill['libraryFraction']:.0%} of the library, {fill['storedBytes'] / 1e6:.2f} MB stored{memory}"
-    )
+    print(f"{engine}: {fill['libraryFraction']:.0%} held, {fill['storedBytes'] / 1e6:.2f} MB stored{memory}")
     for name, durations_ms in (fill["durations"] | sessions["durations"]).items():
         median, p99, maximum = np.percentile(durations_ms, [50, 99, 100])
         print(
-            f"  {name:<34} median {median:6.2f} ms  p99 {p99:6.2f} ms  max {maximum:6.2f} ms  n={len(durations_ms)}"
+            f"  {name:<34} median {median:6.2f}  p99 {p99:6.2f}  max {maximum:6.2f} ms  n={len(durations_ms)}"
         )
 
 

@@ -96,14 +96,15 @@ export class Pictures {
     return pictures;
   }
 
-  /** Load what the SDK lists, until its budget is spent. */
+  /** Load what the SDK lists, until its budget is spent or a whole list fails. */
   async prefetch() {
-    while (!this.#isLoading && this.isOnline()) {
+    for (let hasLoaded = true; hasLoaded && !this.#isLoading && this.isOnline(); ) {
+      hasLoaded = false;
       const { type, saveData } = navigator.connection ?? {};
       const urls = this.device.getPrefetchUrls({ isMetered: type === "cellular" || saveData === true });
       if (urls.length === 0) return;
       const loadUrls = async () => {
-        while (urls.length > 0 && this.isOnline()) await this.#loadUrl(urls.shift());
+        while (urls.length > 0 && this.isOnline()) if (await this.#loadUrl(urls.shift())) hasLoaded = true;
       };
       this.#isLoading = true;
       await Promise.all(Array.from({ length: CONCURRENT_LOAD_COUNT }, loadUrls));
@@ -138,6 +139,7 @@ export class Pictures {
       await this.cache.delete(getCacheKey(evicted));
     }
     this.onChange(this.#images.size);
+    return true;
   }
 
   async #downloadImage(url) {
