@@ -12,6 +12,7 @@ from splitrank.model.arrays import IndexArray, count_earlier_occurrences
 from splitrank.protocol.tokens import MAX_ORDER_COUNT
 
 TRAINING_FRACTION = 0.8
+_SAMPLE_RUN_LENGTH = 8  # Consecutive targets share a session, whose sync costs as much as five rankings.
 
 
 class Target(NamedTuple):
@@ -43,8 +44,12 @@ class Dataset:
         return np.asarray(offsets[is_new & (offsets > session_starts)])
 
     def sample_targets(self, max_count: int, seed: int) -> list[Target]:
-        """Return a uniform sample of the targets, in the order of their sessions."""
-        offsets = np.sort(np.random.default_rng(seed).permutation(self.find_target_offsets())[:max_count])
+        """Return a sample in which every target is equally likely, in the order of their sessions."""
+        offsets = self.find_target_offsets()
+        run_keys = np.random.default_rng(seed).random(len(offsets))[
+            np.arange(len(offsets)) // _SAMPLE_RUN_LENGTH
+        ]
+        offsets = np.sort(offsets[run_keys.argsort(kind="stable")[:max_count]])
         if not len(offsets):
             raise EventLogError("no test session has taps on two items; use a longer log")
         session_indexes = self.session_starts.searchsorted(offsets, "right") - 1

@@ -110,12 +110,11 @@ class Evaluator:
         targets = dataset.sample_targets(max_target_count, self.seed)
         shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
         server = Server(dataset.items, dataset.training_purchases)
+        (initial_ranks,), _ = self.rank_targets(Fleet(server), targets, [create_initial_weights()])
         federation = self.train_model(dataset, server)
         weights, new_fleet, fleet = federation.weights, Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
         (server_ranks, new_ranks), new_held_fraction = self.rank_targets(new_fleet, targets, [None, weights])
-        (initial_ranks, ranks), held_fraction = self.rank_targets(
-            fleet, targets, [create_initial_weights(), weights]
-        )
+        (ranks,), held_fraction = self.rank_targets(fleet, targets, [weights])
         ranks_by_ranker = {
             "best_sellers": list(rank_best_sellers(dataset, targets)),
             "server_order": server_ranks,
