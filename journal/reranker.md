@@ -1,5 +1,6 @@
 # The re-ranker: features, training and the prior
 
+This is feature schema 1; [library-retrieval.md](library-retrieval.md) continues it. Its NDCG figures insert the target into the slate.
 All figures are from a shared 32-core machine. "Closed loop" is the mean tap probability of simulated sessions that the
 model itself ranks. "One step" is that of the viewport it would choose in recorded states.
 
