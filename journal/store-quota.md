@@ -27,6 +27,8 @@ The original case now sustains 210 requests in 120 s with no failure.
 It is a quarter above the quota, and at least 32 MiB. With equal limits, a store that 0.1.0 left full could never take the
 lease that deletes its garbage. I filled a real 0.1.0 cluster (16 MiB) with one import and upgraded it node by node:
 `rollback` succeeded on its first attempt, a removal took 19 s, and 6 s later the file was below half the quota.
+The later migration to catalog format 4 broke this: it waited for space under the rebuild lease, which protected the garbage.
+A rebuild now protects only blobs that appeared after it began. The first removal, migration included, takes 38 s.
 
 ## Defragmentation
 

@@ -7,7 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.cluster import create_items, run_cluster
+from splitrank.catalog import maintenance
+from splitrank.catalog.blobs import BlobStore
+from splitrank.catalog.leases import REBUILD_LEASE_KEY
 from splitrank.errors import SplitRankError
+from splitrank.store.sqlite import SqliteStore
 
 pytestmark = pytest.mark.slow
 QUOTA_BYTES = 8 << 20
@@ -40,3 +44,18 @@ async def test_changes_and_an_oversized_import_stop_no_urgent_command(tmp_path, 
         status = await operator.get_status()
         assert status.catalog.item_count == len(items) < 2000
         assert status.store_usage_fractions[0] < 1.25
+
+
+async def test_running_rebuild_protects_its_own_blobs_and_not_abandoned_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "LEASE_TIMEOUT_SECONDS", 0.01)
+    async with SqliteStore(tmp_path / "store.sqlite3", QUOTA_BYTES) as store:
+        blobs, collector = BlobStore(store, tmp_path / "cache"), maintenance.GarbageCollector(store)
+        abandoned = await blobs.put_blob(bytes(5 << 20))
+        await collector.collect_garbage()
+        own = await blobs.put_blob(bytes(1 << 18))
+        for renewal in (b"1", b"2"):
+            await asyncio.sleep(0.02)
+            await store.commit(expected={}, puts={REBUILD_LEASE_KEY: b"a holder" + renewal})
+            await collector.collect_garbage()
+        assert await store.get_value(abandoned.marker_key) is None
+        assert await store.get_value(own.marker_key)

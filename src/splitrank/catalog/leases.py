@@ -10,6 +10,7 @@ from splitrank.store.fencing import FencedError
 from splitrank.store.interface import Store, StoreUnavailableError
 
 LEASE_TIMEOUT_SECONDS = 10.0
+HOLDER_BYTES = 8  # The prefix of a lease's value that renewals keep.
 COMMIT_LEASE_KEY = "catalog/leases/commit"
 REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
 
@@ -17,7 +18,7 @@ REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, 
 @asynccontextmanager
 async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]]:
     """Wait until `key` is released or stops being renewed. The yielded task ends if the lease is lost."""
-    holder = os.urandom(8)
+    holder = os.urandom(HOLDER_BYTES)
     value = await store.get_value(key)
     deadline = time.monotonic() + LEASE_TIMEOUT_SECONDS
     while True:

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
-from splitrank.catalog.leases import LEASE_TIMEOUT_SECONDS, REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, REBUILD_LEASE_KEY, hold_lease
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
@@ -50,7 +50,8 @@ class GarbageCollector:
         self._replaced_timeout_seconds = replaced_timeout_seconds
         self._pending_timeout_seconds = pending_timeout_seconds
         self._unreferenced_since: dict[tuple[str, bytes], float] = {}
-        self._rebuild_lease, self._rebuild_renewed_at = b"", -math.inf
+        self._rebuild_lease = b""
+        self._rebuild_started_at = self._rebuild_renewed_at = -math.inf
 
     async def collect_while_crowded(self) -> None:
         await self.collect_garbage()
@@ -73,6 +74,8 @@ class GarbageCollector:
         }
         is_crowded = await is_store_crowded(self._store)
         if (lease := await self._store.get_value(REBUILD_LEASE_KEY)) and lease != self._rebuild_lease:
+            if lease[:HOLDER_BYTES] != self._rebuild_lease[:HOLDER_BYTES]:
+                self._rebuild_started_at = now
             self._rebuild_lease, self._rebuild_renewed_at = lease, now
         for (key, state), since in self._unreferenced_since.items():
             if state == COMMITTED:
@@ -80,7 +83,9 @@ class GarbageCollector:
                 early_deadline = since + _CROWDED_REPLACED_TIMEOUT_SECONDS
             else:
                 deadline = since + self._pending_timeout_seconds
-                early_deadline = max(since, self._rebuild_renewed_at) + LEASE_TIMEOUT_SECONDS
+                # A blob that predates the current rebuild is not its own, and it may be waiting for space.
+                used_at = since if since < self._rebuild_started_at else max(since, self._rebuild_renewed_at)
+                early_deadline = used_at + LEASE_TIMEOUT_SECONDS
             if now >= deadline or (is_crowded and now >= early_deadline):
                 await delete_blob(self._store, key, state)
 

@@ -128,6 +128,7 @@ class CatalogWriter:
         """Return the head, after building its index if it has format 3. All else is kept."""
         _, head = await self._committer.require_head()
         while not head.index:
+            await wait_for_space(self._store, 0)  # The lease would delay garbage collection.
             async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
                 encoded, head = await self._committer.require_head()
                 if not head.index:
