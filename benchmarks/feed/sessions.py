@@ -111,5 +111,4 @@ class Experiment:
             "feed_lift": totals["quality"] / totals["popular_quality"],
             "intent_coverage": totals["covered_intents"] / totals["intent_changes"],
             "categories_in_8_tiles": totals["distinct_categories"] / totals["steps"],
-            "slate_bytes": totals["bytes"] / totals["slates"],
         }

@@ -13,7 +13,7 @@ def measure_response_parts(body: bytes, response: SyncResponse, feature_space: b
     sizes = Counter(fill=len(dictionary), model=len(model.weights + model.reference_weights) if model else 0)
     start = read_frame(body)[1]
     sizes["response"] = start - sizes.total()
-    first_block_index = response.update_count - (response.block_count - response.kept_block_count)
+    new_block_count = response.block_count - response.kept_block_count  # Blocks precede overlays.
     for index in range(response.update_count + len(response.group_scores)):
         content, end = read_frame(body, start)
         table = parse_message(content, "ItemTable")
@@ -21,8 +21,8 @@ def measure_response_parts(body: bytes, response: SyncResponse, feature_space: b
             raise ProtocolError(f"it has vectors of the tag {table.feature_space.hex()}, unlike its model")
         if index >= response.update_count:
             part = "slate"
-        elif index >= first_block_index:
-            part = "fill"
+        elif table.attributes and new_block_count:
+            part, new_block_count = "fill", new_block_count - 1
         else:
             part = "changed_items" if table.attributes else "vectors" if table.vectors else "overlay"
         sizes[part] += end - start

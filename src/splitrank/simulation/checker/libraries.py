@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
+from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker import records
 from splitrank.simulation.checker.devices import Delivery
@@ -66,10 +66,11 @@ class _Reservoir:
 
 def compute_item_checksums(items: ItemArray) -> tuple[int, int]:
     """Return the checksums of the vectors and of all other fields."""
-    items = np.frombuffer(bytearray(items.tobytes()), items.dtype)
-    items[items["item_number"] == NO_ITEM_NUMBER] = 0  # An empty slot.
-    vector_checksum, items["vector"] = zlib.crc32(items["vector"].tobytes()), 0
-    return vector_checksum, zlib.crc32(items.tobytes())
+    matrix = items.view(np.uint8).reshape(-1, ITEM_DTYPE.itemsize).copy()
+    matrix[items["item_number"] == NO_ITEM_NUMBER] = 0  # An empty slot.
+    vectors = matrix.view(ITEM_DTYPE)["vector"]
+    vector_checksum, vectors[:] = zlib.crc32(vectors.copy().data), 0
+    return vector_checksum, zlib.crc32(matrix.data)
 
 
 class LibraryChecker:
