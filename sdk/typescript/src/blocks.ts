@@ -13,6 +13,7 @@ export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "s
 export const [ITEMS, PRIORS, VECTORS, RELATED, OFFERS, SALES] = [0, 1, 2, 3, 4, 5];
 
 const CURRENCY_LENGTH = 3;
+const MAX_ITEM_ID_LENGTH = 255; // In code points.
 const ITEMS_PER_STEP = 16;
 const CHANGES_PER_STEP = 128;
 
@@ -111,18 +112,12 @@ export function alignRecord(record: Uint8Array, part: number): Uint8Array | unde
   return record.byteOffset % 4 === 0 ? record : new Uint8Array(record);
 }
 
-/** A checksum of an aligned record that any change of one word changes. CRC-32 takes ten times as long in Hermes. */
+/** A checksum of an aligned record that any change of one word changes. CRC-32 takes several times as long in Hermes. */
 export function computeChecksum(record: Uint8Array): number {
   const words = new Int32Array(record.buffer, record.byteOffset, record.length / 4);
   let sum = words.length;
-  for (let index = sum - 4; index >= 0; index -= 4)
-    sum =
-      (sum * 40503 +
-        words[index] * 9973 +
-        words[index + 1] * 499 +
-        words[index + 2] * 23 +
-        words[index + 3]) |
-      0;
+  for (let index = sum; index > 0;)
+    sum = (sum * 40503 + (words[--index] ^ words[--index]) + (words[--index] ^ words[--index])) | 0;
   return sum >>> 0;
 }
 
@@ -198,10 +193,14 @@ class BlockEditor {
   }
 }
 
+const isTooLong = (itemId: string) =>
+  itemId.length > MAX_ITEM_ID_LENGTH &&
+  [...itemId.slice(0, 2 * MAX_ITEM_ID_LENGTH + 1)].length > MAX_ITEM_ID_LENGTH;
+
 /** Return the columns that follow from `display`, or undefined if it is invalid. */
 function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array) {
   const fields = readOrSkip(() => inflateDisplay(display, dictionary));
-  if (!fields?.[0]) return undefined;
+  if (!fields?.[0] || isTooLong(fields[0])) return undefined;
   return {
     identifierCode: [computeIdentifierCode(fields[0])],
     itemIdHash: [hashText(fields[0])],
