@@ -222,7 +222,7 @@ def test_demo_reranks_a_small_catalog_and_cleans_up_after_sigterm(tmp_path):
         finally:
             process.terminate()
             process.communicate()
-    assert output.count("ok    re-ranked the 3 remaining items") == 2
+    assert output.count("ok    chose 3 tiles from the library") == 2
     assert not any(temporary_directory.iterdir())
 
 

@@ -5,7 +5,7 @@ from splitrank.device import DeviceOptions
 from splitrank.device.client import ProtocolClient
 from splitrank.simulation.fleet.app import SimulatedStorage
 from splitrank.simulation.fleet.catalog_view import CatalogNotice, CatalogView
-from splitrank.simulation.fleet.snapshots import remove_items
+from splitrank.simulation.fleet.snapshots import create_light_state
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
 
@@ -14,7 +14,7 @@ def test_storage_of_a_light_client_keeps_the_cursor_the_model_and_the_queue():
     phone = VirtualPhone(SimulatedStorage())
     phone.run_session()
     previous = phone.device.client
-    phone.storage.replace_cache(remove_items(previous.cache)[1])
+    phone.storage.replace_cache(create_light_state(previous.cache)[1])
     options = DeviceOptions(keeps_items=False)
     client = ProtocolClient(
         gateways=GATEWAYS, token=create_token(), storage=phone.storage, has_consent=True, options=options

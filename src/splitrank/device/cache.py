@@ -63,6 +63,10 @@ class Cache:
         is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
         return self.feature_space if is_complete else b""
 
+    def remove_items(self) -> "Cache":
+        """Return the cache that a client with only a cursor would have."""
+        return replace(self, library=EMPTY_LIBRARY, slate=self.slate and EMPTY_SLATE)
+
     def limit_blocks(self, block_count: int) -> "Cache":
         """Return the cache with at most `block_count` blocks, and a cursor that says so."""
         if block_count >= self.state.block_count:

@@ -54,7 +54,8 @@ class Installer:
         return None
 
     def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
-        changes, stored = encode_cache_changes(self._stored_cache, self._stored, cache)
+        stored_cache = cache if self._options.stores_items else cache.remove_items()
+        changes, stored = encode_cache_changes(self._stored_cache, self._stored, stored_cache)
         if (fitting_count := stored.count_fitting_blocks(self._options.max_library_bytes)) < len(
             stored.blocks
         ):

@@ -51,6 +51,7 @@ class DeviceOptions:
     # For simulators and offline evaluation:
     max_feature_schema: int = FEATURE_SCHEMA  # Act as an older app, which cannot run later models.
     keeps_items: bool = True  # False follows the protocol with only a cursor, and has no tiles.
+    stores_items: bool = True  # False keeps them only in memory, which halves the time of an install.
     initial_cache: Cache | None = None  # Share another device's cache instead of loading one from storage.
 
     def __post_init__(self) -> None:

@@ -26,7 +26,7 @@ from splitrank.simulation.checker.disclosure import (
 from splitrank.simulation.checker.downloads import measure_response_parts
 from splitrank.simulation.checker.findings import Check
 from splitrank.simulation.checker.history_file import HistoryWriter, read_history
-from splitrank.simulation.checker.ledger import UploadLedger
+from splitrank.simulation.checker.ledger import UploadLedger, read_refusal_code
 from splitrank.simulation.checker.libraries import LibraryChecker
 from splitrank.simulation.checker.lineage import Lineage
 from splitrank.simulation.checker.outcomes import OutcomeResolver
@@ -176,6 +176,9 @@ class PartChecker:
                 Check.P2, is_issued, "device %d sent a receipt of its own making", exchange.device
             )
         if not device.registration.is_defective:
+            if exchange.status != 200 and not exchange.is_network_fault:
+                counts, code = self.summary.sync_failure_counts, read_refusal_code(exchange) or "no_response"
+                counts[code] = counts.get(code, 0) + 1
             has_groups = bool(response and response.group_scores)
             self._meter.add_sync(device, exchange, is_usable=response is not None, has_groups=has_groups)
 

@@ -66,7 +66,6 @@ class ServiceMeter:
             self._get_window(exchange.end_time).slate_count += has_groups
             if self._settings.is_measured(exchange.end_time):
                 self._summary.counts.slate_count += has_groups
-                self._summary.counts.validation_count += not has_groups
 
     def add_download(
         self,

@@ -53,12 +53,11 @@ class Counts(msgspec.Struct):
     record_count: int = 0
     device_count: int = 0
     session_count: int = 0
-    scroll_seconds: float = 0.0  # This and the next five cover the measured interval only.
+    scroll_seconds: float = 0.0  # This and the next four cover the measured interval only.
     received_bytes: int = 0
     attempt_count: int = 0
     logical_request_count: int = 0
     slate_count: int = 0
-    validation_count: int = 0  # Successful syncs without item groups.
     trained_upload_count: int = 0
     acknowledged_upload_count: int = 0
     counted_upload_count: int = 0
@@ -96,6 +95,7 @@ class PartSummary(msgspec.Struct):
     adoption_latencies: Histogram = msgspec.field(default_factory=Histogram)
     change_latencies: Histogram = msgspec.field(default_factory=Histogram)
     fill_durations: Histogram = msgspec.field(default_factory=Histogram)
+    sync_failure_counts: dict[str, int] = {}  # Attempts by refusal code, without the access network's faults.
     received_bytes_by_part: dict[str, int] = {}  # Of the bodies of successful syncs.
     rollback_latencies: dict[int, Histogram] = {}  # From publication, by the rollback's version.
 

@@ -81,6 +81,7 @@ def evaluate_run(
                 {"lag": lag, "min_weight": compute_lag_weight(max(lag, 0)), "upload_count": count}
                 for lag, count in sorted(summary.lag_counts.items())
             ],
+            "sync_failure_counts": summary.sync_failure_counts,
             "download_kib_by_part": _split_download_rate(summary),
             "windows": series.list_rows(),
         },
@@ -151,9 +152,6 @@ def _compute_slate_metrics(summary: PartSummary, series: WindowSeries) -> dict[s
         "slate_p99_ms": _multiply(summary.slate_latencies.get_quantile(0.99), 1000),
         "slate_p999_ms": _multiply(summary.slate_latencies.get_quantile(0.999), 1000),
         "slate_window_p99_ms": _multiply(series.compute_worst_p99(), 1000),
-        "validation_only_fraction": _divide(
-            counts.validation_count, counts.validation_count + counts.slate_count
-        ),
         "candidate_count_p1": candidate_count_p1,
         "download_kib_per_scroll_minute": _compute_download_rate(summary, counts.received_bytes),
         "change_p99_sim_s": _multiply(summary.change_latencies.get_quantile(0.99), time_scale),

@@ -38,6 +38,7 @@ class SimulatedStorage(MemoryStorage):
         self.remaining_operation_count = 0  # Until the planned kill; 0 if there is none.
         self.on_kill: Callable[[], None] | None = None
         self.is_killed = False
+        self.holds_items = False  # Encoding a library is slow, so only one that may be loaded is stored.
 
     def count_operation(self) -> None:
         if self.remaining_operation_count == 1 and self.on_kill is not None:
@@ -116,6 +117,7 @@ class App(DeviceRecorder):
             random_source=link.rng,
             initial_cache=cache,
             keeps_items=is_full,
+            stores_items=storage.holds_items or not is_full,
             max_feature_schema=FEATURE_SCHEMA - traits.is_old_app,
             max_library_item_count=BLOCK_SIZE * context.snapshots.max_block_count,
         )

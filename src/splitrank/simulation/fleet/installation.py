@@ -16,7 +16,7 @@ from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.plan import compute_sync_interval
 from splitrank.simulation.fleet.scrolling import Scroller
-from splitrank.simulation.fleet.snapshots import Snapshot, remove_items
+from splitrank.simulation.fleet.snapshots import Snapshot, create_light_state
 from splitrank.simulation.fleet.traits import draw_traits
 from splitrank.simulation.sampling import create_random, draw_log_normal
 
@@ -164,17 +164,19 @@ class Installation:
 
     def _provide_cache(self, *, is_full: bool) -> None:
         """Copy a snapshot to a device that is new to the run, or that needs the items behind its cursor."""
-        context, cache = self._context, self.cache
-        if not is_full:
+        context, storage = self._context, self.storage
+        holds_items = is_full and (self.will_be_restored or storage.remaining_operation_count > 0)
+        if not is_full or (holds_items and not storage.holds_items):
             self.discard_items()
+        cache, storage.holds_items = self.cache, holds_items
         if cache is None:
             snapshot = self._draw_snapshot()
         elif is_full and cache.library.block_count < cache.state.block_count:
             snapshot = context.snapshots.find_snapshot(self.region, self.link.validation_time)
         else:
             return
-        self.cache, records = (snapshot.cache, snapshot.records) if is_full else snapshot.light_state
-        self.storage.replace_cache(records)
+        self.cache = snapshot.cache if is_full else snapshot.light_state[0]
+        storage.replace_cache(snapshot.records if holds_items else snapshot.light_state[1])
         for record in context.snapshots.take_new_records():
             context.checker.record(record)
         context.checker.record(LibraryCopy(self.index, time.time(), snapshot.snapshot_id))
@@ -182,7 +184,7 @@ class Installation:
     def discard_items(self) -> None:
         """Free the library of a stopped app, and keep its cursor."""
         if self.app is None and self.cache is not None and self.cache.library.block_count:
-            self.cache, records = remove_items(self.cache)
+            self.cache, records = create_light_state(self.cache)
             self.storage.replace_cache(records)
 
     @property
@@ -209,14 +211,14 @@ class Installation:
             self.cache = Cache()
             self._record(Transition.STORAGE_REPLACED)
             session.empty_cache_time = now if link.is_online and context.is_measured(now) else None
-        self._provide_cache(is_full=is_full)
-        self._record(Transition.SESSION_START)
         self.storage.remaining_operation_count = 0
         if link.rng.random() < workload.misbehaviour.app_kill_fraction:
             # A sync is three operations, the end of the session two, and an upload three.
             sync_count = 1 + int((end_time - now) / compute_sync_interval(workload))
             self.storage.remaining_operation_count = link.rng.randint(1, 3 * max(sync_count, 0) + 5)
             self.storage.on_kill = self._restart_app
+        self._provide_cache(is_full=is_full)
+        self._record(Transition.SESSION_START)
         if _RANDOM_OUTAGE not in self._offline_causes:
             is_offline = link.rng.random() < workload.connectivity.offline_fraction
             if is_offline:
@@ -292,7 +294,7 @@ class Installation:
         self._stop_app()
         self.storage.records = backup
         self.cache = load_cache(backup, load_state_record(backup), DeviceOptions(keeps_items=False))
-        self.needs_upload = True
+        self.storage.holds_items = self.needs_upload = True
         self._record(Transition.STORAGE_REPLACED)
 
     def _restart_app(self) -> None:

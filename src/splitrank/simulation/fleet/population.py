@@ -14,7 +14,7 @@ from splitrank.simulation.sampling import draw_bernoulli, draw_log_normal, draw_
 _MAX_DRAW_COUNT = 50
 _RESTORE_DELAY_SECONDS = 120.0
 _PAIR_GAP_SECONDS = 10.0
-_MAX_IDLE_LIBRARY_COUNT = 32  # Each takes a few megabytes.
+_MAX_IDLE_LIBRARY_COUNT = 16  # Each takes a few megabytes.
 
 
 class Population:

@@ -5,12 +5,12 @@ import contextlib
 import time
 import uuid
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 from random import Random
 
 from splitrank.device import DeviceOptions
-from splitrank.device.cache import EMPTY_LIBRARY, EMPTY_SLATE, Cache
+from splitrank.device.cache import Cache
 from splitrank.device.cache_records import StateRecord, encode_cache_changes
 from splitrank.device.client import ProtocolClient
 from splitrank.device.exchange import Request, Response
@@ -31,9 +31,9 @@ _MAX_SNAPSHOT_COUNT = 8  # For each library.
 _PARTIAL_SNAPSHOT_STRIDE = 4  # In syncs.
 
 
-def remove_items(cache: Cache) -> tuple[Cache, dict[str, bytes]]:
+def create_light_state(cache: Cache) -> tuple[Cache, dict[str, bytes]]:
     """Return the cache of a light client with the same cursor and model, and its records."""
-    cache = replace(cache, library=EMPTY_LIBRARY, slate=cache.slate and EMPTY_SLATE)
+    cache = cache.remove_items()
     changes, _ = encode_cache_changes(Cache(), StateRecord(), cache)
     return cache, {key: value for key, value in changes.items() if value is not None}
 
@@ -47,7 +47,7 @@ class Snapshot:
 
     @cached_property
     def light_state(self) -> tuple[Cache, dict[str, bytes]]:
-        return remove_items(self.cache)
+        return create_light_state(self.cache)
 
 
 class LibraryDownloader(ProtocolClient):

@@ -27,6 +27,7 @@ _SYNC_COST = 0.001
 _SESSION_COST = 0.005
 _RECONNECTION_COST = 0.002
 _VIEWPORT_COST = 0.002
+_INSTALL_COST = 0.03  # Twice the mean for a full library, because each delays the whole process.
 _TARGET_LOAD = 0.4
 _MAX_CONNECTIONS_PER_PROCESS = 12_000
 _SAMPLE_INTERVAL_SECONDS = 1.0
@@ -86,7 +87,8 @@ def choose_process_count(workload: Workload, core_count: int) -> int:
         _SYNC_COST * (scrolling_count / compute_sync_interval(workload) + flood_rate)
         + _SESSION_COST * compute_arrival_rate(workload) * arrival_factor
         + _RECONNECTION_COST * scrolling_count * simultaneous_fraction
-        + _VIEWPORT_COST * (full_count + 2 * population.privacy_pair_count) * viewport_rate
+        + (full_count + 2 * population.privacy_pair_count)
+        * (_VIEWPORT_COST * viewport_rate + _INSTALL_COST / compute_sync_interval(workload))
     )
     process_count = min(math.ceil(load / _TARGET_LOAD), core_count)
     return max(process_count, math.ceil(scrolling_count / _MAX_CONNECTIONS_PER_PROCESS), 1)
