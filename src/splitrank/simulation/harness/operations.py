@@ -119,11 +119,6 @@ class Operations:
         )
 
     async def age_catalog(self, seconds: float) -> CatalogNotice:
-        """Apply `seconds` of churn before the run, which must start with the initial set of items.
-
-        Insertions and removals are replaced by the changes of the same size in an overlay.
-        """
-        counts = {kind: round(rate * seconds) for kind, rate in self._churn_rates.items()}
-        counts["image"] += counts.pop("insertion")
-        counts["stock"] += counts.pop("removal")
+        """Apply `seconds` of churn, but no insertion or removal: the run starts with the initial items."""
+        counts = {kind: round(self._churn_rates[kind] * seconds) for kind in ("price", "stock", "image")}
         return await self.change_catalog(counts)
