@@ -29,6 +29,7 @@ is masked with a pseudorandom stream. The mask is no encryption; its seed is in 
 An exclusive Web Lock around each commit is the obvious design, but acquiring it needs a callback, which a closing tab never
 runs, and a suspended holder blocks every other tab. A commit instead adds the next sequence number to an object store, and
 IndexedDB aborts it if another tab has taken that number. The tab then loads the changed records and prepares the commit again.
+The history is written without that condition, so two tabs that save at the same moment can lose a few events.
 
 ## Decompression
 
