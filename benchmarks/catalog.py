@@ -96,11 +96,19 @@ async def follow_catalog(config: NodeConfig, connection: Connection, all_claims:
             if delay is None:
                 index, model, delay = latest, create_model(expected[0]), time.perf_counter() - request_time
             if time.perf_counter() > request_time + delay + 5:
+                start = time.thread_time()
+                request = replace(
+                    request, catalog_revision=index.revision, block_count=255, vector_block_count=255
+                )
+                for claims in all_claims:
+                    index.answer_sync(request, claims, model, b"", 0, DEFAULT_FILL_BYTES)
+                saturated_cost = (time.thread_time() - start) / len(all_claims)
                 memory = psutil.Process().memory_info()
                 connection.send(
                     f"served after {delay:.2f} s, longest stall {max(stalls) * 1e3:.1f} CPU ms, "
                     f"sync median {np.median(durations) * 1e6:.1f} µs "
                     f"and mean {np.mean(durations) * 1e6:.1f} µs, "
+                    f"{saturated_cost * 1e6:.1f} µs without pauses, "
                     f"{np.mean(sizes):.0f} B with a full library, "
                     f"private {(memory.rss - memory.shared) >> 20} MiB, mapped {memory.shared >> 20} MiB"
                 )

@@ -4,10 +4,14 @@ import ssl
 from pathlib import Path
 
 import aiohttp
+from aiohttp import test_utils
 
-from fixtures.cluster import run_cluster
+from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
-from splitrank.admin.api import MAX_BODY_BYTES
+from splitrank.admin.api import MAX_BODY_BYTES, _create_application
+from splitrank.admin.operator import open_operator
+from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 
 
@@ -64,6 +68,25 @@ async def test_backend_changes_the_catalog_and_issues_tokens(tmp_path):
 
         await wait_until(has_reported_sync)
         assert token not in cluster.nodes[0].log_path.read_text()
+
+
+async def test_excess_upserts_get_429_while_removals_are_accepted(tmp_path, monkeypatch):
+    monkeypatch.setattr("splitrank.admin.catalog_api.MAX_PENDING_REQUEST_COUNT", 3)
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await operator.import_catalog(create_items())
+        server = test_utils.TestServer(_create_application(operator, None, b"secret"))
+        async with test_utils.TestClient(server, headers={"Authorization": "Bearer secret"}) as client:
+
+            def send_changes(**body):
+                return asyncio.ensure_future(client.post("/v1/catalog/changes", json=body))
+
+            async with hold_lease(operator.stores.control, COMMIT_LEASE_KEY):
+                requests = [send_changes(upserts=[{"item_id": "item-1", "price": "1.23"}]) for _ in range(4)]
+                assert (await next(asyncio.as_completed(requests))).headers["Retry-After"] == "1"
+                removal = send_changes(removed_item_ids=["item-2"])
+                await asyncio.wait([removal], timeout=0.2)
+            assert sorted(each.status for each in await asyncio.gather(*requests)) == [200, 200, 200, 429]
+            assert (await removal).status == 200
 
 
 async def test_every_endpoint_requires_the_credential(tmp_path):

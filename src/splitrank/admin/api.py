@@ -117,7 +117,7 @@ async def run_admin_listener(operator: Operator, registry: CollectorRegistry) ->
     await runner.setup()
     try:
         await web.TCPSite(
-            runner, config.admin_listen_host, config.address.admin_port, ssl_context=tls_context
+            runner, config.admin_listen_host, config.address.admin_port, ssl_context=tls_context, backlog=4096
         ).start()
         await asyncio.Future()
     finally:

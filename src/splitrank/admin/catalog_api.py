@@ -14,8 +14,9 @@ from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.patches import ItemPatch, describe_item
 from splitrank.catalog.validation import validate_patch
 
+MAX_PENDING_REQUEST_COUNT = 1000
 _MAX_PENDING_BYTES = 8 * MAX_BODY_BYTES
-_SMALL_BODY_BYTES = 8192  # The writer's queue limits the number of such requests.
+_SMALL_BODY_BYTES = 8192  # Such requests are limited by their number alone.
 
 _Text = str | UnsetType | None
 _Time = Annotated[datetime, msgspec.Meta(tz=True)] | int | UnsetType | None
@@ -79,22 +80,26 @@ class RelatedItemsBody(msgspec.Struct, forbid_unknown_fields=True):
 
 def create_catalog_routes(operator: Operator) -> web.RouteTableDef:
     routes = web.RouteTableDef()
-    pending_bytes = 0
+    pending_bytes = pending_count = 0
 
     @routes.post("/v1/catalog/changes")
     async def apply_changes(request: web.Request) -> web.Response:
-        nonlocal pending_bytes
+        nonlocal pending_bytes, pending_count
         byte_count = min(request.content_length or MAX_BODY_BYTES, MAX_BODY_BYTES)
         if pending_bytes + byte_count > _MAX_PENDING_BYTES and byte_count > _SMALL_BODY_BYTES:
             raise CatalogBusyError(f"requests with {pending_bytes:,} bytes of changes are pending; try again")
         pending_bytes += byte_count
+        pending_count += 1
         try:
             body = await read_body(request, CatalogChangesBody)
+            if body.upserts and pending_count > MAX_PENDING_REQUEST_COUNT:  # Before it costs a store read.
+                raise CatalogBusyError(f"{pending_count} requests with changes are pending; try again")
             patches = map(UpsertBody.create_patch, body.upserts)
             upserts = await asyncio.to_thread(list, patches) if byte_count > _SMALL_BODY_BYTES else [*patches]
             return create_json_response(await operator.apply_catalog_changes(upserts, body.removed_item_ids))
         finally:
             pending_bytes -= byte_count
+            pending_count -= 1
 
     @routes.get("/v1/catalog/items")
     async def get_items(request: web.Request) -> web.Response:
