@@ -1,8 +1,9 @@
 # Storing and changing the catalog
 
+This entry describes release 0.1.0, which has the benchmarks that it names. [library-server.md](library-server.md) has the current design.
+
 The catalog has to live in the replicated store, reach every gateway worker within seconds of a change, stay
-current in up to three feature spaces, and never stall an event loop. `python -m benchmarks.catalog` measures it;
-[docs/catalog.md](../docs/catalog.md#figures) has the current figures.
+current in up to three feature spaces, and never stall an event loop. `python -m benchmarks.catalog` measures it.
 
 ## Snapshot and deltas in one format
 

@@ -1,5 +1,7 @@
 # How a slate is assembled
 
+This entry describes release 0.1.0, which has the benchmarks that it names. [library-server.md](library-server.md) has the current design.
+
 A gateway core has to answer about 800 syncs a second with TLS handshakes and about 2,000 without, and every
 slate holds 300 distinct items with their display fields in at most 20 KB. The prototypes put a
 nearest-neighbour search at 414 µs a request and joined pre-encoded blocks at 37 µs, but had not measured the

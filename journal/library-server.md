@@ -1,0 +1,68 @@
+# Storing and serving the item library
+
+Figures are from a shared 32-core AMD EPYC VM at a load average of 12 to 40, so times vary by a factor of two.
+`benchmarks/catalog.py` and `benchmarks/catalog_changes.py` repeat most of them.
+
+## Problem
+
+Release 0.1.0 stored the catalog as encoded slate groups. One new price rewrote a group and its pages in every feature
+space, in a commit of its own under a lease, which allowed 14 changes a second. Its change log held 4 KB, and a device
+that was further behind lost its items. A library needs 200 changes a second, and an answer for a device of any age.
+
+## The stored form
+
+| Option | Verdict |
+|---|---|
+| Encoded blocks and overlays, written by the writer | Not built: one copy for each region and space, and the store would depend on the wire format again |
+| A snapshot and a change log | Not built: a log has an oldest entry, and so a maximum device age |
+| One record for each item, with a revision for each field | Not built: at an estimated 3 µs a row, the overlay of a sale takes 100 ms |
+| **Columnar tables, one for each kind of change, whose rows carry their revision** | Chosen. An overlay is a query for rows above a revision |
+
+Plans, pages, vectors and the dictionary are tables too, so one merge serves all. A re-encoding appends 17 MiB for a
+million items instead of 81 MiB, and an import of any size is one delta. The first import became slower, 55 s instead of
+27 s, of which about 21 s is compressing each item's text alone. The store holds 237 MiB instead of 130 MiB, although
+the synthetic items also gained URLs. A large import uploads its index under the commit lease, which delays changes.
+
+With 100,000 items and 256 regions that each have their own stock, the store holds 39 MiB instead of 13 MiB, and planning
+takes 4.4 s instead of 0.06 s. Planning therefore runs outside the commit unless it is small beside the change.
+
+## Commits
+
+A delta of up to 2 KB is stored in the head, and a small change first tries without the lease. A lone change is then
+usually one write of 2.9 KB, merges included. In batches of 25, a change costs 440 bytes.
+
+The first batching rule waited a fixed 0.1 s whenever requests were queued. It took 198 requests a second in open loop,
+but limits eight sequential clients to 80 by arithmetic. A batch now stays open only while requests keep arriving. At 3,000
+requests a second the listener reset connections before the queue's limit was reached; the limit moved in front of the
+first store read, and the listen backlog grew.
+
+## Caching at 200 changes a second
+
+A cache keyed by revision would be empty after every adoption. But rows are states, so an old frame followed by the
+overlay since its revision is still right. Blocks and overlays are therefore never invalidated. A cursor is rounded down by
+less than an eighth of its age, and an overlay is encoded again once it lags by an eighth of its span. Fixed power-of-two
+intervals would never need encoding again, but a sync would carry about six of them, at 100 bytes each; they were not built.
+
+| Change | Before | After |
+|---|--:|--:|
+| A directory over the order keys, and memoized updates for full libraries (measured together, 300,000 items) | 15 µs | 8 µs |
+| Plans and large scans moved to a thread, and a yield after each cold block (together): longest stall | 22 to 52 ms | 9 to 13 ms |
+
+The 8 µs holds only back to back. With a pause after every second sync the same code takes 40 µs or more; cold CPU
+caches and the timer's own system call are the likely causes, and were not separated. A region's first sync still stalls for 30 ms.
+
+## Bytes
+
+Every device downloads each changed row of its library, so derived values need hysteresis. Popularity is rewritten when the
+rank has changed twofold, and derived related items when half of them differ. Slots are reassigned at 12 an hour. That rate
+alone would have admitted a new season's best sellers over weeks, so the top 512 bypass it. These thresholds come from the
+byte budget, not from a real shop's daily files.
+
+Protocol 1 sent up to 64 items from the style cluster of each order. At 80 bytes an inline item that is over the budget, so
+an order now brings references to its category's library items and its related items, two of them inline at most.
+
+## Partial writes
+
+An upsert is a merge patch. That was not enough: a stock file removed a sold-out item, and the next one added it again with
+no title and no regions. Out-of-stock items now stay stored. Tombstones would have stopped the same for removed items,
+but not for drafts that were never imported, so a new item must have a title, category or image.
