@@ -32,7 +32,9 @@ A delta of up to 2 KB is stored in the head, and a small change first tries with
 usually one write of 2.9 KB, merges included. In batches of 25, a change costs 440 bytes.
 
 The first batching rule waited a fixed 0.1 s whenever requests were queued. It took 198 requests a second in open loop,
-but limits eight sequential clients to 80 by arithmetic. A batch now stays open only while requests keep arriving. At 3,000
+but limits eight sequential clients to 80 by arithmetic. Keeping a batch open only while requests kept arriving gave them 79
+to 102, and an open-loop p50 of 0.2 s. No delay at all gave 149 to 161 and 0.06 s, for 22 to 35 commits a second instead of
+7, and was chosen: the delay had guarded against a write volume that inline deltas had already removed. At 3,000
 requests a second the listener reset connections before the queue's limit was reached; the limit moved in front of the
 first store read, and the listen backlog grew.
 
@@ -46,10 +48,10 @@ intervals would never need encoding again, but a sync would carry about six of t
 | Change | Before | After |
 |---|--:|--:|
 | A directory over the order keys, and memoized updates for full libraries (measured together, 300,000 items) | 15 µs | 8 µs |
-| Plans and large scans moved to a thread, and a yield after each cold block (together): longest stall | 22 to 52 ms | 9 to 13 ms |
+| Plans and large scans moved to a thread, and a yield after each cold block (together): longest stall | 22 to 52 ms | 9 to 20 ms |
 
 The 8 µs holds only back to back. With a pause after every second sync the same code takes 40 µs or more; cold CPU
-caches and the timer's own system call are the likely causes, and were not separated. A region's first sync still stalls for 30 ms.
+caches and the timer's own system call are the likely causes, and were not separated. A region's first sync still stalls for 30 to 45 ms.
 
 ## Bytes
 

@@ -15,10 +15,6 @@ from splitrank.store.quota import StoreFullError, allow_reserved_space, forbid_w
 MAX_QUEUED_REQUEST_COUNT = 4000
 MAX_QUEUED_ITEM_COUNT = 200_000
 _MAX_BATCH_ITEM_COUNT = 20_000
-# A batch stays open while requests keep arriving. That bounds the store's writes, and leaves the commit lease
-# free for other nodes. A sequential client never waits.
-_ARRIVAL_GAP_SECONDS = 0.007
-_MAX_GAP_COUNT = 12
 
 CommitChanges = Callable[[Sequence[Change]], Awaitable[Sequence[ChangeResult | Exception]]]
 
@@ -69,12 +65,6 @@ class ChangeQueue:
                 batch.append(self._requests.popleft())
                 item_count += batch[-1].change.item_count
             await self._commit_batch([request for request in batch if not request.result.cancelled()])
-            queued_count = 0
-            for _ in range(_MAX_GAP_COUNT):
-                if len(self._requests) == queued_count:
-                    break
-                queued_count = len(self._requests)
-                await asyncio.sleep(_ARRIVAL_GAP_SECONDS)
 
     async def _commit_batch(self, batch: Sequence[_Request]) -> None:
         upserts = [request for request in batch if request.change.upserts]

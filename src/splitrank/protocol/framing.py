@@ -67,9 +67,3 @@ def decode_frame(frame: bytes, record_type: type[MessageT]) -> MessageT:
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ProtocolError(f"invalid {record_type.__name__}: {error}") from error
     return record
-
-
-def split_frame(frame: bytes, message_type: type[MessageT]) -> tuple[MessageT, bytes]:
-    """Return the MessagePack record of the first frame, and the bytes after it."""
-    end = read_frame(frame)[1]
-    return decode_frame(frame[:end], message_type), frame[end:]
