@@ -21,7 +21,7 @@ DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
 _FAST_FILL_BLOCK_COUNT = 16  # A device with fewer blocks fills at twice the rate.
 _MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, and the slate.
 _MAX_OVERLAY_BYTES = 2_000_000
-_MAX_CACHED_OVERLAY_BYTES = 16 << 20
+_MAX_CACHED_OVERLAY_BYTES = 128 << 20  # For all regions, and an eighth of it for one.
 _MAX_MEMOIZED_COUNT = 1024
 _ENTRY_BYTES = 256  # The memory of an empty cache entry.
 # A cursor is rounded down by less than 2**-_PRECISION_BITS of its age, to share its overlay with others.
@@ -212,7 +212,8 @@ class RegionLibrary:
         raise EncodingPendingError(self._pending_overlays[key])
 
     def _cache_overlay(self, key: tuple[int, int], frames: Frames) -> Frames:
-        while self._overlays and (key in self._overlays or self._overlay_bytes > _MAX_CACHED_OVERLAY_BYTES):
+        max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(self.encoder.view.named_regions), 8)
+        while self._overlays and (key in self._overlays or self._overlay_bytes > max_bytes):
             evicted = self._overlays.pop(key if key in self._overlays else next(iter(self._overlays)))
             self._overlay_bytes -= len(evicted.content) + _ENTRY_BYTES
         self._overlays[key] = frames
