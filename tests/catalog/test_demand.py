@@ -60,6 +60,15 @@ def test_library_has_best_sellers_then_every_category_then_the_rest_by_popularit
     assert (np.diff(library["popularity"][6000:].astype(int)) <= 0).all()
 
 
+def test_thousands_of_categories_get_one_round_and_leave_the_other_slots_to_popularity():
+    records = create_records(60_000)
+    records["category"] = np.arange(60_000) // 20
+    records["popularity"] = compute_popularities(np.arange(60_000.0))
+    library, round_end = records[order_library(records, 30_000)], BEST_SELLER_COUNT + 4 * 3000
+    assert np.bincount(library["category"][:round_end], minlength=3000).min() == 4
+    assert (np.diff(library["popularity"][round_end:].astype(int)) <= 0).all()
+
+
 @given(st.lists(st.tuples(st.integers(0, 6), st.integers(0, 14)), max_size=80))
 def test_related_items_match_a_direct_computation(purchases):
     buyers = [{buyer for buyer, item in purchases if item == index} for index in range(15)]

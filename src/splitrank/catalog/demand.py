@@ -9,6 +9,9 @@ from splitrank.protocol.items import POPULARITY_PER_DOUBLING, UNRANKED_POPULARIT
 BEST_SELLER_COUNT = 2048
 CATEGORY_ITEM_COUNT = 12
 _CATEGORY_ROUND_SIZE = 4  # One item to dwell on, and the three tiles that are then reserved for its category.
+# Further rounds are left out if they would end beyond this slot, because the popular categories need the
+# slots more. See journal/library-simulation.md.
+_MAX_ROUND_END_SLOT = 8192
 _IDENTIFIER_RUN_LENGTHS = (256, 32)
 _GROUP_PSEUDO_COUNT = 2.0
 _BUYER_COUNT_CAP_QUANTILE = 0.85  # Of sold items. One best seller must not lift its whole group.
@@ -44,7 +47,7 @@ def compute_popularities(demand: NDArray[np.floating]) -> NDArray[np.uint8]:
 def order_library(records: ItemArray, slot_count: int) -> IndexArray:
     """Return the indexes of up to `slot_count` of `records`, in the order in which a device receives them.
 
-    The best sellers come first. Rounds over all categories then bring each to CATEGORY_ITEM_COUNT items.
+    The best sellers come first. Rounds over all categories then give each up to CATEGORY_ITEM_COUNT items.
     The rest follow by popularity. A hash of `item_number` breaks ties, so that no part of the catalog
     is favoured and a plan changes little when items are added.
     """
@@ -52,4 +55,6 @@ def order_library(records: ItemArray, slot_count: int) -> IndexArray:
     category_ranks = count_earlier_occurrences(records["category"][order])
     rounds = 1 + np.minimum(category_ranks, CATEGORY_ITEM_COUNT) // _CATEGORY_ROUND_SIZE
     rounds[:BEST_SELLER_COUNT] = 0
+    fitting_count = int(np.bincount(rounds).cumsum().searchsorted(_MAX_ROUND_END_SLOT, "right"))
+    rounds = np.minimum(rounds, max(fitting_count, 2))
     return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")[:slot_count]])
