@@ -51,7 +51,12 @@ def create_demo_items() -> list[CatalogItem]:
 
 
 def _describe_tile(tile: Tile) -> str:
-    return " ".join(filter(None, (tile.title or tile.item_id, tile.price and f"({tile.price})")))
+    return " ".join(
+        filter(
+            None,
+            (tile.title.removeprefix(f"{tile.brand} ") or tile.item_id, tile.price and f"({tile.price})"),
+        )
+    )
 
 
 class _Narrator:

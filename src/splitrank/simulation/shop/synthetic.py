@@ -125,7 +125,7 @@ class SyntheticCatalog:
         inventory = self.inventory
         indexes = np.arange(inventory.listed_count) if item_indexes is None else np.asarray(item_indexes, int)
         style_words, names, colours = vocabulary.STYLE_WORDS, vocabulary.MODEL_NAMES, vocabulary.COLOURS
-        materials = vocabulary.MATERIALS
+        editions = vocabulary.EDITIONS
         columns = (
             indexes + _FIRST_ITEM_ID,
             inventory.categories[indexes],
@@ -141,7 +141,7 @@ class SyntheticCatalog:
         ):
             title = (
                 f"{_BRAND_NAMES[brand]} {names[text_seed % len(names)]} "
-                f"{style_words[style][(text_seed >> 8) % 3]} {materials[(text_seed >> 24) % len(materials)]} "
+                f"{style_words[style][(text_seed >> 8) % 3]} {editions[(text_seed >> 24) % len(editions)]} "
                 f"{self._categories[category][1].removesuffix('s')} "
                 f"{colours[(text_seed >> 16) % len(colours)]}"
             )

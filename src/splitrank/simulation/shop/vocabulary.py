@@ -55,9 +55,10 @@ MODEL_NAMES = _split_words(
 COLOURS = _split_words(
     "Black White Navy Grey Olive Red Beige Blue Brown Green Pink Charcoal Cream Teal Rust Yellow"
 )
-MATERIALS = _split_words(
-    "Alloy Bamboo Canvas Carbon Ceramic Copper Cork Cotton Denim Felt Glass Hemp Jersey Knit Leather Linen "
-    "Marble Merino Mesh Nylon Oak Organic Recycled Ripstop Satin Silk Steel Suede Twill Velvet Walnut Wool"
+EDITIONS = _split_words(
+    "Alpine Arctic Autumn Basic Bold Coastal Comfort Daily Deluxe Desert Elite Explorer Flex Forest Fresh "
+    "Icon Legacy Light Limited Modern Nordic Original Pacific Prime Pure Select Spring Studio Summer Ultra "
+    "Weekend Winter"
 )
 BRAND_PREFIXES = _split_words(
     "Al Bel Cor Dan El Fen Gal Hal Is Jor Kel Lum Mar Nor Ol Pel Quin Ros Sol Tor Ul Ver Wyn Zen"
