@@ -176,7 +176,9 @@ class Scroller:
         cpu_factor = self._context.workload.population.slow_device_factor if self._traits.is_slow else 1.0
         self._context.usage_counts["slow_device_fraction"] += cpu_factor != 1
         install_time, install_seconds = self._app.install_interval
-        wait_seconds = install_time + cpu_factor * install_seconds - intended_time
+        # CPU time is not scaled, so the gap must be in simulated time, or `time_scale` would add overlaps.
+        gap_seconds = (intended_time - install_time) * self._context.time_scale
+        wait_seconds = cpu_factor * install_seconds - gap_seconds
         wait_seconds = max(wait_seconds, 0.0) if intended_time >= install_time else 0.0
         self._context.statistics.add_sample("rerank_seconds", cpu_factor * rerank_seconds + wait_seconds)
 
