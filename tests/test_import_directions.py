@@ -11,7 +11,7 @@ import splitrank
 SOURCE_DIRECTORY = Path(splitrank.__file__).parent
 PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}
-SERVICES = SERVER_BASE | {"membership", "catalog", "candidates", "aggregation", "versions"}
+SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
 SERVER = SERVICES | {"gateway", "admin", "cluster"}
 ALLOWED_IMPORTS = {
     "protocol": {"errors"},
@@ -21,6 +21,7 @@ ALLOWED_IMPORTS = {
     "config": PURE,
     "runtime": PURE | {"config"},
     "store": {"errors", "protocol", "config", "runtime"},
+    "access": SERVER_BASE,
     "membership": SERVER_BASE,
     "catalog": SERVER_BASE | {"aggregation", "versions"},
     "candidates": SERVER_BASE | {"catalog"},

@@ -4,12 +4,12 @@ import ssl
 from pathlib import Path
 
 import aiohttp
-from aiohttp import test_utils
 
+from fixtures.admin import serve_api
 from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
-from splitrank.admin.api import MAX_BODY_BYTES, _create_application
 from splitrank.admin.operator import open_operator
+from splitrank.admin.routes import MAX_BODY_BYTES
 from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
@@ -74,8 +74,7 @@ async def test_excess_upserts_get_429_while_removals_are_accepted(tmp_path, monk
     monkeypatch.setattr("splitrank.admin.catalog_api.MAX_PENDING_REQUEST_COUNT", 3)
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         await operator.import_catalog(create_items())
-        server = test_utils.TestServer(_create_application(operator, None, b"secret"))
-        async with test_utils.TestClient(server, headers={"Authorization": "Bearer secret"}) as client:
+        async with serve_api(operator) as client:
 
             def send_changes(**body):
                 return asyncio.ensure_future(client.post("/v1/catalog/changes", json=body))

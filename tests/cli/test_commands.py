@@ -252,3 +252,26 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
         assert "2 items have" in apply_file("import-orders", "order_id,item_id\n1,mug\n1,knife\n")
         assert "1 items have" in apply_file("import-related", "item_id,related_item_id\nmug,knife\n")
         assert json.loads(run_command(tmp_path, "catalog", "show", "knife").stdout)[0]["regions"] == ["US"]
+
+
+@pytest.mark.slow
+def test_credentials_devices_and_the_change_log(tmp_path, base_port):
+    catalog = write_catalog(tmp_path / "catalog.csv", 50)
+    with run_up(tmp_path, "--base-port", base_port, "--catalog", catalog):
+        result = run_command(
+            tmp_path, "credential", "create", "shop", "--scope", "tokens", "--scope", "catalog"
+        )
+        assert result.stdout.startswith("splitrank_") and result.stdout.count("\n") == 1
+        for arguments in ("credential revoke admin", "device revoke a b --days 2", "device reinstate a"):
+            assert run_command(tmp_path, *arguments.split()).returncode == 0
+        assert_one_line_error(run_command(tmp_path, "credential", "revoke", "\x1b[2J"), "no credential")
+        assert [each["scopes"] for each in read_json(tmp_path, "credential", "list")] == [
+            ["tokens", "catalog"]
+        ]
+        assert read_json(tmp_path, "device", "erase", "phone-42") == {"device_count": 1, "upload_count": 0}
+        run_command(tmp_path, "catalog", "remove", "sku-3")
+        read_json(tmp_path, "store", "backup", "file")
+        table = run_command(tmp_path, "changes").stdout
+        assert table.count("user:") == 9 and "remove sku-3" in table
+        assert "phone-42" not in table and "\x1b" not in table
+    assert "/v1/tokens" in json.loads(run_command(tmp_path, "openapi").stdout)["paths"]

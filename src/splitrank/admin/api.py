@@ -1,42 +1,101 @@
-"""The admin listener: metrics, status, the read-only dashboard, and the endpoints of the shop's backend."""
+"""The admin listener: authorization, errors, and the routes for monitoring."""
 
 import asyncio
-import hmac
+import contextlib
 import ssl
 from importlib import resources
+from typing import Any
 
-import msgspec
 from aiohttp import BasicAuth, hdrs, web
-from aiohttp.typedefs import Handler, Middleware
+from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from splitrank.access.change_log import current_actor
+from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
+from splitrank.admin.access_api import create_credential_routes, create_device_routes
 from splitrank.admin.catalog_api import create_catalog_routes
-from splitrank.admin.json_bodies import MAX_BODY_BYTES, create_json_response, read_body
+from splitrank.admin.openapi import describe_routes
+from splitrank.admin.operation_api import create_operation_routes
 from splitrank.admin.operator import Operator
+from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
+from splitrank.admin.status import ClusterStatus
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.errors import SplitRankError
-from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
-_DASHBOARD_FILES = {
-    "/": ("index.html", "text/html"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
-    "/dashboard.css": ("dashboard.css", "text/css"),
+_RESPONSE_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
+    "Cache-Control": "no-store",
+    "X-Content-Type-Options": "nosniff",
 }
-_DASHBOARD_HEADERS = {"Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'"}
-
-_STATUS_BY_ERROR = {CatalogBusyError: 429, StoreUnavailableError: 503, StoreFullError: 507}
-
-
-class TokenBody(msgspec.Struct, forbid_unknown_fields=True):
-    device: str
-    region: str = ""
-    recent_orders: list[str] = []
+_STATUS_BY_ERROR = {
+    UnknownCredentialError: 404,
+    CatalogBusyError: 429,
+    StoreUnavailableError: 503,
+    StoreFullError: 507,
+}
+_FIRST_POLL_TIMEOUT_SECONDS = 1.0
 
 
-def _get_presented_credential(request: web.Request) -> str:
+def _read_dashboard_file(name: str) -> bytes:
+    return (resources.files("splitrank.admin") / "dashboard" / name).read_bytes()
+
+
+def _create_monitoring_routes(operator: Operator, registry: CollectorRegistry) -> RouteTable:
+    routes = RouteTable(Scope.METRICS)
+
+    @routes.add("GET", "/", content_type="text/html; charset=utf-8")
+    async def get_dashboard() -> bytes:
+        """Get the read-only dashboard."""
+        return _read_dashboard_file("index.html")
+
+    @routes.add("GET", "/dashboard.js", content_type="text/javascript; charset=utf-8")
+    async def get_dashboard_script() -> bytes:
+        """Get the dashboard's script."""
+        return _read_dashboard_file("dashboard.js")
+
+    @routes.add("GET", "/dashboard.css", content_type="text/css; charset=utf-8")
+    async def get_dashboard_styles() -> bytes:
+        """Get the dashboard's style sheet."""
+        return _read_dashboard_file("dashboard.css")
+
+    @routes.add("GET", "/metrics", content_type=CONTENT_TYPE_LATEST)
+    async def get_metrics() -> bytes:
+        """Get this node's Prometheus metrics."""
+        return generate_latest(registry)
+
+    @routes.add("GET", "/v1/status")
+    async def get_status() -> ClusterStatus:
+        """Get the state of the cluster from the store."""
+        return await operator.get_status()
+
+    return routes
+
+
+def create_routes(operator: Operator, registry: CollectorRegistry) -> list[Route]:
+    """The arguments are not used until a route is called."""
+    description_routes = RouteTable(None)
+
+    @description_routes.add("GET", "/v1/openapi.json")
+    async def get_description() -> dict[str, Any]:
+        """Get this description."""
+        return describe_routes(routes)
+
+    routes = [
+        *description_routes,
+        *_create_monitoring_routes(operator, registry),
+        *create_device_routes(operator),
+        *create_catalog_routes(operator),
+        *create_operation_routes(operator),
+        *create_credential_routes(operator),
+    ]
+    return routes
+
+
+def _get_presented_secret(request: web.Request) -> str:
     """A browser attaches Basic credentials to cross-site requests too, so they authorize only GET."""
     authorization = request.headers.get(hdrs.AUTHORIZATION, "")
     if authorization.startswith("Bearer "):
@@ -47,56 +106,42 @@ def _get_presented_credential(request: web.Request) -> str:
         return ""
 
 
-def _create_middleware(credential: bytes) -> Middleware:
+def _create_error_response(status: int, message: str) -> web.Response:
+    response = create_json_response(ErrorBody(message.encode(errors="replace").decode()), status)
+    if status == 401:
+        response.headers[hdrs.WWW_AUTHENTICATE] = 'Basic realm="SplitRank"'
+    if status in (429, 503):
+        response.headers[hdrs.RETRY_AFTER] = "1"
+    return response
+
+
+def create_application(routes: list[Route], verifier: CredentialVerifier) -> web.Application:
+    scopes: dict[object, Scope | None] = {route.handle_request: route.scope for route in routes}
+
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not hmac.compare_digest(_get_presented_credential(request).encode(errors="replace"), credential):
-            response = create_json_response({"error": "send the admin credential as a Bearer token"}, 401)
-            response.headers[hdrs.WWW_AUTHENTICATE] = 'Basic realm="SplitRank"'
-            return response
+        if (credential := verifier.find_credential(_get_presented_secret(request))) is None:
+            return _create_error_response(401, "send a valid credential as a Bearer token")
+        scope = None if request.match_info.http_exception is not None else scopes[request.match_info.handler]
+        if scope and scope not in credential.scopes:
+            return _create_error_response(403, f"the credential {credential.name!r} lacks the scope {scope}")
+        current_actor.set(f"credential:{credential.name}")
         try:
             return await handler(request)
+        except web.HTTPClientError as error:
+            response = _create_error_response(error.status, error.text or error.reason)
+            response.headers.extend((hdrs.ALLOW, value) for value in error.headers.getall(hdrs.ALLOW, ()))
+            return response
         except SplitRankError as error:
             status = next((code for kind, code in _STATUS_BY_ERROR.items() if isinstance(error, kind)), 400)
-            response = create_json_response({"error": str(error)}, status)
-            if status in (429, 503):
-                response.headers[hdrs.RETRY_AFTER] = "1"
-            return response
+            return _create_error_response(status, str(error))
 
-    return authorize_and_report_errors
+    async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update(_RESPONSE_HEADERS)
 
-
-def _create_application(
-    operator: Operator, registry: CollectorRegistry, credential: bytes
-) -> web.Application:
-    routes = web.RouteTableDef()
-
-    async def get_dashboard_file(request: web.Request) -> web.Response:
-        name, content_type = _DASHBOARD_FILES[request.path]
-        text = (resources.files("splitrank.admin") / "dashboard" / name).read_text("utf-8")
-        return web.Response(text=text, content_type=content_type, headers=_DASHBOARD_HEADERS)
-
-    for path in _DASHBOARD_FILES:
-        routes.get(path)(get_dashboard_file)
-
-    @routes.get("/metrics")
-    async def get_metrics(_: web.Request) -> web.Response:
-        return web.Response(body=generate_latest(registry), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_LATEST})
-
-    @routes.get("/v1/status")
-    async def get_status(_: web.Request) -> web.Response:
-        return create_json_response(await operator.get_status())
-
-    @routes.post("/v1/tokens")
-    async def issue_token(request: web.Request) -> web.Response:
-        body = await read_body(request, TokenBody)
-        token = operator.issue_token(body.device, region=body.region, recent_orders=body.recent_orders)
-        return create_json_response({"token": token})
-
-    application = web.Application(
-        middlewares=[_create_middleware(credential)], client_max_size=MAX_BODY_BYTES
-    )
-    application.add_routes([*routes, *create_catalog_routes(operator)])
+    application = web.Application(middlewares=[authorize_and_report_errors], client_max_size=MAX_BODY_BYTES)
+    application.on_response_prepare.append(add_headers)
+    application.add_routes(web.route(route.method, route.path, route.handle_request) for route in routes)
     return application
 
 
@@ -104,21 +149,22 @@ async def run_admin_listener(operator: Operator, registry: CollectorRegistry) ->
     """Serve until cancelled: plain HTTP on loopback, and TLS with the node's certificate elsewhere."""
     config = operator.config
     secret_files = SecretFiles(config.secrets_directory)
-    credential = read_secret(secret_files.admin_credential).strip()
-    if not credential:
-        raise SplitRankError(f"{secret_files.admin_credential} is empty; write a long random string to it")
+    verifier = CredentialVerifier(operator.stores.control, secret_files)
+    with contextlib.suppress(TimeoutError, SplitRankError):  # The node's copy may lack a revocation.
+        await asyncio.wait_for(verifier.poll_store(), _FIRST_POLL_TIMEOUT_SECONDS)
     tls_context = None
     if config.is_admin_tls_enabled:
         tls_context = create_mutual_tls_context(secret_files, is_server=True)
-        tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with the credential.
-    runner = web.AppRunner(
-        _create_application(operator, registry, credential), access_log=None, shutdown_timeout=2.0
-    )
+        tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with a credential.
+    application = create_application(create_routes(operator, registry), verifier)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=2.0)
     await runner.setup()
     try:
         await web.TCPSite(
             runner, config.admin_listen_host, config.address.admin_port, ssl_context=tls_context, backlog=4096
         ).start()
-        await asyncio.Future()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(verifier.run())
+            group.create_task(operator.change_log.buffer_item_changes())
     finally:
         await runner.cleanup()

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+from splitrank.access.records import ACCESS_PREFIX
+from splitrank.access.revocations import list_erased_devices
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
 from splitrank.catalog.blobs import get_cache_directory
@@ -19,6 +21,7 @@ from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.lineage import read_parent
 from splitrank.versions.releases import publish_restore
 
@@ -119,7 +122,10 @@ async def _copy_records(
     backup: Store, stores: Stores, summary: BackupSummary, report_progress: ProgressCallback
 ) -> None:
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
-        ranges = [get_prefix_range(prefix) for prefix in (_SHARD_PREFIX, "versions/", "catalog/")]
+        ranges = [
+            get_prefix_range(prefix)
+            for prefix in (_SHARD_PREFIX, ACCESS_PREFIX, "changes/", "versions/", "catalog/")
+        ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0
     async for page in backup.read_snapshot():
@@ -156,4 +162,9 @@ async def restore_backup(
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
         await _copy_records(backup, stores, summary, report_progress)
     await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(version_floor + 1)
+    access_records = operator.get_access_records(stores)
+    await access_records.reconcile_copies()
+    if erased_ids := await list_erased_devices(access_records):
+        await erase_uploads(config, stores, erased_ids)
+    await operator.change_log.record_result(stores.control, "store restore", f"version {summary.version}")
     return await publish_restore(config, stores, parent, version_floor + 1)

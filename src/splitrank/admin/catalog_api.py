@@ -8,9 +8,11 @@ import msgspec
 from aiohttp import web
 from msgspec import UNSET, UnsetType
 
-from splitrank.admin.json_bodies import MAX_BODY_BYTES, create_json_response, read_body
 from splitrank.admin.operator import Operator
+from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, read_body
+from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.item import CatalogBusyError
+from splitrank.catalog.orders import RelationCounts
 from splitrank.catalog.patches import ItemPatch, describe_item
 from splitrank.catalog.validation import validate_patch
 
@@ -78,12 +80,17 @@ class RelatedItemsBody(msgspec.Struct, forbid_unknown_fields=True):
     related_items: dict[str, list[str]]
 
 
-def create_catalog_routes(operator: Operator) -> web.RouteTableDef:
-    routes = web.RouteTableDef()
+class ItemsResult(msgspec.Struct):
+    items: list[dict[str, Any]]
+
+
+def create_catalog_routes(operator: Operator) -> RouteTable:
+    routes = RouteTable(Scope.CATALOG)
     pending_bytes = pending_count = 0
 
-    @routes.post("/v1/catalog/changes")
-    async def apply_changes(request: web.Request) -> web.Response:
+    @routes.add("POST", "/v1/catalog/changes", body_type=CatalogChangesBody)
+    async def apply_changes(request: web.Request) -> ChangeResult:
+        """Upsert and remove items, all or none. An upsert changes only the fields that it has."""
         nonlocal pending_bytes, pending_count
         byte_count = min(request.content_length or MAX_BODY_BYTES, MAX_BODY_BYTES)
         if pending_bytes + byte_count > _MAX_PENDING_BYTES and byte_count > _SMALL_BODY_BYTES:
@@ -96,25 +103,25 @@ def create_catalog_routes(operator: Operator) -> web.RouteTableDef:
                 raise CatalogBusyError(f"{pending_count} requests with changes are pending; try again")
             patches = map(UpsertBody.create_patch, body.upserts)
             upserts = await asyncio.to_thread(list, patches) if byte_count > _SMALL_BODY_BYTES else [*patches]
-            return create_json_response(await operator.apply_catalog_changes(upserts, body.removed_item_ids))
+            return await operator.apply_catalog_changes(upserts, body.removed_item_ids)
         finally:
             pending_bytes -= byte_count
             pending_count -= 1
 
-    @routes.get("/v1/catalog/items")
-    async def get_items(request: web.Request) -> web.Response:
-        items = await operator.catalog.find_items(request.query.getall("item_id", ()))
-        return create_json_response({"items": list(map(describe_item, items.values()))})
+    @routes.add("GET", "/v1/catalog/items")
+    async def get_items(item_id: list[str]) -> ItemsResult:
+        """Get the stored items, each in the form of an upsert."""
+        return ItemsResult(list(map(describe_item, (await operator.catalog.find_items(item_id)).values())))
 
-    @routes.put("/v1/catalog/orders")
-    async def import_orders(request: web.Request) -> web.Response:
-        body = await read_body(request, OrdersBody)
+    @routes.add("PUT", "/v1/catalog/orders")
+    async def import_orders(body: OrdersBody) -> RelationCounts:
+        """Replace the orders from which demand and related items are estimated."""
         orders = [(order.user_id, item_id) for order in body.orders for item_id in order.item_ids]
-        return create_json_response(await operator.import_orders(orders))
+        return await operator.import_orders(orders)
 
-    @routes.put("/v1/catalog/related-items")
-    async def import_related_items(request: web.Request) -> web.Response:
-        body = await read_body(request, RelatedItemsBody)
-        return create_json_response(await operator.import_related_items(body.related_items))
+    @routes.add("PUT", "/v1/catalog/related-items")
+    async def import_related_items(body: RelatedItemsBody) -> RelationCounts:
+        """Replace the shop's own lists of related items."""
+        return await operator.import_related_items(body.related_items)
 
     return routes

@@ -5,9 +5,13 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.access import credentials, revocations
+from splitrank.access.change_log import ChangeLog
+from splitrank.access.records import AccessRecords
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.status import ClusterStatus, StatusReader
 from splitrank.aggregation.version_records import read_latest_record
@@ -22,13 +26,14 @@ from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
-from splitrank.protocol.tokens import issue_token
+from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS, issue_token
 from splitrank.protocol.versions import Manifest, ModelShape
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
-from splitrank.store.fencing import fence_store
+from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.manifests import require_manifest
 
 ProgressCallback = Callable[[str, float], None]
@@ -36,6 +41,15 @@ ProgressCallback = Callable[[str, float], None]
 _PRELOAD_TIMEOUT_SECONDS = 10.0
 _PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
 _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
+_UPLOAD_DRAIN_SECONDS = (
+    7.0  # For gateways to learn of a revocation, and to forward the uploads that they hold.
+)
+_MAX_LOGGED_NAME_COUNT = 200
+
+
+class ErasureResult(msgspec.Struct, frozen=True):
+    device_count: int
+    upload_count: int
 
 
 class CommandContext(NamedTuple):
@@ -51,6 +65,7 @@ class Operator:
         self.config = config
         self.stores = stores
         self.catalog = CatalogWriter(stores.control, get_cache_directory(config))  # Not fenced: for reads.
+        self.change_log = ChangeLog(config.name)
         self._context: CommandContext | None = None
 
     async def start_command(self) -> CommandContext:
@@ -61,6 +76,13 @@ class Operator:
             self._context = CommandContext(self.stores.replace_control(control), catalog, control.incarnation)
         return self._context
 
+    @contextlib.asynccontextmanager
+    async def run_command(self, action: str, detail: str = "") -> AsyncIterator[CommandContext]:
+        """Start a command, and enter it in the change log with its outcome."""
+        context = await self.start_command()
+        async with self.change_log.record_command(context.stores.control, action, detail):
+            yield context
+
     async def import_catalog(
         self,
         items: list[CatalogItem],
@@ -70,37 +92,50 @@ class Operator:
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
         """See `CatalogWriter.import_items`. The first import also publishes version 1."""
-        stores, catalog, _ = await self.start_command()
-        result = await catalog.import_items(
-            items, report_progress, field_paths=field_paths, check_replacement=check_replacement
-        )
-        feature_space = (await _require_summary(catalog)).feature_spaces[0]
-        await releases.publish_initial_version(self.config, stores, feature_space, read_space_condition)
-        return result
+        async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
+            result = await catalog.import_items(
+                items, report_progress, field_paths=field_paths, check_replacement=check_replacement
+            )
+            feature_space = (await _require_summary(catalog)).feature_spaces[0]
+            await releases.publish_initial_version(self.config, stores, feature_space, read_space_condition)
+            return result
 
     async def apply_catalog_changes(
         self, upserts: Sequence[Upsert] = (), removed_item_ids: Sequence[str] = ()
     ) -> ChangeResult:
-        return await (await self.start_command()).catalog.apply_changes(upserts, removed_item_ids)
+        stores, catalog, _ = await self.start_command()
+        result = await catalog.apply_changes(upserts, removed_item_ids)
+        changes = {"upsert": [upsert.item_id for upsert in upserts], "remove": removed_item_ids}
+        detail = "; ".join(
+            f"{verb} {_join_names(item_ids)}" for verb, item_ids in changes.items() if item_ids
+        )
+        await self.change_log.record_item_change(stores.control, detail)
+        return result
 
     async def import_orders(self, orders: Orders) -> RelationCounts:
-        return await (await self.start_command()).catalog.import_orders(orders)
+        async with self.run_command("catalog import-orders") as (_, catalog, _):
+            return await catalog.import_orders(orders)
 
     async def import_related_items(self, related_items: RelatedItems) -> RelationCounts:
-        return await (await self.start_command()).catalog.import_related_items(related_items)
+        async with self.run_command("catalog import-related") as (_, catalog, _):
+            return await catalog.import_related_items(related_items)
 
     async def reencode_catalog(self, report_progress: ProgressCallback | None = None) -> Manifest:
         """Build a new feature space and publish a version in it once the nodes have loaded it."""
-        stores, catalog, _ = await self.start_command()
-        feature_space = await catalog.reencode(report_progress)
-        summary = await _require_summary(catalog)
-        if report_progress:
-            report_progress("Waiting for the nodes to load the feature space", 0.0)
-        timeout_seconds = _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
-        await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
-        # Counts the buffered uploads, which the new space would make stale.
-        await releases.publish_now(self.config, stores)
-        return await releases.publish_feature_space(self.config, stores, feature_space, read_space_condition)
+        async with self.run_command("catalog reencode") as (stores, catalog, _):
+            feature_space = await catalog.reencode(report_progress)
+            summary = await _require_summary(catalog)
+            if report_progress:
+                report_progress("Waiting for the nodes to load the feature space", 0.0)
+            timeout_seconds = (
+                _PRELOAD_TIMEOUT_SECONDS + _PRELOAD_TIMEOUT_SECONDS_PER_ITEM * summary.item_count
+            )
+            await wait_for_preloading(self.config, self.stores.control, feature_space, timeout_seconds)
+            # Counts the buffered uploads, which the new space would make stale.
+            await releases.publish_now(self.config, stores)
+            return await releases.publish_feature_space(
+                self.config, stores, feature_space, read_space_condition
+            )
 
     async def get_latest_version(self) -> int:
         """Return 0 before the first import."""
@@ -108,26 +143,72 @@ class Operator:
         return 0 if record is None else record.version
 
     async def publish(self) -> Manifest:
-        return await releases.publish_now(self.config, (await self.start_command()).stores)
+        async with self.run_command("publish") as (stores, _, _):
+            return await releases.publish_now(self.config, stores)
 
     async def publish_weights(self, weights: NDArray[np.floating]) -> Manifest:
-        return await releases.publish_weights(self.config, (await self.start_command()).stores, weights)
+        async with self.run_command("publish weights") as (stores, _, _):
+            return await releases.publish_weights(self.config, stores, weights)
 
     async def publish_shape(self, shape: ModelShape) -> Manifest:
-        return await releases.publish_shape(self.config, (await self.start_command()).stores, shape)
+        async with self.run_command("reshape", str(shape)) as (stores, _, _):
+            return await releases.publish_shape(self.config, stores, shape)
 
     async def roll_back(self, version: int) -> Manifest:
-        stores = (await self.start_command()).stores
-        feature_space = (await require_manifest(stores.control, version)).model.feature_space
-        is_served = feature_space == await read_served_space(stores.control)
-        if not is_served and await read_space_condition(stores.control, feature_space) is not None:
-            await wait_for_preloading(
-                self.config, stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
-            )
-        return await releases.roll_back(self.config, stores, version, read_space_condition)
+        async with self.run_command("rollback", f"to version {version}") as (stores, _, _):
+            feature_space = (await require_manifest(stores.control, version)).model.feature_space
+            is_served = feature_space == await read_served_space(stores.control)
+            if not is_served and await read_space_condition(stores.control, feature_space) is not None:
+                await wait_for_preloading(
+                    self.config, stores.control, feature_space, _ROLLBACK_PRELOAD_TIMEOUT_SECONDS
+                )
+            return await releases.roll_back(self.config, stores, version, read_space_condition)
 
     async def set_controls(self, **changes: bool) -> Controls:
-        return await update_controls(await fence_store(self.stores.control), **changes)
+        detail = ", ".join(f"{name}={value}" for name, value in changes.items())
+        async with self.run_command("switch", detail) as (stores, _, _):
+            return await update_controls(stores.control, **changes)
+
+    def get_access_records(self, stores: Stores) -> AccessRecords:
+        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory).access_directory)
+
+    async def list_credentials(self) -> list[credentials.Credential]:
+        return await credentials.list_credentials(self.get_access_records(self.stores))
+
+    async def create_credential(
+        self, name: str, scopes: Collection[credentials.Scope]
+    ) -> credentials.IssuedCredential:
+        async with self.run_command("credential create", f"{name}: {', '.join(scopes)}") as (stores, _, _):
+            return await credentials.create_credential(self.get_access_records(stores), name, scopes)
+
+    async def revoke_credential(self, name: str) -> None:
+        async with self.run_command("credential revoke", name) as (stores, _, _):
+            await credentials.revoke_credential(self.get_access_records(stores), name)
+
+    async def revoke_devices(self, devices: Sequence[str], days: float | None = None) -> None:
+        device_ids = revocations.compute_device_ids(devices)
+        async with self.run_command("device revoke", _join_names(devices)) as (stores, _, _):
+            await revocations.revoke_devices(self.get_access_records(stores), device_ids, days)
+
+    async def reinstate_devices(self, devices: Sequence[str]) -> None:
+        device_ids = revocations.compute_device_ids(devices)
+        async with self.run_command("device reinstate", _join_names(devices)) as (stores, _, _):
+            await revocations.reinstate_devices(self.get_access_records(stores), device_ids)
+
+    async def erase_devices(
+        self, devices: Sequence[str], days: float = DEFAULT_LIFETIME_DAYS
+    ) -> ErasureResult:
+        """Revoke `devices` for `days`, and remove their identity from the stored uploads."""
+        device_ids = revocations.compute_device_ids(devices)
+        async with self.run_command("device erase", f"count {len(device_ids)}") as (stores, _, incarnation):
+            await revocations.revoke_devices(
+                self.get_access_records(stores), device_ids, days, is_erased=True
+            )
+            stores = Stores((stores.control, *[await fence_store(store) for store in stores.groups[1:]]))
+            # A restore takes the control group first, so after this check no fence is that of a restore.
+            await FencedStore(self.stores.control, incarnation).check_incarnation()
+            upload_count = await erase_uploads(self.config, stores, device_ids, _UPLOAD_DRAIN_SECONDS)
+            return ErasureResult(len(device_ids), upload_count)
 
     async def get_status(self) -> ClusterStatus:
         return await StatusReader(self.config, self.stores, self.catalog).read_status()
@@ -136,6 +217,11 @@ class Operator:
         """Reads the key file on each call. For many tokens, call `protocol.tokens.issue_token`."""
         token_keys = load_token_keys(SecretFiles(self.config.secrets_directory).token_keys)
         return issue_token(token_keys, device, region=region, recent_orders=recent_orders)
+
+
+def _join_names(names: Sequence[str]) -> str:
+    prefix = f"{len(names)}, starting with " if len(names) > _MAX_LOGGED_NAME_COUNT else ""
+    return prefix + ", ".join(names[:_MAX_LOGGED_NAME_COUNT])
 
 
 async def _require_summary(catalog: CatalogWriter) -> CatalogSummary:

@@ -6,6 +6,7 @@ batches and is never resized, so nothing pauses, and retention drops whole table
 journal/deduplication-index.md.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -13,7 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.aggregation.log import Segment
-from splitrank.aggregation.uploads import UploadTable, compute_device_keys
+from splitrank.aggregation.uploads import (
+    ERASED_KIND,
+    UploadTable,
+    anonymize_row,
+    compute_device_keys,
+    get_upload_prefixes,
+)
+from splitrank.protocol.digests import DIGEST_SIZE
 
 _MIN_CAPACITY = 1 << 16
 _MAX_CAPACITY = 1 << 23
@@ -72,6 +80,17 @@ class _HashTable:
         self._first_slots[buckets[is_last]] = slots[is_last]
         self.entry_count, self.last_sequence = end - 1, segment.last_sequence
 
+    def clear_entry(self, sequence: int, row_offset: int) -> None:
+        """Remove the identity of a batch's row, and unlink it from the bucket of its device."""
+        entries, batch_offset = self._entries.view(_ENTRY_DTYPE), sequence - self.first_sequence
+        slot = bisect_left(entries["batch_offset"], batch_offset, 1, self.entry_count + 1) + row_offset
+        links, index = self._first_slots, int(entries["device_key"][slot]) % self.capacity
+        while links[index] not in (0, slot):
+            links, index = entries["next_slot"], int(links[index])
+        if links[index]:
+            links[index] = entries["next_slot"][slot]
+        entries[slot] = (0, 0, 0, 0, batch_offset, 0)
+
     def walk_chains(
         self, device_keys: NDArray[np.uint64]
     ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.void]]]:
@@ -87,6 +106,8 @@ class _HashTable:
 class UploadIndex:
     def __init__(self) -> None:
         self._tables: list[_HashTable] = []
+        self._erased_rows: dict[int, dict[bytes, int]] = {}  # Batch sequence by upload prefix and row.
+        self._dropped_sequence = 0
 
     def __len__(self) -> int:
         return sum(table.entry_count for table in self._tables)
@@ -97,11 +118,41 @@ class UploadIndex:
             capacity = max(min(len(self) // 2, _MAX_CAPACITY), _MIN_CAPACITY, row_count)
             self._tables.append(_HashTable(capacity, segment.first_sequence))
         self._tables[-1].add_segment(segment)
+        self.apply_erasure(segment)
+
+    def apply_erasure(self, segment: Segment) -> None:
+        """Keep only the digests of the erased rows of `segment`, whose batches must have been added."""
+        rows = segment.uploads.rows
+        (indices,) = (rows["kind"] == ERASED_KIND).nonzero()
+        if not len(indices):
+            return
+        batch_starts = np.cumsum([0, *segment.batch_sizes])
+        for index, prefix in zip(indices.tolist(), get_upload_prefixes(rows[indices]), strict=True):
+            batch_index = int(batch_starts.searchsorted(index, side="right")) - 1
+            sequence = segment.first_sequence + batch_index
+            self._erased_rows.setdefault(prefix, {})[rows[index].tobytes()] = sequence
+            for table in self._tables:
+                if table.first_sequence <= sequence <= table.last_sequence:
+                    table.clear_entry(sequence, index - int(batch_starts[batch_index]))
+
+    def find_erased_originals(self, uploads: UploadTable) -> Iterator[tuple[int, int, bool]]:
+        """Yield (row index, batch of the original, is identical) for each retry of an erased upload."""
+        for index, prefix in enumerate(get_upload_prefixes(uploads.rows) if self._erased_rows else ()):
+            if prefix in self._erased_rows:
+                row = anonymize_row(uploads, index)
+                for original, sequence in self._erased_rows[prefix].items():
+                    if original[:DIGEST_SIZE] == row[:DIGEST_SIZE]:
+                        yield index, sequence, original == row
 
     def drop_through(self, sequence: int) -> None:
         """Release the tables that hold no batch after `sequence`."""
         while self._tables and self._tables[0].last_sequence <= sequence:
             del self._tables[0]
+        if sequence > self._dropped_sequence:
+            self._dropped_sequence = sequence
+            self._erased_rows = {
+                prefix: rows for prefix, rows in self._erased_rows.items() if max(rows.values()) > sequence
+            }
 
     def find_matches(self, uploads: UploadTable) -> Matches:
         device_keys = compute_device_keys(uploads.rows)

@@ -20,6 +20,7 @@ _MAX_SEAL_BYTES = 256 << 10
 _SEQUENCE_END = 10**16 - 1
 _PAGE_BYTES = 2 << 20
 _MAX_PAGE_LENGTH = 64
+_MAX_ERASURE_RANGE_COUNT = 1024
 
 
 class MissingBatchError(SplitRankError):
@@ -85,6 +86,13 @@ class Seal(Message, frozen=True):
     base_sums: list[BaseSum]
 
 
+class Erasures(Message, frozen=True):
+    """The segments that erasure has rewritten, from which aggregators correct their indexes."""
+
+    count: int = 0
+    latest_ranges: tuple[tuple[int, int], ...] = ()  # Each holds the batches in (after, through].
+
+
 def merge_segments(segments: Sequence[Segment]) -> Segment:
     return Segment(
         segments[0].first_sequence,
@@ -99,6 +107,7 @@ class ShardLog:
         self.store = self._unfenced_store = stores.get_shard_store(shard)
         self._prefix = f"shards/{shard:04}/"
         self._head_key = f"{self._prefix}head"
+        self._erasures_key = f"{self._prefix}erasures"
 
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
@@ -136,6 +145,43 @@ class ShardLog:
                 if after >= through:
                     return
             page_length = min(_PAGE_BYTES // max(len(value) for _, value in entries), _MAX_PAGE_LENGTH)
+
+    async def read_next_segment(self, after: int) -> Segment | None:
+        """Return the whole stored segment that holds the first retained batch after `after`."""
+        keys = self._get_segment_key(after + 1), self._get_segment_key(_SEQUENCE_END)
+        entries = await self.store.get_range(*keys, 1)
+        return decode_message(entries[0][1], Segment) if entries else None
+
+    async def read_stored_segments(self, through: int) -> AsyncIterator[Segment]:
+        """Yield whole segments up to batch `through`, with the expired batches that they still hold."""
+        after = 0
+        while after < through and (segment := await self.read_next_segment(after)):
+            yield segment
+            after = segment.last_sequence
+
+    async def read_erasures(self) -> Erasures:
+        value = await self.store.get_value(self._erasures_key)
+        return Erasures() if value is None else decode_message(value, Erasures)
+
+    async def replace_segment(self, head: Head, erasures: Erasures, parts: Sequence[Segment]) -> bool:
+        """Replace a segment, which was read after `head` and `erasures`, by `parts` with the same batches.
+
+        They count as sealed from then on, so that no aggregator writes its own copy over them.
+        """
+        after, through = parts[0].first_sequence - 1, parts[-1].last_sequence
+        next_head = msgspec.structs.replace(head, sealed_sequence=max(head.sealed_sequence, through))
+        ranges = (*erasures.latest_ranges, (after, through))[-_MAX_ERASURE_RANGE_COUNT:]
+        return await self.store.commit(
+            expected={
+                self._head_key: encode_message(head),
+                self._erasures_key: encode_message(erasures) if erasures.count else None,
+            },
+            puts={
+                self._head_key: encode_message(next_head),
+                self._erasures_key: encode_message(Erasures(erasures.count + 1, ranges)),
+                **{self._get_segment_key(part.last_sequence): encode_message(part) for part in parts},
+            },
+        )
 
     async def read_seals(self, after: int, through: int) -> AsyncIterator[Seal]:
         """Yield the seals that lie wholly in (after, through]. They need not cover that range."""

@@ -48,6 +48,8 @@ _SEGMENT_BYTES = 256 << 10  # A sealed segment, its last batch and its seal fit 
 _MAX_QUEUED_REQUEST_COUNT = 1024
 _FOLLOW_INTERVAL_SECONDS = 2.0
 _USAGE_INTERVAL_SECONDS = 5.0
+_ERASURE_INTERVAL_SECONDS = 5.0
+_ERASURES_PER_APPEND = 32
 _RETRY_DELAY_SECONDS = 0.1
 _LOADING_DEADLINE_SECONDS = 0.3  # A rebuild can take a minute, and another aggregator may be ready.
 _NO_UPLOADS = UploadTable(b"", [])
@@ -77,6 +79,8 @@ class ShardAggregator:
         self._head = Head(epoch)
         self._index = UploadIndex()
         self._indexed_sequence = 0
+        self._erasure_count: int | None = None  # Of those that the index reflects.
+        self._erasures_read_at = time.monotonic()
         self._is_loaded = False
         self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
         self._unsealed_bytes = 0
@@ -108,6 +112,8 @@ class ShardAggregator:
                 await self._serve_requests(requests)
                 if requests:
                     await self._seal_if_due()
+                if time.monotonic() - self._erasures_read_at > _ERASURE_INTERVAL_SECONDS:
+                    await self._apply_erasures()
                 self._last_error = ""
             except SplitRankError as error:
                 self._has_fence &= not isinstance(error, FencedError)
@@ -165,10 +171,31 @@ class ShardAggregator:
                 f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
                 "the store lost acknowledged data, see docs/guarantees.md"
             )
+        if self._erasure_count is None:
+            self._erasure_count = (await self._log.read_erasures()).count
         after = max(self._indexed_sequence, head.deleted_sequence)
         async for segment in self._log.read_segments(after, head.sequence):
             self._apply_segment(segment, head)
         self._adopt_head(head)
+
+    async def _apply_erasures(self) -> None:
+        """Remove erased identities from the index. Verdicts are the same before and after."""
+        erasures = await self._log.read_erasures()
+        count = self._erasure_count or 0
+        first_index = count - (erasures.count - len(erasures.latest_ranges))
+        if first_index < 0:
+            self._reset_state(self._head.epoch)
+            return await self._catch_up()
+        if count < erasures.count:
+            await self._catch_up()
+        for after, through in erasures.latest_ranges[first_index:]:
+            async for segment in self._log.read_segments(max(after, self._head.deleted_sequence), through):
+                self._index.apply_erasure(segment)
+            self._erasure_count = count = count + 1
+            if self._requests and count % _ERASURES_PER_APPEND == 0:
+                return None
+        self._erasures_read_at = time.monotonic()
+        return None
 
     def _apply_segment(self, segment: Segment, head: Head) -> None:
         self._index.add_segment(segment)

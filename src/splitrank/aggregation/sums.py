@@ -4,8 +4,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from operator import add
 
+from splitrank.aggregation.encoding import decode_message
 from splitrank.aggregation.log import BaseSum, ShardLog
-from splitrank.aggregation.uploads import ROW_STRUCT, UploadTable
+from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.privacy.randomizer import sum_payloads
 from splitrank.protocol.messages import UploadKind
@@ -13,7 +14,7 @@ from splitrank.protocol.versions import BaseTally
 
 
 async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSum]:
-    """Decode `uploads`, which must have been accepted into a log."""
+    """Decode `uploads`, which must have been accepted into a log. Erased rows have sums of their own."""
     groups: defaultdict[tuple[int, int], list[tuple[bytes, bytes]]] = defaultdict(list)
     rows = ROW_STRUCT.iter_unpack(uploads.packed_rows)
     for (device_id, _, base_version, kind), payload in zip(rows, uploads.payloads, strict=True):
@@ -28,6 +29,9 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
         integer_sum = sum_payloads(deltas, record.privacy, base_version, record.weight_count).tolist()
         win_count = sum(payload[0] for _, payload in comparisons)
         base_sums.append(BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum))
+        base_sums += [
+            decode_message(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
+        ]
     return base_sums
 
 

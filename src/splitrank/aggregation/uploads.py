@@ -8,6 +8,7 @@ from itertools import chain, compress
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message
 
 ROW_STRUCT = struct.Struct("<16s16sIB")
@@ -15,6 +16,7 @@ ROW_DTYPE = np.dtype(
     [("device_id", "<u8", (2,)), ("upload_id", "<u8", (2,)), ("base_version", "<u4"), ("kind", "u1")]
 )
 ROW_OVERHEAD_BYTES = ROW_DTYPE.itemsize + 3  # A row and the MessagePack header of its payload.
+ERASED_KIND = 255  # Only in logs. The payload is empty, or the encoded BaseSum of some erased rows.
 
 RowArray = NDArray[np.void]
 
@@ -63,3 +65,22 @@ def concatenate_tables(tables: Sequence[UploadTable]) -> UploadTable:
 def compute_device_keys(rows: RowArray) -> NDArray[np.uint64]:
     """Return 64 bits of each device identifier, which is a digest and so uniformly distributed."""
     return np.asarray(rows["device_id"][:, 0] ^ rows["device_id"][:, 1], np.uint64)
+
+
+def get_upload_prefixes(rows: RowArray) -> list[int]:
+    """Return the 32 bits of each `upload_id` that `anonymize_row` keeps."""
+    prefixes: list[int] = rows["upload_id"][:, 0].astype(np.uint32).tolist()
+    return prefixes
+
+
+def anonymize_row(uploads: UploadTable, index: int) -> bytes:
+    """Return the row that replaces an erased one: a digest of its identity, and one of its whole content.
+
+    Both depend on the discarded 96 random bits of `upload_id`, so only a retry can reproduce them.
+    """
+    row = uploads.packed_rows[index * ROW_STRUCT.size : (index + 1) * ROW_STRUCT.size]
+    device_id, upload_id, base_version, _ = ROW_STRUCT.unpack(row)
+    content_digest = compute_digest(row + uploads.payloads[index])
+    return ROW_STRUCT.pack(
+        compute_digest(device_id + upload_id), upload_id[:4] + content_digest[4:], base_version, ERASED_KIND
+    )

@@ -142,6 +142,12 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
     verdicts[retry_indices] = np.maximum(verdicts[retry_indices], retry_verdicts)
     sequences = np.full(len(rows), policy.head.sequence + 1, np.int64)
     sequences[retry_indices] = matches.sequences[is_retry]
+    for row_index, sequence, is_equal in index.find_erased_originals(uploads):
+        if sequence > policy.head.deleted_sequence:
+            verdicts[row_index] = max(
+                verdicts[row_index], Verdict.DUPLICATE if is_equal else Verdict.CONFLICT
+            )
+            sequences[row_index] = sequence
 
     _classify_repeated_devices(rows, checksums, allowances, verdicts)
     return Classification(verdicts, sequences)

@@ -6,6 +6,7 @@ ends with an example; it raises SplitRankError for a one-line error; a command t
 
 import asyncio
 import contextlib
+import datetime
 import os
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
@@ -44,6 +45,10 @@ error_console = Console(stderr=True, markup=False, highlight=False, emoji=False,
 
 def print_json(result: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(result)))  # UTF-8 bytes, whatever the locale.
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.datetime.fromtimestamp(unix_time, datetime.UTC):%Y-%m-%d %H:%M:%S}"
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -91,3 +96,17 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
             return await action(operator)
 
     return asyncio.run(run_action())
+
+
+def record_change(config_path: Path, action: str, detail: str = "") -> None:
+    """Enter a completed command in the change log, unless `Operator` has done so."""
+
+    async def write_entry(operator: "Operator") -> None:
+        await operator.change_log.record_result(
+            (await operator.start_command()).stores.control, action, detail
+        )
+
+    try:
+        run_operator(config_path, write_entry)
+    except SplitRankError as error:
+        error_console.print(f"warning: the change log lacks this command: {error}")

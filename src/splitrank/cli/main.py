@@ -6,7 +6,19 @@ from typing import Annotated
 
 import typer
 
-from splitrank.cli import catalog, cluster, demo, evaluate, history, simulate, status, store, tokens, versions
+from splitrank.cli import (
+    access,
+    catalog,
+    cluster,
+    demo,
+    evaluate,
+    history,
+    simulate,
+    status,
+    store,
+    tokens,
+    versions,
+)
 from splitrank.cli.common import error_console
 from splitrank.errors import SplitRankError
 
@@ -18,7 +30,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (demo, cluster, status, catalog, tokens, versions, store, evaluate, simulate, history):
+for module in (demo, cluster, status, catalog, tokens, access, versions, store, evaluate, simulate, history):
     app.add_typer(module.app)
 
 

@@ -15,6 +15,7 @@ from splitrank.cli.common import (
     console,
     print_json,
     print_table,
+    record_change,
     run_operator,
     show_progress,
 )
@@ -78,6 +79,7 @@ def _add_node(
         )
     )
     write_unit_file(path.parent, executable)
+    record_change(config, "store add-node", f"{host}, replacing {replaced_name}" if replaced_name else host)
     console.print(f"Copy {path.parent}, which holds private keys, to {address.host}:{CONFIG_DIRECTORY}")
     console.print("Then start that node. `splitrank store status` succeeds once the change is complete.")
 
@@ -121,6 +123,7 @@ def remove_node(name: NameArgument, config: ConfigOption = DEFAULT_CONFIG_PATH) 
     from splitrank.config.node import load_node_config
 
     asyncio.run(remove_store_node(node_config := load_node_config(config), name))
+    record_change(config, "store remove-node", name)
     with show_progress() as report_progress:
         report_progress("Waiting until every other store node votes", 0)
         asyncio.run(wait_for_departure(node_config, name))
@@ -143,6 +146,7 @@ def back_up_store(
 
     with show_progress() as report_progress:
         summary = run_operator(config, lambda operator: create_backup(operator, file, report_progress))
+    record_change(config, "store backup", f"version {summary.version}")
     if as_json:
         return print_json(summary)
     return console.print(f"Wrote {file}: {summary.byte_count / 1e6:.1f} MB, up to version {summary.version}.")
@@ -197,4 +201,5 @@ def recover_store(
     with show_progress() as report_progress:
         report_progress("Waiting for a leader", 0)
         asyncio.run(override_waiting_members(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS))
+    record_change(config, "store recover")
     console.print("Every group has a leader. Writes resume once a majority of its nodes has joined.")

@@ -1,6 +1,5 @@
 """Commands that list, publish, roll back and audit model versions."""
 
-import datetime
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -10,6 +9,7 @@ from splitrank.cli.common import (
     ConfigOption,
     JsonOption,
     console,
+    format_time,
     print_json,
     print_table,
     run_operator,
@@ -61,7 +61,7 @@ def list_versions(
             [
                 summary.version,
                 f"{summary.kind} to {summary.source_version}" if summary.source_version else summary.kind,
-                f"{datetime.datetime.fromtimestamp(summary.published_at, datetime.UTC):%Y-%m-%d %H:%M:%S}",
+                format_time(summary.published_at),
                 summary.counted_upload_count,
                 summary.stale_upload_count,
                 summary.feature_space[:8],

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.multiprocess import MultiProcessCollector
 
+from splitrank.access.records import AccessRecords
 from splitrank.admin.api import run_admin_listener
 from splitrank.admin.operator import Operator
 from splitrank.admin.reports import ReportBuilder, write_report
@@ -19,6 +20,8 @@ from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.fencing import FencedError, fence_store
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
@@ -93,6 +96,15 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         else:
             config.format_error_path.unlink(missing_ok=True)
 
+    async def reconcile_access_records() -> None:
+        directory = SecretFiles(config.secrets_directory).access_directory
+        try:
+            with contextlib.suppress(FencedError):
+                await AccessRecords(await fence_store(stores.control), directory).reconcile_and_wait()
+        except OSError as error:
+            logger.error("cannot update %s: %s", directory, error)
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
+
     async def watch_quality() -> None:
         nonlocal assessed_version
         latest = await versions.wait_for_version(assessed_version + 1)
@@ -120,6 +132,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             run_catalog_maintenance(config, stores, lambda: versions.latest),
             run_admin_listener(Operator(config, stores), registry),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
+            _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
             _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),

@@ -31,6 +31,7 @@ from splitrank.versions.follower import VersionFollower
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
 _PROTOCOL_1_PATHS = ("/v1/sync", "/v1/uploads")
 _PROTOCOL_1_RETRY_MS = 3_600_000
+_REVOKED_RETRY_MS = 60_000
 _MAX_PENDING_MODEL_READS = 32
 _UPLOAD_RETRY_MS_PER_SHED_LEVEL = 3000
 
@@ -75,6 +76,7 @@ class DeviceApi:
         versions: VersionFollower,
         load_monitor: LoadMonitor,
         rate_limiter: DeviceRateLimiter,
+        revoked_device_ids: set[bytes],
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
         self.unready_reason = ""  # If set, /readyz fails although requests are answered.
@@ -83,6 +85,7 @@ class DeviceApi:
         self._versions = versions
         self._load_monitor = load_monitor
         self._rate_limiter = rate_limiter
+        self._revoked_device_ids = revoked_device_ids
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
@@ -99,6 +102,8 @@ class DeviceApi:
 
     def _authenticate_device(self, token: bytes) -> TokenClaims:
         claims = self.token_verifier.verify_token(token, time.time())
+        if claims.device_id in self._revoked_device_ids:
+            raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)
         self._rate_limiter.admit_request(claims.device_id)
         return claims
 

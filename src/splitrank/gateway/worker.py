@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import get_cache_directory
@@ -76,6 +77,7 @@ class GatewayWorker:
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
         self._membership = MembershipFollower(config, stores.control)
+        self._revocations = RevocationFollower(stores.control)
         self._upload_client = UploadClient(config, self._membership)
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
@@ -97,6 +99,7 @@ class GatewayWorker:
             versions=self._versions,
             load_monitor=self.load_monitor,
             rate_limiter=self._rate_limiter,
+            revoked_device_ids=self._revocations.device_ids,
         )
 
     async def run_services(self) -> None:
@@ -107,6 +110,8 @@ class GatewayWorker:
                 self._versions.run(),
                 self._catalog.run(),
                 self._membership.run(),
+                self._revocations.run(),
+                _call_periodically(self._revocations.drop_expired_devices, RATE_WINDOW_SECONDS),
                 _call_periodically(self._update_release, release_poll_seconds),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
@@ -168,7 +173,7 @@ class GatewayWorker:
         if self._is_draining:
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes)
-        if manifest is None or not self._membership.has_polled:
+        if manifest is None or not (self._membership.has_polled and self._revocations.has_polled):
             return
         model = manifest.model
         if service.release and self._catalog.get_index(model.feature_space) is None:

@@ -44,6 +44,11 @@ class SecretFiles:
         return self.directory / "admin-credential"
 
     @property
+    def access_directory(self) -> Path:
+        """The node's copy of the credentials' digests and of the revoked devices."""
+        return self.directory / "access"
+
+    @property
     def authority(self) -> Path:
         """On store nodes: the key and certificate with which they issue certificates."""
         return self.directory / "authority.pem"

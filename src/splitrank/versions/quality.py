@@ -3,13 +3,15 @@
 They are kept apart from the manifests, which are public, and only for the signal's window.
 """
 
-from collections.abc import Sequence
+import secrets
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.uploads import compute_device_keys
+from splitrank.aggregation.uploads import ROW_DTYPE, compute_device_keys
+from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.model.quality_signal import (
     COMPARISON_FRACTION,
     QUALITY_WINDOW,
@@ -56,6 +58,24 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
             reports["is_win"] = [payload[0] for payload in comparisons.payloads]
             packed_reports += reports.tobytes()
     return packed_reports
+
+
+async def anonymize_reports(store: Store, device_ids: Collection[bytes]) -> None:
+    """Give the listed reports of each device one random key, which leaves the signal unchanged."""
+    rows = np.zeros(len(device_ids), ROW_DTYPE)
+    rows["device_id"] = np.frombuffer(b"".join(device_ids), "<u8").reshape(-1, 2)
+    random_keys = {key: secrets.randbits(32) for key in compute_device_keys(rows).astype(np.uint32).tolist()}
+    key_range = get_reports_key(0), get_reports_key(MAX_VERSION + 1)
+    value: bytes | None
+    for key, value in await store.get_range(*key_range, 2 * _RETAINED_VERSION_COUNT):
+        while value:
+            reports = np.frombuffer(value, REPORT_DTYPE).copy()
+            reports["device_key"] = [random_keys.get(each, each) for each in reports["device_key"].tolist()]
+            if reports.tobytes() == value or await store.commit(
+                expected={key: value}, puts={key: reports.tobytes()}
+            ):
+                break
+            value = await store.get_value(key)
 
 
 async def _read_reports(store: Store, manifests: Sequence[Manifest]) -> bytes:

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import shutil
 import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
@@ -10,11 +11,13 @@ from typing import NamedTuple
 
 from fixtures.aggregation import erase_stores
 from fixtures.catalog import open_catalog
+from splitrank.access.revocations import RevocationFollower
 from splitrank.admin.backup import restore_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import MissingBatchError
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import OutcomeStatus
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.manifests import read_manifests
@@ -28,6 +31,9 @@ class Ledger:
     positions: list = field(default_factory=list)
     removed_item_ids: set = field(default_factory=set)
     controls: dict = field(default_factory=dict)
+    is_valid_by_credential: dict = field(default_factory=dict)
+    is_revoked_by_device: dict = field(default_factory=dict)
+    erased_device_ids: set = field(default_factory=set)
 
 
 class Backup(NamedTuple):
@@ -60,6 +66,7 @@ class Cluster:
         await self.erase_stores()
         self.ledger, self.positions, self.backups = copy.deepcopy(records)
         self._version_floor = 0
+        shutil.rmtree(SecretFiles(self.config.secrets_directory).access_directory, ignore_errors=True)
         for store, entries in zip(self.stores.groups, entries_by_group, strict=True):
             for start in range(0, len(entries), 20):
                 await store.commit(expected={}, puts=dict(entries[start : start + 20]))
@@ -103,6 +110,21 @@ class Cluster:
         await membership.poll_store()
         for name, value in self.ledger.controls.items():
             assert getattr(membership.controls, name) == value
+        await self._check_access(operator)
+
+    async def _check_access(self, operator):
+        names = {credential.name for credential in await operator.list_credentials()}
+        for name, is_valid in self.ledger.is_valid_by_credential.items():
+            assert (name in names) == is_valid
+        revocations = RevocationFollower(self.stores.control)
+        await revocations.poll_store()
+        for device_id, is_revoked in self.ledger.is_revoked_by_device.items():
+            assert (device_id in revocations.device_ids) == is_revoked
+        for device_id in self.ledger.erased_device_ids:
+            keys = [
+                key for entries in await self.read_entries() for key, value in entries if device_id in value
+            ]
+            assert all(key.startswith("access/") for key in keys), "an erased device is in a log"
 
     async def _check_catalog(self, feature_space):
         with tempfile.TemporaryDirectory(dir=self.directory) as empty_cache_directory:

@@ -17,6 +17,8 @@ from fixtures.aggregation import (
     is_writing,
 )
 from fixtures.catalog import create_item, create_items
+from splitrank.access.credentials import Scope
+from splitrank.access.records import AccessRecord
 from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
@@ -26,8 +28,10 @@ from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.errors import SplitRankError
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.token_format import compute_shard
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.follower import VersionFollower
@@ -37,6 +41,7 @@ from tests.admin.interleavings.cluster import Backup, ignore_progress
 
 ITEM_COUNT = 12
 WEIGHTS = 2 * get_layout(DEFAULT_SHAPE).priors
+ERASED_DEVICE = next(name for name in "abcdefgh" if compute_shard(compute_digest(name.encode()), 2) == 0)
 
 
 class Process:
@@ -112,13 +117,42 @@ class Process:
         await self.operator.set_controls(is_reranking_enabled=False)
         self.ledger.controls["is_reranking_enabled"] = False
 
-    async def append_uploads(self, shard=0):
+    async def create_credential(self):
+        await self.operator.create_credential("backend", [Scope.TOKENS])
+        self.ledger.is_valid_by_credential["backend"] = True
+
+    async def revoke_credential(self):
+        await self.operator.revoke_credential("admin")
+        self.ledger.is_valid_by_credential["admin"] = False
+
+    async def revoke_device(self):
+        await self.operator.revoke_devices(["stolen"])
+        self.ledger.is_revoked_by_device[compute_digest(b"stolen")] = True
+
+    async def reinstate_device(self):
+        await self.operator.reinstate_devices(["found"])
+        self.ledger.is_revoked_by_device[compute_digest(b"found")] = False
+
+    async def erase_device(self):
+        await self.operator.erase_devices([ERASED_DEVICE])
+        self.ledger.erased_device_ids.add(compute_digest(ERASED_DEVICE.encode()))
+
+    async def reconcile_access(self):
+        """The node's copy has a record that the store lacks, and that any change supersedes."""
+        records = self.operator.get_access_records((await self.operator.start_command()).stores)
+        records.save_copy("credentials", AccessRecord(revision=1))
+        await records.reconcile_copies()
+
+    async def append_erasable_uploads(self):
+        await self.append_uploads(device_id=compute_digest(ERASED_DEVICE.encode()))
+
+    async def append_uploads(self, shard=0, device_id=None):
         """Start an aggregator, which applies retention, appends two batches, seals them and gets a retry."""
         config, stores = self.cluster.config, self.operator.stores
         base_version = await Operator(config, self.cluster.stores).get_latest_version()
         aggregator = ShardAggregator(config.aggregation, ShardLog(stores, shard), VersionFollower(stores))
         uploads = [
-            create_upload(base_version, payload=b"\1", kind=kind)
+            create_upload(base_version, device_id=device_id, payload=b"\1", kind=kind)
             for kind in (UploadKind.DELTA, UploadKind.COMPARISON)
         ]
         positions = {}

@@ -26,11 +26,13 @@ SAMPLE_SIZE = 10
 SETTINGS = {"aggregation": {**FAST_BATCHING, "shard_count": 2}}
 
 LOG_OPERATIONS = ["append_uploads", "append_to_empty_log", "publish_now", "publish_when_due", "create_backup"]
+LOG_OPERATIONS += ["erase_device"]
 OPERATIONS = [
     *LOG_OPERATIONS,
     *("publish_weights", "publish_shape", "roll_back", "disable_training", "disable_reranking"),
     *("import_delta", "import_snapshot", "remove_item", "reencode_catalog"),
     *("compact_catalog", "plan_pages", "import_orders", "drop_spaces", "collect_blobs"),
+    *("create_credential", "revoke_credential", "revoke_device", "reinstate_device", "reconcile_access"),
 ]
 TRAFFIC = "append_uploads,publish_now,append_uploads,append_to_empty_log,remove_item,disable_reranking"
 SEQUENCES = [
@@ -65,6 +67,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.timeout(7200 if SELECTION == "all" e
 def set_limits(monkeypatch):
     """No timer may fire, so that an operation makes the same calls in every run."""
     for name, value in {
+        "admin.operator._UPLOAD_DRAIN_SECONDS": 0,
         "catalog.leases.LEASE_TIMEOUT_SECONDS": 3600,
         "catalog.blobs._MAX_INLINE_BYTES": 0,
         "aggregation.shard.REPLY_DEADLINE_SECONDS": 120,
@@ -84,8 +87,10 @@ async def run_operations(cluster, names):
 async def create_state(cluster, state_name):
     """Give each job work to do, and make a backup whose blobs and log head a suspended job could mistake."""
     await Process(cluster).operator.import_catalog(create_items(ITEM_COUNT))
-    await run_operations(cluster, "append_uploads,reencode_catalog,drop_spaces,append_uploads,create_backup")
-    await run_operations(cluster, "compact_catalog,reencode_catalog,pass_day,append_uploads,publish_weights")
+    await Process(cluster).operator.revoke_devices(["found"])
+    await run_operations(cluster, "append_erasable_uploads,reencode_catalog,drop_spaces,append_uploads")
+    await run_operations(cluster, "create_backup,compact_catalog,reencode_catalog,pass_day")
+    await run_operations(cluster, "append_erasable_uploads,publish_weights")
     assert (len(cluster.ledger.manifests), len(cluster.positions), len(cluster.backups)) == (8, 6, 1)
     if state_name == "erased":
         await cluster.erase_stores()

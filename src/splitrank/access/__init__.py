@@ -1,0 +1,1 @@
+"""Who may use a cluster: admin credentials, revoked devices, and the log of changes."""

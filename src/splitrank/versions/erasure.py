@@ -1,0 +1,37 @@
+"""Erasing devices from every record that links them to uploads: the shard logs and the quality reports."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection
+
+from splitrank.aggregation.erasure import LogEraser
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.version_records import RecordCache, read_latest_record
+from splitrank.config.node import NodeConfig
+from splitrank.protocol.token_format import compute_shard
+from splitrank.store.stores import Stores
+from splitrank.versions.quality import anonymize_reports
+from splitrank.versions.releases import publish_now
+
+
+async def erase_uploads(
+    config: NodeConfig, stores: Stores, device_ids: Collection[bytes], drain_seconds: float = 0.0
+) -> int:
+    """Return the number of erased uploads, which include those that arrive within `drain_seconds`."""
+    ids_by_shard = defaultdict(list)
+    for device_id in sorted(device_ids):
+        ids_by_shard[compute_shard(device_id, config.aggregation.shard_count)].append(device_id)
+    records = RecordCache(stores.control)
+    erasers = {shard: LogEraser(ShardLog(stores, shard), ids, records) for shard, ids in ids_by_shard.items()}
+    await asyncio.sleep(drain_seconds)
+    for eraser in erasers.values():
+        await eraser.erase_uploads()
+    latest = await read_latest_record(stores.control)
+    if latest and any(
+        each.last_comparison_sequence > latest.log_ends[shard] for shard, each in erasers.items()
+    ):
+        await publish_now(config, stores)  # A publisher that read the report earlier can no longer list it.
+    await anonymize_reports(stores.control, device_ids)
+    for store in stores.groups:
+        await store.reclaim_space()  # etcd keeps overwritten values readable until it compacts its history.
+    return sum(eraser.upload_count for eraser in erasers.values())

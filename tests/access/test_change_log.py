@@ -1,0 +1,55 @@
+import asyncio
+
+import pytest
+
+from fixtures.admin import create_headers, serve_api
+from fixtures.aggregation import cancel_task
+from fixtures.cluster import create_items
+from fixtures.waiting import wait_until
+from splitrank.access.change_log import Stream, read_entries
+from splitrank.access.credentials import Scope
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.store.interface import get_prefix_range
+
+
+@pytest.fixture
+async def operator(tmp_path, monkeypatch):
+    monkeypatch.setenv("SUDO_USER", "operator")
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await operator.import_catalog(create_items(40))
+        yield operator
+
+
+async def test_log_has_the_actor_and_outcome_of_each_command(operator):
+    headers = create_headers((await operator.create_credential("deploy", [Scope.OPERATION])).secret)
+    async with serve_api(operator) as client, operator.run_command("unfinished"):
+        await client.patch("/v1/switches", json={"is_training_enabled": False}, headers=headers)
+        await client.post("/v1/rollback", json={"version": 7})
+        entries = await (await client.get("/v1/changes")).json()
+    assert [(each["actor"], each["action"], each["detail"], each["outcome"]) for each in entries] == [
+        ("user:operator", "catalog import", "40 items", "done"),
+        ("user:operator", "credential create", "deploy: operation", "done"),
+        ("user:operator", "unfinished", "", "started"),
+        ("credential:deploy", "switch", "is_training_enabled=False", "done"),
+        ("credential:admin", "rollback", "to version 7", "failed"),
+    ]
+
+
+async def test_item_changes_are_bounded_and_displace_no_command(operator, monkeypatch):
+    monkeypatch.setattr("splitrank.access.change_log.MAX_ENTRY_COUNT", 3)
+    for index in range(6):
+        await operator.apply_catalog_changes(removed_item_ids=[f"item-{index}"])
+    details = [entry.detail for entry in await read_entries(operator.stores.control, 100)]
+    assert details == ["40 items", "remove item-3", "remove item-4", "remove item-5"]
+    assert len(await operator.stores.control.get_range(*get_prefix_range("changes/"), 100)) == 6
+
+
+async def test_listener_merges_item_changes_and_writes_them_when_it_stops(operator, monkeypatch):
+    monkeypatch.setattr("splitrank.access.change_log._FLUSH_INTERVAL_SECONDS", 600)
+    task = asyncio.create_task(operator.change_log.buffer_item_changes())
+    for index in range(2):
+        await operator.apply_catalog_changes(removed_item_ids=[f"item-{index}"])
+    await cancel_task(task)
+    (entry,) = await wait_until(lambda: read_entries(operator.stores.control, 100, Stream.ITEMS))
+    assert entry.detail == "2 requests: remove item-0; remove item-1"
