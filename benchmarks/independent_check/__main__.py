@@ -7,35 +7,37 @@ import argparse
 import asyncio
 import logging
 import pickle
+import re
 import shutil
 import sys
 import tempfile
 import time
 from collections import Counter
+from itertools import cycle
 from pathlib import Path
 from random import Random
 
-from benchmarks.independent_check import serving_checks, upload_checks, wire
-from benchmarks.independent_check.clients import Recorder, run_client, run_version_reader
+from benchmarks.independent_check import library_checks, serving_checks, upload_checks, wire
+from benchmarks.independent_check.clients import (
+    LibraryClient,
+    Recorder,
+    create_first_request,
+    run_client,
+    run_version_reader,
+)
 from benchmarks.independent_check.devices import Phone
 from benchmarks.independent_check.evidence import Evidence
-from benchmarks.independent_check.faults import (
-    ABSENCE_SECONDS,
-    ITEM_COUNT,
-    RECOVERY_TIMEOUT_SECONDS,
-    Nemesis,
-    create_item,
-)
-from benchmarks.independent_check.history import TIME_SCALE, History
+from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOUT_SECONDS, Nemesis
+from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
 from benchmarks.independent_check.mutations import detect_mutations
+from benchmarks.independent_check.operators import WRITER_COUNT, Operators
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 
-_CLIENT_COUNT = 160
-_PHONE_COUNT = 12
+_LIBRARY_CLIENT_COUNT = 8
 _CHECKS = [
     function
-    for module in (upload_checks, serving_checks)
+    for module in (upload_checks, serving_checks, library_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]
@@ -60,62 +62,74 @@ async def _collect_outcomes(recorder, token):
     """Ask again for the outcome of every receipt, until none is pending."""
     receipts = list(recorder.receipts[token])
     while receipts:
-        request = wire.SyncRequest(token, 0, b"", 0, 0, receipts[:16])
+        request = create_first_request(token)._replace(receipts=receipts[:16])
         exchange, _, _ = await recorder.send_sync("auditor", request)
-        if exchange.response and all(status for status, _ in exchange.response.message.outcomes):
+        if exchange.response and all(status for status, _ in exchange.response.outcomes):
             receipts = receipts[16:]
         else:
             await asyncio.sleep(1)
 
 
-async def _read_final_state(recorder, token):
+async def _read_final_state(recorder, token, library_clients):
     history = recorder.history
     for each in list(recorder.receipts):
         await _collect_outcomes(recorder, each)
     await asyncio.sleep(2)  # Lets every gateway load the last release.
+    await asyncio.gather(*(client.fill_library() for client in library_clients))
     for url in recorder.urls:
-        exchange, _, _ = await recorder.send_sync(url, wire.SyncRequest(token, 0, b"", 0, 0, []), url)
+        exchange, _, _ = await recorder.send_sync(url, create_first_request(token), url)
         history.final_syncs.append(exchange)
     name = "latest"
     while name and (manifest := await recorder.read_manifest(name)):
         name = manifest.parent_version
 
 
-async def record_history(directory, node_count, seed, fault_filter):
+async def record_history(directory, node_count, seed, fault_pattern, client_count=160):
     history, random, is_stopping = History(), Random(seed), asyncio.Event()
     settings = _create_settings(node_count)
     async with LocalCluster.create(
         directory / "cluster", node_count=node_count, settings=settings
     ) as cluster:
+        recorder = Recorder(history, cluster, Random(seed))
+        operators = Operators(cluster, recorder, directory)
         async with open_operator(cluster.config) as operator:
-            await operator.import_catalog([create_item(number) for number in range(ITEM_COUNT)])
-            names = [f"client-{index}" for index in range(_CLIENT_COUNT)]
-            names += [f"phone-{index}" for index in range(_PHONE_COUNT)]
-            tokens = {name: operator.issue_token(name) for name in names}
+            issue_token = operator.issue_token
+        command = await operators.run_command("import")
+        assert command.exit_status == 0, command.output
         await cluster.wait_until_ready()
-        recorder = Recorder(history, cluster.gateway_urls, Random(seed))
-        nemesis = Nemesis(cluster, recorder, directory, random)
-        faults = [name for name in nemesis.list_faults() if fault_filter in name]
+        library_clients = []  # The last one of each region starts only after the faults.
+        for index, region in zip(range(_LIBRARY_CLIENT_COUNT + len(REGIONS)), cycle(REGIONS)):
+            tokens = {
+                each: issue_token(f"library-{index}", region=each, recent_orders=["sku-3999"])
+                for each in REGIONS
+            }
+            library_clients.append(LibraryClient(recorder, f"library-{index}", tokens, region))
+        nemesis = Nemesis(cluster, recorder, operators, directory, random)
+        faults = [name for name in nemesis.list_faults() if re.search(fault_pattern, name)]
         async with recorder.session:
             try:
                 async with asyncio.timeout(None) as drain_timeout:
                     async with asyncio.TaskGroup() as tasks:
-                        for name, token in tokens.items():
-                            tasks.create_task(
-                                Phone(recorder, name, token, tasks).run(is_stopping)
-                                if name.startswith("phone")
-                                else run_client(recorder, name, wire.decode_token(token), tasks, is_stopping)
-                            )
+                        for index in range(client_count):
+                            token = wire.decode_token(issue_token(name := f"client-{index}"))
+                            tasks.create_task(run_client(recorder, name, token, tasks, is_stopping))
+                        for index, region in zip(range(client_count // 13), cycle(REGIONS)):
+                            name = f"phone-{index}"
+                            phone = Phone(recorder, name, issue_token(name, region=region), region, tasks)
+                            tasks.create_task(phone.run(is_stopping))
+                        for client in library_clients[:_LIBRARY_CLIENT_COUNT]:
+                            tasks.create_task(client.run(is_stopping))
                         tasks.create_task(run_version_reader(recorder, is_stopping))
-                        for _ in range(2):
-                            tasks.create_task(nemesis.run_operator(is_stopping))
+                        for index in range(WRITER_COUNT):
+                            tasks.create_task(operators.run_catalog_writer(index, is_stopping))
+                            tasks.create_task(operators.run_operator(is_stopping))
                         await nemesis.run(random.sample(faults, len(faults)))
                         is_stopping.set()
                         history.drain_time = time.time()
                         drain_timeout.reschedule(
                             asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS
                         )
-                    await _read_final_state(recorder, wire.decode_token(tokens["client-0"]))
+                    await _read_final_state(recorder, token, library_clients)
             except TimeoutError:
                 history.stalls.append("uploads were still unanswered or pending at the end of the drain")
     return history
@@ -130,7 +144,10 @@ def report_verdict(history):
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
-        f"  {len(evidence.syncs)} syncs, {len(history.removals)} removals, "
+        f"  suspended commands by exit status: {dict(Counter(history.suspensions))}\n"
+        f"  {len(evidence.syncs)} syncs, {len(history.installs)} library states, "
+        f"{len(history.catalog_writes)} catalog writes "
+        f"({sum(not each.revision for each in history.catalog_writes)} unconfirmed), "
         f"{len(history.trainings)} trainings, "
         f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
     )
@@ -155,7 +172,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, nargs="+", choices=(1, 3, 5), default=(1, 3, 5))
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", default="", help="inject only the faults whose name has this text")
+    parser.add_argument("--faults", default="", help="inject only the faults whose name matches this pattern")
     arguments = parser.parse_args()
     logging.disable(logging.WARNING)
     failure_count = 0

@@ -11,7 +11,7 @@ import numpy as np
 
 from benchmarks.independent_check.wire import get_device_id
 
-WEIGHT_COUNT = 162
+WEIGHT_COUNT = 171
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
@@ -24,7 +24,7 @@ def _read_feature_table():
         np.zeros(WEIGHT_COUNT),
         {">=": np.full(WEIGHT_COUNT, -64.0), "<=": np.full(WEIGHT_COUNT, 64.0)},
     )
-    row_pattern = r"^\| (\d+)-?(\d*) \|.*\| ([-\d., ]+) \|([^|]*)\|$"
+    row_pattern = r"^\| (\d+)-?(\d*) \|.*\| ([-\d., ]+?)(?: each)? \|([^|]*)\|$"
     for first, last, values, limits in re.findall(row_pattern, _MODEL_PAGE.read_text(), re.MULTILINE):
         start, end = int(first), int(last or first) + 1
         prior[start:end] = [float(value) for value in values.split(",")]

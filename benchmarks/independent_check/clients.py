@@ -1,15 +1,14 @@
 """Protocol clients that record every exchange. They share no code with the SDK."""
 
 import asyncio
+import contextlib
 import os
-import struct
 import time
-import zlib
 
 import aiohttp
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import Exchange, Slate
+from benchmarks.independent_check.history import REGIONS, Exchange, Install
 
 _TIMEOUT = aiohttp.ClientTimeout(5)
 _FINAL_CODES = {"ok", "stale", "expired", "conflict", "malformed", "unknown_version"}
@@ -18,8 +17,8 @@ _FINAL_CODES = {"ok", "stale", "expired", "conflict", "malformed", "unknown_vers
 class Recorder:
     """Sends each request to a random gateway, on a new connection so that the library never repeats one."""
 
-    def __init__(self, history, urls, random):
-        self.history, self.urls, self.random = history, urls, random
+    def __init__(self, history, cluster, random):
+        self.history, self._cluster, self.random = history, cluster, random
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, force_close=True), timeout=_TIMEOUT
         )
@@ -27,6 +26,10 @@ class Recorder:
         self.receipts = {}  # By token.
         self.highest_version = 0
         self.acknowledged, self.published = asyncio.Event(), asyncio.Event()
+
+    @property
+    def urls(self):
+        return self._cluster.gateway_urls
 
     async def _send_request(self, path, body, url):
         try:
@@ -45,23 +48,19 @@ class Recorder:
 
     async def send_sync(self, client, request, url=None):
         """Return the exchange, the HTTP status and the body."""
-        start, slate = time.time(), None
+        start, response = time.time(), None
         code, status, body = await self._send_request(wire.SYNC_PATH, wire.encode_frame(request), url)
         if code == "ok":
-            message, groups = wire.decode_sync_response(body)
-            self._observe_version(message.version)
-            try:
-                slate = Slate(message, wire.decode_items(message, groups), "")
-            except (ValueError, struct.error, zlib.error) as error:
-                slate = Slate(message, [], str(error))
-        self.history.syncs.append(exchange := Exchange(client, start, time.time(), request, code, slate))
+            response = wire.decode_message("SyncResponse", wire.split_frames(body)[0])
+            self._observe_version(response.model_version)
+        self.history.syncs.append(exchange := Exchange(client, start, time.time(), request, code, response))
         return exchange, status, body
 
     async def send_upload(self, client, upload):
         start, acknowledgment = time.time(), None
         code, status, body = await self._send_request(wire.UPLOADS_PATH, wire.encode_frame(upload), None)
         if code == "ok":
-            acknowledgment = tuple(wire.decode_frame(body)[0])
+            acknowledgment = wire.decode_message("UploadResponse", wire.split_frames(body)[0])
             self.receipts.setdefault(upload.token, {})[acknowledgment[1]] = None
             self.acknowledged.set()
         exchange = Exchange(client, start, time.time(), upload, code, acknowledgment)
@@ -85,10 +84,69 @@ class Recorder:
         return manifest
 
 
+def create_first_request(token, max_block_count=4):
+    return wire.SyncRequest(token, max_block_count=max_block_count, max_feature_schema=2)
+
+
+def create_next_request(request, response):
+    cursor_names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
+    return request._replace(
+        feature_space=response.model.feature_space if response.model else request.feature_space,
+        slate_counter=request.slate_counter + 1,
+        **{name: getattr(response, name) for name in cursor_names},
+    )
+
+
+class LibraryClient:
+    """Keeps a library through long absences, changes of region and size limit, and lost blocks."""
+
+    def __init__(self, recorder, name, tokens_by_region, region):
+        self._recorder, self._name, self._tokens, self._region = recorder, name, tokens_by_region, region
+        self._request, self._dictionary = create_first_request(b"", 255), b""
+
+    async def _sync(self):
+        request = self._request._replace(token=wire.decode_token(self._tokens[self._region]))
+        exchange, _, body = await self._recorder.send_sync(self._name, request)
+        if response := exchange.response:
+            self._dictionary = self._dictionary if response.kept_block_count else response.display_dictionary
+            count = response.update_count
+            frames = wire.split_frames(body)[1 : 1 + count + len(response.group_scores)]
+            tables = [wire.decode_table(frame, self._dictionary) for frame in frames]
+            self._recorder.history.installs.append(
+                Install(self._name, self._region, request, response, tables[:count], tables[count:])
+            )
+            self._request = create_next_request(request, response)
+        return response
+
+    async def run(self, is_stopping):
+        random = self._recorder.random
+        while not is_stopping.is_set():
+            await self._sync()
+            draw, request = random.random(), self._request
+            if draw < 0.06:
+                self._region = random.choice(REGIONS)
+            elif draw < 0.16:
+                self._request = request._replace(max_block_count=random.choice([4, 5, 9, 255, 255]))
+            elif draw < 0.22:
+                count = random.randint(0, request.block_count)
+                self._request = request._replace(
+                    block_count=count, vector_block_count=min(count, request.vector_block_count)
+                )
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_stopping.wait(), min(0.7 / (1 - random.random()), 60))
+
+    async def fill_library(self):
+        self._request = self._request._replace(max_block_count=255)
+        while (
+            not (response := await self._sync()) or response.vector_block_count < response.total_block_count
+        ):
+            await asyncio.sleep(0.1)
+
+
 async def run_client(recorder, name, token, tasks, is_stopping):
     """Upload, duplicate, conflict and retry much later. Most acknowledged uploads are never sent again."""
     random, uploads, versions = recorder.random, [], []
-    request = wire.SyncRequest(token, 0, b"", 0, 0, [])
+    request = create_first_request(token)
     while not is_stopping.is_set():
         await asyncio.sleep(random.uniform(0, 1))
         if not versions or random.random() < 0.25:
@@ -97,15 +155,12 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             exchange, _, _ = await recorder.send_sync(name, request._replace(receipts=receipts))
             if exchange.code != "ok":
                 continue
-            message = exchange.response.message
-            versions.append(message.version)
-            request = wire.SyncRequest(
-                token, message.version, message.feature_space, message.revision, len(versions), []
-            )
+            versions.append(exchange.response.model_version)
+            request = create_next_request(request, exchange.response)
         base_version = random.choice(versions) if random.random() < 0.2 else versions[-1]
         kind = int(random.random() < 0.1)
         payload = bytes([random.randrange(2 if kind else 16)])
-        upload = wire.Upload(token, os.urandom(16), base_version, kind, payload)
+        upload = wire.UploadRequest(token, os.urandom(16), base_version, kind, payload)
         attempts, draw = [upload], random.random()
         if draw < 0.1:
             attempts += [upload, upload]

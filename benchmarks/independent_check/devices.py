@@ -39,7 +39,8 @@ class _KillingStorage(MemoryStorage):
 
 
 class Phone:
-    def __init__(self, recorder, name, token, tasks):
+    def __init__(self, recorder, name, token, region, tasks):
+        self._region = region
         self._recorder, self._name, self._token, self._tasks = recorder, name, token, tasks
         self._history, self._random = recorder.history, recorder.random
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
@@ -77,17 +78,28 @@ class Phone:
             if time.time() < self._offline_until:
                 client.handle_failure(request)
                 return
-            fields = wire.decode_frame(request.body)[0]
+            message = wire.decode_request(request.path, request.body)
             if request.path == wire.SYNC_PATH:
-                exchange, status, body = await self._recorder.send_sync(self._name, wire.SyncRequest(*fields))
+                exchange, status, body = await self._recorder.send_sync(self._name, message)
             else:
-                exchange, status, body = await self._recorder.send_upload(self._name, wire.Upload(*fields))
+                exchange, status, body = await self._recorder.send_upload(self._name, message)
                 if exchange.code in ("no_response", "unavailable"):  # Learn its outcome before it expires.
                     self._tasks.create_task(self._recorder.resolve_upload(self._name, exchange.request))
             if not status or self._random.random() < 0.15:  # The response is lost.
                 client.handle_failure(request)
                 return
             client.handle_response(request, Response(status, body, request.gateways[0]))
+
+    def _convert_tile(self, tile):
+        offset_seconds = self._device.client.cache.state.clock_offset_seconds
+        return wire.Item(
+            attributes=(tile.item_number,),
+            display=wire.Display(tile.item_id, tile.title, tile.category, tile.brand, tile.image, tile.url),
+            vector=tile.item["vector"].tobytes(),
+            price=tile.regular_price,
+            sale_price=tile.sale_price,
+            sale_period=(0, round(tile.sale_end_time + offset_seconds) if tile.sale_price else 0),
+        )
 
     async def _run_session(self):
         device = self._device
@@ -104,10 +116,9 @@ class Phone:
                         device.model_version,
                         bool(tiles) and all(tile.is_reranked for tile in tiles),
                         tiles[0].feature_space if tiles else b"",
-                        [
-                            wire.Item(tile.item_number, tile.item["vector"].tobytes(), tile.item_id)
-                            for tile in tiles
-                        ],
+                        self._region,
+                        device.client.cache.state.catalog_revision,
+                        [self._convert_tile(tile) for tile in tiles],
                     )
                 )
             for tile in tiles:

@@ -6,6 +6,7 @@ from functools import cached_property
 from itertools import accumulate
 
 from benchmarks.independent_check import wire
+from benchmarks.independent_check.library_checks import CatalogModel
 
 
 class Evidence:
@@ -27,9 +28,7 @@ class Evidence:
         }
         self.outcomes_by_receipt = defaultdict(set)
         for sync in self.syncs:
-            for receipt, (status, version) in zip(
-                sync.request.receipts, sync.response.message.outcomes, strict=True
-            ):
+            for receipt, (status, version) in zip(sync.request.receipts, sync.response.outcomes, strict=True):
                 if status != wire.PENDING and not history.is_version_lost(version):
                     self.outcomes_by_receipt[sync.request.token, receipt].add((status, version))
         self.outcomes = {
@@ -38,9 +37,13 @@ class Evidence:
         }
 
     @cached_property
+    def catalog(self):
+        return CatalogModel(self.history)
+
+    @cached_property
     def _sightings(self):
         sightings = sorted(
-            [(each.end, each.response.message.version) for each in self.syncs]
+            [(each.end, each.response.model_version) for each in self.syncs]
             + [
                 (each.end, each.response.model.version)
                 for each in self.history.manifest_reads

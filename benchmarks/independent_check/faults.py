@@ -1,4 +1,4 @@
-"""Faults on the harness's own nodes, and operator actions that race with them.
+"""Faults on the harness's own nodes and commands.
 
 As docs/store.md requires, only a minority of the disks is damaged between two healthy states.
 """
@@ -9,30 +9,22 @@ import shutil
 import signal
 import sys
 import time
+from collections import defaultdict
 from functools import partial
 
 import psutil
 
 from benchmarks.independent_check.history import Restore
-from splitrank.admin.backup import create_backup, restore_backup
+from benchmarks.independent_check.operators import Command
+from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import open_operator
-from splitrank.catalog.item import CatalogItem
-from splitrank.errors import SplitRankError
+from splitrank.cluster.launcher import LocalNode
+from splitrank.cluster.ports import reserve_port_block
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
-ITEM_COUNT = 2000
+_SUSPENSION_TIMEOUT_SECONDS = 45
 _VERSION_FLOOR = 1_800_000_000  # Any value at or above the highest version is documented as harmless.
-
-
-def create_item(number, price=10):
-    return CatalogItem(
-        f"sku-{number}",
-        f"Item {number % 97} style {number % 13}",
-        f"Department {number % 5} > Category {number % 40}",
-        f"Brand {number % 30}",
-        f"{price + number % 50}.00",
-    )
 
 
 async def _run_command(*arguments):
@@ -48,20 +40,26 @@ async def _wait_for_next(event):
 
 
 class Nemesis:
-    def __init__(self, cluster, recorder, directory, random):
+    def __init__(self, cluster, recorder, operators, directory, random):
         self._cluster, self._recorder, self._directory = cluster, recorder, directory
         self._history, self._random = recorder.history, random
-        self._minority_count = (len(cluster.nodes) - 1) // 2
-        self._copies = {node: [] for node in cluster.nodes}
-        self._operator_slots = asyncio.Semaphore(2)
-        self._item_count = ITEM_COUNT
+        self._operators = operators
+        self._copies = defaultdict(list)
+        self._reservations = []
+
+    @property
+    def _minority_count(self):
+        return (len(self._cluster.store_nodes) - 1) // 2
 
     def list_faults(self):
         faults = {
             "kill nodes": self._kill_nodes,
             "pause nodes": self._pause_nodes,
-            "kill all nodes": partial(self._kill_nodes, len(self._cluster.nodes)),
+            "kill all nodes": partial(self._kill_nodes, len(self._cluster.store_nodes)),
             "restore a backup": self._restore_backup,
+            "suspend an import": partial(self._suspend_commands, "import"),
+            "suspend a re-encoding": partial(self._suspend_commands, "reencode"),
+            "suspend publications": partial(self._suspend_commands, "publish"),
         }
         roles = ["gateway", "follower", "aggregator", "control", "supervisor"]
         roles += ["etcd"] * bool(self._minority_count)
@@ -75,6 +73,12 @@ class Nemesis:
                 self._replace_disks_beside_lag, disk, ABSENCE_SECONDS + 3
             )
             faults[f"overlapping faults with {disk} disks"] = partial(self._overlap_faults, disk)
+        if self._minority_count:
+            faults["join and lose gateway nodes"] = self._change_gateway_nodes
+            faults["change store nodes: replace one"] = self._replace_store_node
+            faults["change store nodes: add and remove one"] = self._add_and_remove_store_node
+        if self._minority_count > 1:
+            faults["old disk beside a silent node"] = self._replace_disk_beside_silence
         return faults
 
     async def run(self, names):
@@ -85,9 +89,9 @@ class Nemesis:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(_wait_for_next(event), 3)
             start = time.time()
-            await self.list_faults()[name]()
-            healed = time.time()
             try:
+                await asyncio.wait_for(self.list_faults()[name](), 3 * RECOVERY_TIMEOUT_SECONDS)
+                healed = time.time()
                 await asyncio.wait_for(self._wait_for_health(), RECOVERY_TIMEOUT_SECONDS)
             except TimeoutError:
                 self._history.stalls.append(f"not healthy {RECOVERY_TIMEOUT_SECONDS} s after: {name}")
@@ -99,13 +103,13 @@ class Nemesis:
         await _wait_for_next(self._recorder.acknowledged)
         await self._cluster.wait_until_ready(2 * RECOVERY_TIMEOUT_SECONDS)
         command = (sys.executable, "-m", "splitrank", "store", "status", "--config")
-        while self._minority_count and await _run_command(*command, self._cluster.nodes[0].config_path):
+        while self._minority_count and await _run_command(*command, self._cluster.store_nodes[0].config_path):
             await asyncio.sleep(1)
         await _wait_for_next(self._recorder.published)
 
     def _choose_nodes(self, count=None):
         return self._random.sample(
-            self._cluster.nodes, count or self._random.randint(1, self._minority_count + 1)
+            self._cluster.store_nodes, count or self._random.randint(1, self._minority_count + 1)
         )
 
     async def _sleep_randomly(self):
@@ -151,8 +155,8 @@ class Nemesis:
 
     async def _copy_disks(self):
         """Keep the first and the latest crash-consistent copy of each node's disk."""
-        for node, copies in self._copies.items() if self._minority_count else ():
-            if copies and self._random.random() < 0.7:
+        for node in self._cluster.store_nodes if self._minority_count else ():
+            if (copies := self._copies[node]) and self._random.random() < 0.7:
                 continue
             path = self._directory / f"{node.config.name}-copy-{min(len(copies), 1)}"
             shutil.rmtree(path, ignore_errors=True)
@@ -175,7 +179,7 @@ class Nemesis:
 
     async def _replace_disks_beside_lag(self, disk, lag_seconds):
         """The case in which Raft alone loses data: the lagging and the damaged nodes form a majority."""
-        nodes, count = self._choose_nodes(len(self._cluster.nodes)), self._minority_count
+        nodes, count = self._choose_nodes(len(self._cluster.store_nodes)), self._minority_count
         lagging, damaged, intact = nodes[:count], nodes[count : 2 * count], nodes[2 * count :]
         await self._kill(lagging)
         await asyncio.sleep(lag_seconds)
@@ -186,13 +190,26 @@ class Nemesis:
         await asyncio.sleep(7)
         await self._start(intact)
 
+    async def _replace_disk_beside_silence(self):
+        """Four of five nodes must resume by themselves, and only one of them holds the latest writes."""
+        silent, damaged, intact, *lagging = self._choose_nodes(len(self._cluster.store_nodes))
+        await self._kill(lagging)
+        await asyncio.sleep(2)
+        await _wait_for_next(self._recorder.acknowledged)
+        await self._kill([silent, damaged, intact])
+        await self._damage_disks([damaged], "old")
+        await self._start([damaged, intact, *lagging])
+        with contextlib.suppress(TimeoutError):  # They wait if the old disk lists other members.
+            await asyncio.wait_for(_wait_for_next(self._recorder.acknowledged), 3 * ABSENCE_SECONDS)
+        await silent.start()
+
     async def _overlap_faults(self, disk):
         """Each node fails repeatedly and independently, so faults also hit elections and rebuilds."""
         damaged, end_time = self._choose_nodes(self._minority_count), time.time() + 30
 
         async def disturb_node(node):
             while time.time() < end_time:
-                await asyncio.sleep(self._random.uniform(1, 3 * len(self._cluster.nodes)))
+                await asyncio.sleep(self._random.uniform(1, 3 * len(self._cluster.store_nodes)))
                 draw, seconds = self._random.random(), self._random.choice([0, 1, 3, ABSENCE_SECONDS + 2])
                 if draw < 0.3:
                     self._signal_role(node, "etcd", signal.SIGKILL)
@@ -206,7 +223,7 @@ class Nemesis:
                     await asyncio.sleep(seconds)
                     await node.start()
 
-        await asyncio.gather(*map(disturb_node, self._cluster.nodes))
+        await asyncio.gather(*map(disturb_node, self._cluster.store_nodes))
 
     async def _restore_backup(self):
         path, backup_start = self._directory / "backup", time.time()
@@ -214,44 +231,72 @@ class Nemesis:
             summary = await create_backup(operator, path, lambda *_: None)
         backup_end = time.time()
         await asyncio.sleep(4)
-        async with self._operator_slots, self._operator_slots:
-            await self._kill(self._cluster.nodes)
+        async with (
+            self._operators.slots,
+            self._operators.slots,
+            self._operators.suspend_commands("rollback", self._random.choice(["import", "reencode"])),
+        ):
+            await self._kill(nodes := self._cluster.store_nodes)
             self._history.restore = Restore(
                 backup_start, backup_end, summary.version, time.time(), _VERSION_FLOOR + 1
             )
-            await self._damage_disks(self._cluster.nodes, "empty")
-            await self._start(self._cluster.nodes)
-            async with open_operator(self._cluster.config) as operator:
-                await restore_backup(operator, path, _VERSION_FLOOR, lambda *_: None)
-        self._copies = {node: [] for node in self._cluster.nodes}
+            await self._damage_disks(nodes, "empty")
+            await self._start(nodes)
+            async with open_operator(self._cluster.config):  # Waits for a leader.
+                arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
+            async with self._operators.suspend_command(Command(nodes[0], *arguments), 1):
+                with contextlib.suppress(TimeoutError):  # The suspended process may hold SQLite's lock.
+                    await asyncio.wait_for(Command(nodes[-1], *arguments).run(), _SUSPENSION_TIMEOUT_SECONDS)
+                await asyncio.sleep(4)
+        self._copies.clear()
 
-    async def _perform_action(self, operator):
-        draw = self._recorder.random.random()
-        if draw < 0.7:
-            removed = [f"sku-{self._recorder.random.randrange(ITEM_COUNT // 2)}" for _ in range(3)]
-            self._item_count += 1
-            repriced = create_item(
-                self._recorder.random.randrange(ITEM_COUNT // 2, ITEM_COUNT), int(draw * 100)
-            )
-            result = await operator.apply_catalog_changes([create_item(self._item_count), repriced], removed)
-            self._history.removals += [(result.revision, item_id) for item_id in removed]
-            return
-        if draw < 0.8:
-            manifest = await operator.publish()
-        elif draw < 0.9:
-            manifest = await operator.roll_back(
-                await operator.get_latest_version() - self._recorder.random.randrange(30)
-            )
-        else:
-            manifest = await operator.reencode_catalog()
-        self._history.releases.append((manifest.model.version, str(manifest.kind)))
+    async def _suspend_commands(self, name):
+        """Two re-encodings drop the feature space that the commands read. A node then restarts."""
+        async with self._operators.suspend_commands("rollback", name):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SUSPENSION_TIMEOUT_SECONDS):
+                    for _ in range(2):
+                        await self._operators.perform_action("reencode")
+        await self._kill_nodes(1)
 
-    async def run_operator(self, is_stopping):
-        """An error leaves the action's effect unknown, so only confirmed actions are recorded."""
-        while not is_stopping.is_set():
-            await asyncio.sleep(self._recorder.random.uniform(0.5, 4))
-            config = self._recorder.random.choice(self._cluster.nodes).config
-            async with self._operator_slots:
-                with contextlib.suppress(SplitRankError):
-                    async with open_operator(config, timeout=1) as operator:
-                        await self._perform_action(operator)
+    async def _change_gateway_nodes(self):
+        """One is killed or drained, and the other stays through the later faults."""
+        await self._start(nodes := [await self._cluster.add_gateway_node() for _ in range(2)])
+        await self._cluster.wait_until_ready()
+        await self._sleep_randomly()
+        if self._random.random() < 0.5:
+            await nodes[0].kill()
+        await self._cluster.remove_node(nodes[0])
+
+    async def _add_store_node(self, operator_node, *arguments):
+        """The command is suspended and repeated, and every node is killed while the new one joins."""
+        base_port, reservation = reserve_port_block()
+        self._reservations.append(reservation)
+        output_directory = self._directory / f"added-{base_port}"
+        arguments = ("store", *arguments, f"127.0.0.1:{base_port}", "--output", output_directory)
+        async with self._operators.suspend_command(Command(operator_node, *arguments), 0.1):
+            while not await Command(operator_node, *arguments).run():
+                await asyncio.sleep(1)
+            [path] = output_directory.glob("*/node.toml")
+            self._cluster.nodes.insert(len(self._cluster.store_nodes), node := LocalNode(path))
+            await node.start()
+            await self._sleep_randomly()
+            await self._kill(nodes := [each for each in self._cluster.store_nodes if each.is_running])
+            await self._start(nodes)
+
+    async def _replace_store_node(self):
+        replaced, other = self._choose_nodes(2)
+        await self._add_store_node(other, "replace-node", replaced.config.name)
+        await self._cluster.remove_node(replaced)
+
+    async def _add_and_remove_store_node(self):
+        """One of the remaining nodes returns with a disk from before both changes."""
+        removed, other, damaged = self._choose_nodes(3)
+        await self._add_store_node(other, "add-node")
+        await self._wait_for_health()
+        command = Command(other, "store", "remove-node", removed.config.name)
+        async with self._operators.suspend_command(command, 2):
+            await self._kill(nodes := self._cluster.store_nodes)
+            await self._damage_disks([damaged], "old")
+            await self._start(nodes)
+            await self._cluster.remove_node(removed)

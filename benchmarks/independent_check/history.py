@@ -6,14 +6,20 @@ from dataclasses import dataclass, field
 TIME_SCALE = 7200
 DAY_SECONDS = 86400 / TIME_SCALE  # The staleness limit and the budget's window, in wall time.
 MAX_UPLOADS_PER_VERSION = 4
+REGIONS = ("", "US", "DE", "FR")
 
-# `code` is "ok", a refusal code or "no_response". `response` is the decoded body of an "ok".
+# `code` is "ok", a refusal code or "no_response". `response` is the first message of an "ok".
 Exchange = namedtuple("Exchange", "client start end request code response")
-Slate = namedtuple("Slate", "message items error")
+# A response that a library client installed, with its decoded tables.
+Install = namedtuple("Install", "client region request response updates groups")
 # `lineage` changes when the harness restores the device from a backup.
-Display = namedtuple("Display", "client lineage is_offline version is_reranked feature_space items")
+Display = namedtuple(
+    "Display", "client lineage is_offline version is_reranked feature_space region revision items"
+)
 Training = namedtuple("Training", "client time upload_id base_version payload")
 Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
+# `values` maps item identifiers to the fields that were set. `revision` is None if the result is unknown.
+CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
 
 
 @dataclass
@@ -21,14 +27,16 @@ class History:
     syncs: list = field(default_factory=list)
     uploads: list = field(default_factory=list)
     manifest_reads: list = field(default_factory=list)
+    installs: list = field(default_factory=list)
     device_requests: list = field(default_factory=list)  # (client, path, body) from real devices.
     requests_without_consent: list = field(default_factory=list)  # (client, path)
     displays: list = field(default_factory=list)
     trainings: list = field(default_factory=list)
     discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
-    removals: list = field(default_factory=list)  # (revision, item_id) as confirmed to the operator.
+    catalog_writes: list = field(default_factory=list)
     faults: list = field(default_factory=list)
+    suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.
     restore: Restore | None = None
     drain_time: float = 0.0  # From here on, no fault is active and nothing new is uploaded.
     final_syncs: list = field(default_factory=list)  # One for each gateway.

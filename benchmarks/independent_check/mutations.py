@@ -1,9 +1,11 @@
 """Planted violations: each changes a passing history in one way, and names the check that must then fail."""
 
+import math
 from dataclasses import replace
 
-from benchmarks.independent_check import serving_checks, upload_checks, wire
+from benchmarks.independent_check import library_checks, serving_checks, upload_checks, wire
 from benchmarks.independent_check.evidence import Evidence
+from benchmarks.independent_check.history import CatalogWrite
 
 
 def _change_field(record, path, change):
@@ -26,6 +28,46 @@ def _flip_bit(value):
     return bytes([value[0] ^ 1]) + value[1:]
 
 
+def _list_library_mutations(history):
+    def change_installs(path, change):
+        return _change_records(history, "installs", path, change, only_last=False)
+
+    def drop_overlays(column):
+        def is_overlay(table):
+            return column in table.rows[0] and "attributes" not in table.rows[0]
+
+        return change_installs("updates", lambda tables: [each for each in tables if not is_overlay(each)])
+
+    def add_write(item_id, values):
+        write = CatalogWrite(math.inf, math.inf, False, last.response.catalog_revision, {item_id: values})
+        return replace(history, catalog_writes=[*history.catalog_writes, write], installs=last_installs)
+
+    last = history.installs[-1]
+    last_installs = [each for each in history.installs if each.client == last.client]
+    first = last_installs[0]
+    item_id = next(row for row in first.updates[0].rows if row.get("is_available", True))["display"].item_id
+    retagged = _change_field(first._replace(client="other"), "response.model.feature_space", _flip_bit)
+    tag = retagged.response.model.feature_space
+    relabelled = retagged._replace(
+        updates=[each._replace(feature_space=tag) for each in first.updates], groups=[]
+    )
+    check_libraries, check_vectors = library_checks.check_libraries, library_checks.check_vectors
+    yield check_libraries, "lost removal", add_write(item_id, {"is_present": False})
+    yield check_libraries, "lost title change", add_write(item_id, {"title": "Other"})
+    yield check_libraries, "no price overlays", drop_overlays("price")
+    yield check_libraries, "no availability overlays", drop_overlays("is_available")
+    yield check_libraries, "another region's offers", change_installs("region", lambda _: "DE")
+    yield library_checks.check_convergence, "lost new item", add_write("new", {"is_present": True})
+    yield (
+        library_checks.check_convergence,
+        "missing block",
+        replace(history, installs=[first, first._replace(client="other", updates=first.updates[1:])]),
+    )
+    yield check_vectors, "no vectors after a new tag", drop_overlays("vector")
+    yield check_vectors, "table of another tag", replace(history, installs=[retagged], displays=[])
+    yield check_vectors, "old vectors under a new tag", replace(history, installs=[first, relabelled])
+
+
 def _list_mutations(history):
     evidence = Evidence(history)
     upload, [(_, version)] = next(
@@ -35,16 +77,16 @@ def _list_mutations(history):
     )
     [attempt], manifest = evidence.attempts[upload], evidence.manifests[version]
     key = (upload.token, attempt.response[1])
-    sync = evidence.syncs[-1]
+    sync = history.final_syncs[-1]
 
     def add_records(name, *records):
         return replace(history, **{name: [*getattr(history, name), *records]})
 
     def change_outcome(outcome):
         def rewrite(each):
-            pairs = zip(each.request.receipts, each.response.message.outcomes, strict=True)
+            pairs = zip(each.request.receipts, each.response.outcomes, strict=True)
             outcomes = [outcome if (each.request.token, receipt) == key else old for receipt, old in pairs]
-            return _change_field(each, "response.message.outcomes", lambda _: outcomes)
+            return _change_field(each, "response.outcomes", lambda _: outcomes)
 
         return _change_records(history, "syncs", "", rewrite, lambda each: each.response, False)
 
@@ -109,37 +151,20 @@ def _list_mutations(history):
     yield (
         serving_checks.check_versions,
         "two contents",
-        change_sync("response.message.model.feature_space", _flip_bit),
+        change_sync("response.model.feature_space", _flip_bit),
     )
     yield (
         serving_checks.check_versions,
         "old latest",
         add_records("manifest_reads", old_read._replace(start=sync.end, request="latest")),
     )
-    yield serving_checks.check_slates, "older version", change_sync("request.version", lambda _: 2**32)
-    yield serving_checks.check_slates, "another tag", change_sync("response.message.feature_space", _flip_bit)
     yield (
-        serving_checks.check_slates,
-        "other features",
-        change_sync("response.items", lambda items: [*items, items[0]._replace(vector=b"")]),
+        serving_checks.check_responses,
+        "older version",
+        change_sync("request.model_version", lambda _: 2**32),
     )
-    yield (
-        serving_checks.check_catalog,
-        "removed item",
-        add_records("removals", (sync.response.message.revision, sync.response.items[0].item_id)),
-    )
-    yield (
-        serving_checks.check_catalog,
-        "no evictions",
-        _change_records(
-            history,
-            "syncs",
-            "response.message.changes",
-            lambda old: [old[0], b"", []],
-            lambda each: each.response,
-            False,
-        ),
-    )
+    yield serving_checks.check_responses, "no model", change_sync("response.model", lambda _: None)
+    yield from _list_library_mutations(history)
     yield (
         serving_checks.check_ranking,
         "version decreases",
@@ -171,12 +196,12 @@ def _list_mutations(history):
     yield (
         serving_checks.check_consent,
         "upload without consent",
-        _change_records(history, "requests_without_consent", "", lambda old: (old[0], wire.UPLOADS_PATH)),
+        add_records("requests_without_consent", ("phone-0", wire.UPLOADS_PATH)),
     )
     yield (
         serving_checks.check_recovery,
         "lagging gateway",
-        _change_records(history, "final_syncs", "response.message.version", lambda _: 1),
+        _change_records(history, "final_syncs", "response.model_version", lambda _: 1),
     )
 
 

@@ -12,14 +12,12 @@ def check_versions(evidence):
     """A number has one content, stays retrievable, and the latest version never decreases."""
     history, manifests = evidence.history, evidence.manifests
     reads = [each for each in history.manifest_reads if each.response]
-    models = [each.response.model for each in reads] + [
-        each.response.message.model for each in evidence.syncs
-    ]
+    models = [each.response.model for each in reads] + [each.response.model for each in evidence.syncs]
     models_by_version = {}
     for model in filter(None, models):
         if models_by_version.setdefault(model.version, model) != model:
             yield f"version {model.version} has two contents"
-        if hashlib.shake_128(model.weights).digest(16) != model.digest:
+        if hashlib.shake_128(model.weights).digest(16) != model.weights_digest:
             yield f"version {model.version} does not match its digest"
     for version in {*models_by_version, *dict(history.releases)} - manifests.keys():
         if not history.is_version_lost(version):
@@ -46,75 +44,22 @@ def check_versions(evidence):
             yield f"version {read.request} was reported as not found"
 
 
-def check_slates(evidence):
-    """A response is never older than the device, and its model, tag and item features belong together."""
-    vectors = {}
-    for sync in evidence.syncs:
-        request, (message, items, error) = sync.request, sync.response
-        manifest = evidence.manifests.get(message.version)
-        if error or (not items and message.feature_space != request.feature_space):
-            yield f"{sync.client} got an unusable slate: {error}"
-        if message.version < request.version or not request.revision <= message.revision < 2**53:
-            yield f"{sync.client} at {request[1:4:2]} got {message.version, message.revision}"
-        if manifest and manifest.model.feature_space != message.feature_space:
-            yield f"{sync.client} got version {message.version} with a slate of another feature space"
-        if not message.model and (message.version, message.feature_space) != request[1:3]:
-            yield f"{sync.client} got no model for version {message.version}"
-        for item in items:
-            if vectors.setdefault((message.feature_space, item.item_id), item.vector) != item.vector:
-                yield f"{item.item_id} has two vectors under the tag {message.feature_space.hex()}"
-
-
-def _is_restored(revision):
-    """A restore raises the revision far above the number of changes in a run."""
-    return revision > 1_000_000
-
-
-def check_catalog(evidence):
-    """A confirmed removal is permanent, and reaches each pool that may hold the item."""
-    item_numbers, first_revisions = defaultdict(dict), defaultdict(dict)  # By epoch.
-    for revision, item_id in sorted(evidence.history.removals, reverse=True):
-        first_revisions[_is_restored(revision)][item_id] = revision
-    last_revisions = Counter()  # The highest revision at which each item was served.
-    for sync in evidence.syncs:
-        message, items, _ = sync.response
-        epoch = _is_restored(message.revision)
-        for item in items:
-            last_revisions[epoch, item.item_id] = max(last_revisions[epoch, item.item_id], message.revision)
-            if item_numbers[epoch].setdefault(item.item_number, item.item_id) != item.item_id:
-                yield f"item number {item.item_number} names two items"
-            if first_revisions[epoch].get(item.item_id, 2**64) <= message.revision:
-                yield f"{item.item_id} is served at revision {message.revision}, after its removal"
-    removed_numbers = {
-        epoch: {number: item_id for number, item_id in numbers.items() if item_id in first_revisions[epoch]}
-        for epoch, numbers in item_numbers.items()
-    }
-    for sync in evidence.syncs:
-        message, epoch = sync.response.message, _is_restored(sync.response.message.revision)
-        replace_pool, evicted, _ = message.changes
-        if replace_pool or message.feature_space != sync.request.feature_space:
-            continue
-        if _is_restored(sync.request.revision) != epoch:
-            yield f"{sync.client} kept a pool from before the restore"
-        evicted_numbers = set(memoryview(evicted).cast("I"))
-        for number, item_id in removed_numbers.get(epoch, {}).items():
-            is_pooled = sync.request.revision <= last_revisions[epoch, item_id]
-            if (
-                is_pooled
-                and first_revisions[epoch][item_id] <= message.revision
-                and number not in evicted_numbers
-            ):
-                yield f"{sync.client} was not told to evict {item_id}"
+def check_responses(evidence):
+    """A response is never older than the device, and brings the model that the device lacks."""
+    for client, _, _, request, _, response in evidence.syncs:
+        version, revision = response.model_version, response.catalog_revision
+        if version < request.model_version or not request.catalog_revision <= revision < 2**53:
+            yield f"{client} at {request.model_version, request.catalog_revision} got {version, revision}"
+        model = response.model or wire.Model(request.model_version, request.feature_space)
+        manifest = evidence.manifests.get(version)
+        if model.version != version or (manifest and manifest.model.feature_space != model.feature_space):
+            yield f"{client} got no model for version {version}"
+        if response.kept_block_count > request.block_count or response.block_count > request.max_block_count:
+            yield f"{client} got an impossible cursor at revision {revision}"
 
 
 def check_ranking(evidence):
     """A device's versions increase, it re-ranks only compatible inputs, and it does so offline too."""
-    served = {
-        (sync.client, sync.response.message.feature_space, item)
-        for sync in evidence.syncs
-        if sync.client.startswith("phone")
-        for item in sync.response.items
-    }
     versions = {}
     for display in evidence.history.displays:
         if display.version < versions.get((display.client, display.lineage), 0):
@@ -123,35 +68,40 @@ def check_ranking(evidence):
         manifest = evidence.manifests.get(display.version)
         if not display.is_reranked:
             yield f"{display.client} did not re-rank (offline: {display.is_offline})"
-        elif (manifest and manifest.model.feature_space != display.feature_space) or any(
-            (display.client, display.feature_space, item) not in served for item in display.items
-        ):
+        elif manifest and manifest.model.feature_space != display.feature_space:
             yield f"{display.client} ranked items that are incompatible with version {display.version}"
+
+
+def _get_cursor(message):
+    return (
+        message.model_version,
+        message.library_id,
+        message.catalog_revision,
+        message.block_count,
+        message.vector_block_count,
+    )
 
 
 def check_device_requests(evidence):
     """Each request byte is an earlier response's or a queued upload's, and no queued upload is dropped."""
     history = evidence.history
-    states = {(sync.client, *sync.response.message[:3]) for sync in evidence.syncs}
+    states = {(sync.client, *_get_cursor(sync.response)) for sync in evidence.syncs}
     slate_counts = Counter(sync.client for sync in evidence.syncs)
     receipts = {(each.client, each.response[1]) for each in history.uploads if each.response}
     trainings = {each.upload_id: each for each in history.trainings}
     for client, path, body in history.device_requests:
-        fields = wire.decode_frame(body)[0]
-        if body != wire.encode_frame(fields) or len(fields) != (6 if path == wire.SYNC_PATH else 5):
+        if (request := wire.decode_request(path, body)) is None:
             is_explained = False
         elif path == wire.SYNC_PATH:
-            request = wire.SyncRequest(*fields)
-            state = (client, request.feature_space, request.revision, request.version)
+            state = (client, *_get_cursor(request))
             is_explained = (state in states or not any(state[1:])) and all(
                 (client, receipt) in receipts for receipt in request.receipts
             )
             is_explained &= request.slate_counter <= slate_counts[client]
         else:
-            upload = wire.Upload(*fields)
-            training = trainings.get(upload.upload_id)
-            is_explained = training and training[3:] == (upload.base_version, upload.payload)
-            is_explained = is_explained and len(upload.payload) == 1
+            training = trainings.get(request.upload_id)
+            is_explained = training and training[3:] == (request.base_version, request.payload)
+            is_explained = is_explained and len(request.payload) == 1
         if not is_explained:
             yield f"{client} sent unexplained bytes to {path}"
     answered = {each.request.upload_id for each in history.uploads if each.code in ("ok", "stale", "expired")}
@@ -181,11 +131,11 @@ def check_recovery(evidence):
     history = evidence.history
     yield from history.stalls
     version = evidence.get_highest_version(history.drain_time)
-    revision = max((revision for revision, _ in history.removals), default=0)
+    revision = max(each.revision or 0 for each in history.catalog_writes)
     for sync in history.final_syncs:
         if (
             not sync.response
-            or sync.response.message.version < version
-            or sync.response.message.revision < revision
+            or sync.response.model_version < version
+            or sync.response.catalog_revision < revision
         ):
             yield f"{sync.client} does not serve version {version} and revision {revision}: {sync.code}"

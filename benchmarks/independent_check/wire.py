@@ -1,34 +1,70 @@
-"""The wire format, from docs/protocol.md. It imports nothing from the product."""
+"""The wire format, from docs/protocol.md and the compiled splitrank.proto. It imports no product code."""
 
 import base64
 import json
+import re
 import struct
 import zlib
 from collections import namedtuple
+from functools import lru_cache
+from itertools import accumulate, pairwise
+from pathlib import Path
 
 import msgspec
+from google.protobuf import descriptor_pb2, message_factory
 
-SYNC_PATH, UPLOADS_PATH, MODELS_PATH = "/v1/sync", "/v1/uploads", "/v1/models/"
+SYNC_PATH, UPLOADS_PATH, MODELS_PATH = "/v2/sync", "/v2/uploads", "/v1/models/"
 PENDING, COUNTED, STALE, LOST = range(4)
+BLOCK_SIZE = 256
+REPOSITORY = Path(__file__).parents[2]
 
-SyncRequest = namedtuple("SyncRequest", "token version feature_space revision slate_counter receipts")
-SyncResponse = namedtuple(
-    "SyncResponse",
-    "feature_space revision version model changes group_scores dictionary outcomes gateways next_sync_ms "
-    "is_training_enabled is_reranking_enabled server_time",
-)
-Upload = namedtuple("Upload", "token upload_id base_version kind payload")
-Model = namedtuple(
-    "Model",
-    "version feature_space schema weights digest privacy reference_version reference_weights fraction "
-    "dimensions",
-)
+_SCHEMA = (REPOSITORY / "src/splitrank/protocol/splitrank.binpb").read_bytes()
+_MESSAGE_CLASSES = {
+    name.rpartition(".")[2]: message_class
+    for name, message_class in message_factory.GetMessages(
+        descriptor_pb2.FileDescriptorSet.FromString(_SCHEMA).file
+    ).items()
+}
+
+
+def _convert_field(message, field):
+    value = getattr(message, field.name)
+    if field.is_repeated:
+        return tuple(map(_convert_message, value) if field.message_type else value)
+    if field.message_type:
+        return _convert_message(value) if message.HasField(field.name) else None
+    return value
+
+
+def _convert_message(message):
+    fields = message.DESCRIPTOR.fields
+    return _RECORD_CLASSES[message.DESCRIPTOR.name](*(_convert_field(message, each) for each in fields))
+
+
+_RECORD_CLASSES = {
+    name: namedtuple(
+        name,
+        [field.name for field in message_class.DESCRIPTOR.fields],
+        defaults=[_convert_field(message_class(), field) for field in message_class.DESCRIPTOR.fields],
+        module=__name__,
+    )
+    for name, message_class in _MESSAGE_CLASSES.items()
+}
+globals().update(_RECORD_CLASSES)  # Each message of the schema is a named tuple, such as wire.SyncRequest.
+
 Manifest = namedtuple(
     "Manifest",
     "model kind parent_version source_version epoch min_base_version log_ends tallies update_rule "
     "optimizer_state published_at",
 )
-Item = namedtuple("Item", "item_number vector item_id")
+# `rows` are dictionaries with the table's columns only, by the field names of Item.
+Table = namedtuple("Table", "feature_space slots scores rows")
+Item = namedtuple(
+    "Item",
+    "attributes display priors vector is_available price currency sale_price sale_period related_slots",
+    defaults=((0, 0), b"", True, "", "", "", (0, 0), ()),
+)
+Display = namedtuple("Display", "item_id title category brand image url attributes", defaults=[""] * 6)
 
 
 def decode_token(token):
@@ -39,17 +75,38 @@ def get_device_id(token):
     return token[2:18]
 
 
-def encode_frame(fields):
-    message = msgspec.msgpack.encode(list(fields))
+def _convert_record(value):
+    if hasattr(value, "_asdict"):
+        return {name: _convert_record(each) for name, each in value._asdict().items() if each is not None}
+    return list(map(_convert_record, value)) if isinstance(value, tuple | list) else value
+
+
+def encode_frame(record):
+    message = _MESSAGE_CLASSES[type(record).__name__](**_convert_record(record)).SerializeToString()
     return struct.pack("<II", len(message), zlib.crc32(message)) + message
 
 
-def decode_frame(body):
-    """Return the message's fields and the bytes after the frame."""
-    length, checksum = struct.unpack_from("<II", body)
-    if zlib.crc32(body[8 : 8 + length]) != checksum:
-        raise ValueError("the frame does not match its checksum")
-    return msgspec.msgpack.decode(body[8 : 8 + length]), body[8 + length :]
+def split_frames(body):
+    offset, messages = 0, []
+    while offset < len(body):
+        length, checksum = struct.unpack_from("<II", body, offset)
+        messages.append(body[offset + 8 : (offset := offset + 8 + length)])
+        if zlib.crc32(messages[-1]) != checksum:
+            raise ValueError("a frame does not match its checksum")
+    return messages
+
+
+def decode_message(name, message):
+    return _convert_message(_MESSAGE_CLASSES[name].FromString(message))
+
+
+def decode_request(path, body):
+    """Return None unless `body` is exactly one request with no field outside the schema."""
+    request = decode_message(
+        "SyncRequest" if path == SYNC_PATH else "UploadRequest",
+        body[8 : 8 + struct.unpack_from("<I", body)[0]],
+    )
+    return request if encode_frame(request) == body else None
 
 
 def decode_refusal_code(body):
@@ -57,33 +114,66 @@ def decode_refusal_code(body):
 
 
 def decode_manifest(body):
-    manifest = Manifest(*decode_frame(body)[0])
-    return manifest._replace(model=Model(*manifest.model))
+    manifest = Manifest(*msgspec.msgpack.decode(split_frames(body)[0]))
+    model = _RECORD_CLASSES["Model"](*manifest.model)
+    privacy = _RECORD_CLASSES["PrivacyParameters"](*model.privacy)
+    return manifest._replace(model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)))
 
 
-def decode_sync_response(body):
-    """Return the response and its encoded groups."""
-    fields, groups = decode_frame(body)
-    response = SyncResponse(*fields)
-    return response._replace(model=response.model and Model(*response.model)), groups
+def _decode_planes(column, row_count, row_format):
+    planes = zlib.decompress(column, -15)
+    return [struct.unpack(row_format, planes[index::row_count]) for index in range(row_count)]
 
 
-def decode_items(response, groups):
-    """Raise ValueError unless every group verifies under the response's feature space."""
-    items = []
-    for _ in response.group_scores:
-        checksum, count, record_length, display_length = struct.unpack_from("<IBHI", groups)
-        display_start, end = 11 + record_length, 11 + record_length + display_length
-        if zlib.crc32(response.feature_space + groups[4:end]) != checksum:
-            raise ValueError("a group does not verify under the response's feature space")
-        records = zlib.decompress(groups[11:display_start], -15)
-        fields = (
-            zlib.decompressobj(-15, response.dictionary).decompress(groups[display_start:end]).split(b"\n")
-        )
-        for index in range(count):
-            record = records[index::count]
-            items.append(Item(int.from_bytes(record[:4], "little"), record[12:24], fields[index].decode()))
-        groups = groups[end:]
-    if groups:
-        raise ValueError(f"{len(groups)} bytes follow the last group")
-    return items
+def _split_by_lengths(values, lengths):
+    return [values[start:end] for start, end in pairwise([0, *accumulate(lengths)])]
+
+
+def _decode_display(compressed, dictionary):
+    display = Display(*zlib.decompressobj(-15, dictionary).decompress(compressed).decode().split("\t")[:7])
+    title = display.title.translate(str.maketrans(" -", "- "))
+    return display._replace(title=re.sub("(?<![^ -])[A-Za-z]", lambda match: match[0].swapcase(), title))
+
+
+def _decode_related_slots(column, row_count):
+    content = zlib.decompress(column, -15)
+    middle = (len(content) + row_count) // 2
+    slots = tuple(
+        low | high << 8 for low, high in zip(content[row_count:middle], content[middle:], strict=True)
+    )
+    return _split_by_lengths(slots, content[:row_count])
+
+
+@lru_cache(maxsize=4096)
+def decode_table(message, dictionary):
+    table, columns = decode_message("ItemTable", message), {}
+    count = table.row_count
+
+    def decode_numbers(column, row_format):
+        return [value for (value,) in _decode_planes(column, count, row_format)] if column else None
+
+    for name, column, row_format in (
+        ("attributes", table.attributes, "<IHBH"),
+        ("priors", table.priors, "BB"),
+        ("sale_period", table.sale_periods, "<II"),
+    ):
+        columns[name] = column and _decode_planes(column, count, row_format)
+    for name, column in (
+        ("price", table.prices),
+        ("currency", table.currencies),
+        ("sale_price", table.sale_prices),
+    ):
+        columns[name] = column and zlib.decompress(column, -15).decode("ascii").split("\n")[:-1]
+    displays = _split_by_lengths(table.displays, decode_numbers(table.display_lengths, "<H") or ())
+    columns["display"] = [_decode_display(each, dictionary) for each in displays]
+    columns["vector"] = table.vectors and _split_by_lengths(table.vectors, [12] * count)
+    columns["is_available"] = [value == 1 for value in decode_numbers(table.availabilities, "B") or ()]
+    columns["related_slots"] = table.related_slots and _decode_related_slots(table.related_slots, count)
+    columns = {name: values for name, values in columns.items() if values}
+    gaps = decode_numbers(table.slots, "<H")
+    return Table(
+        table.feature_space,
+        gaps and [total + index for index, total in enumerate(accumulate(gaps))],
+        decode_numbers(table.scores, "B"),
+        [dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)],
+    )

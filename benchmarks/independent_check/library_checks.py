@@ -1,0 +1,189 @@
+"""The promises about the library. A client's state is rebuilt by the rules of docs/protocol.md."""
+
+import math
+from bisect import bisect_right
+from collections import Counter, defaultdict, namedtuple
+from functools import cache
+from itertools import product
+
+from benchmarks.independent_check import wire
+
+DEFAULT_VALUES = {
+    "is_present": False,
+    "available": True,
+    "regions": (),
+    "sale": ("", 0),
+    **dict.fromkeys(("title", "category", "brand", "image", "price", "german_price"), ""),
+}
+_MIN_RESTORED_REVISION = 1_000_000  # A restore raises the revision far above the number of changes in a run.
+
+# The write took effect at a revision from `first` to `last`, or never unless `is_confirmed`.
+_Write = namedtuple("Write", "first last is_confirmed values")
+
+
+class CatalogModel:
+    """The values that each field of each item may have at a revision, given the operator's writes."""
+
+    def __init__(self, history):
+        self._writes = defaultdict(lambda: [_Write(-1, -1, True, DEFAULT_VALUES)])
+        for is_restored in {False, bool(history.restore)}:
+            for *bounds, values in self._list_writes(history, is_restored):
+                for item_id, fields in values.items():
+                    self._writes[is_restored, item_id].append(_Write(*bounds, fields))
+        self._boundaries = {
+            key: sorted({revision for write in writes for revision in write[:2]})
+            for key, writes in self._writes.items()
+        }
+        self._compare_item = cache(self._compare_item)
+
+    @staticmethod
+    def _list_writes(history, is_restored):
+        confirmed = [each for each in history.catalog_writes if each.revision]
+        for write in history.catalog_writes:
+            is_confirmed, last = bool(write.revision), write.revision or math.inf
+            first = max((each.revision + 1 for each in confirmed if each.end < write.start), default=0)
+            if is_confirmed and not write.is_import:
+                first = last
+            elif (
+                not is_confirmed and write.is_import
+            ):  # Its process has exited; a request may still be queued.
+                last = min((each.revision for each in confirmed if each.start > write.end), default=last)
+            if is_restored and last < _MIN_RESTORED_REVISION:
+                if write.start > history.restore.backup_end:
+                    continue
+                is_confirmed &= write.end < history.restore.backup_start
+            yield min(first, last), last, is_confirmed, write.values
+
+    def _list_values(self, key, revision):
+        values = {}
+        for name in DEFAULT_VALUES:
+            writes = [each for each in self._writes[key] if each.first <= revision and name in each.values]
+            floor = max(each.first for each in writes if each.is_confirmed and each.last <= revision)
+            values[name] = {each.values[name] for each in writes if each.last >= floor}
+        return values
+
+    @staticmethod
+    def _list_availabilities(values, region):
+        return {
+            is_present and is_available and (not regions or region in regions)
+            for is_present, is_available, regions in product(
+                values["is_present"], values["available"], values["regions"]
+            )
+        }
+
+    def _compare_item(self, key, revision, region, display, offer):
+        values = self._list_values(key, revision)
+        offers = {
+            (german_price, "", 0) if german_price and region == "DE" else (price, *sale)
+            for price, sale, german_price in product(values["price"], values["sale"], values["german_price"])
+        }
+        if True not in self._list_availabilities(values, region):
+            return "is not available"
+        if offer not in offers:
+            return f"has the offer {offer} instead of {offers}"
+        for name in ("title", "category", "brand", "image"):
+            if getattr(display, name) not in values[name]:
+                return f"has the {name} {getattr(display, name)!r} instead of {values[name]}"
+        return ""
+
+    def list_differences(self, items, region, revision):
+        """Yield an error for each of `items` that may not be shown as it is."""
+        for item in items:
+            key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
+            boundaries = self._boundaries.get(key, [-1])
+            boundary = boundaries[bisect_right(boundaries, revision) - 1]
+            offer = item.price, item.sale_price, item.sale_period[1]
+            if error := self._compare_item(key, boundary, region, item.display, offer):
+                yield f"{item.display.item_id} {error} in region {region!r} at revision {revision}"
+
+    def list_available_ids(self, region, revision):
+        return {
+            key[1]
+            for key in self._writes
+            if key[0] == (revision >= _MIN_RESTORED_REVISION)
+            and self._list_availabilities(self._list_values(key, revision), region) == {True}
+        }
+
+
+def _replay_installs(history):
+    """Yield each install, its tag, the available items by slot after it, and its slate."""
+    libraries = defaultdict(dict)
+    for install in history.installs:
+        request, response = install.request, install.response
+        tag = response.model.feature_space if response.model else request.feature_space
+        libraries[install.client] = library = {
+            slot: item if tag == request.feature_space else item._replace(vector=b"")
+            for slot, item in libraries[install.client].items()
+            if slot < response.kept_block_count * wire.BLOCK_SIZE
+        }
+        for table in install.updates:
+            for slot, row in zip(table.slots, table.rows, strict=True):
+                if "attributes" in row and slot < response.block_count * wire.BLOCK_SIZE:
+                    library[slot] = wire.Item(**row)
+                elif slot in library:
+                    library[slot] = library[slot]._replace(**row)
+        available = {slot: item for slot, item in library.items() if item.is_available}
+        slate = [available[slot] for each in install.groups for slot in each.slots or () if slot in available]
+        inline_items = [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
+        yield install, tag, available, slate + [item for item in inline_items if item.is_available]
+
+
+def check_libraries(evidence):
+    """Whatever a client or a device may show equals the acknowledged catalog at its revision."""
+    catalog = evidence.catalog
+    for install, _, available, slate in _replay_installs(evidence.history):
+        items, revision = [*available.values(), *slate], install.response.catalog_revision
+        for error in catalog.list_differences(items, install.region, revision):
+            yield f"{install.client}: {error}"
+        if len({item.display.item_id for item in slate}) < 300:
+            yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
+    for display in evidence.history.displays:
+        for error in catalog.list_differences(display.items, display.region, display.revision):
+            yield f"{display.client}: {error}"
+
+
+def check_convergence(evidence):
+    """A block depends only on the region and the revision, and finally no available item is missing."""
+    digests, final_states = {}, {}
+    for install, _, available, _ in _replay_installs(evidence.history):
+        response, block_digests = install.response, Counter()
+        for slot, item in available.items():
+            block_digests[slot // wire.BLOCK_SIZE] += hash((slot, item[:3], item[4:]))  # Without the vector.
+        for index in range(response.block_count):
+            key = install.region, response.catalog_revision, index
+            if digests.setdefault(key, block_digests[index]) != block_digests[index]:
+                yield f"{install.client} differs from another client in (region, revision, block) {key}"
+        final_states[install.client] = install, available
+    for install, available in final_states.values():
+        if install.response.block_count == install.response.total_block_count:
+            expected_ids = evidence.catalog.list_available_ids(
+                install.region, install.response.catalog_revision
+            )
+            if missing_ids := expected_ids - {item.display.item_id for item in available.values()}:
+                yield f"{install.client} finally lacks {len(missing_ids)} items, such as {min(missing_ids)}"
+
+
+def check_vectors(evidence):
+    """Every vector that a client holds or a device ranks was produced for its model's tag."""
+    vectors, tags = {}, defaultdict(set)
+    for install, tag, available, slate in _replay_installs(evidence.history):
+        for table in (*install.updates, *install.groups):
+            if table.rows and "vector" in table.rows[0] and table.feature_space != tag:
+                yield f"{install.client} got vectors of {table.feature_space.hex()} under {tag.hex()}"
+        slot_count = install.response.vector_block_count * wire.BLOCK_SIZE
+        if not all(item.vector for slot, item in available.items() if slot < slot_count):
+            yield f"{install.client} lacks a vector within its vector_block_count"
+        if not all(item.vector for item in slate):
+            yield f"{install.client} lacks the vector of a slate item"
+        for item in (*available.values(), *slate):
+            if item.vector and vectors.setdefault((tag, item.display[:4]), item.vector) != item.vector:
+                yield f"{item.display.item_id} has two vectors under the tag {tag.hex()}"
+    for (tag, description), vector in vectors.items():
+        tags[description, vector].add(tag)
+    for display in evidence.history.displays:
+        for item in display.items:
+            if any(item.vector):
+                tags[item.display[:4], item.vector].add(display.feature_space)
+    for (description, _), item_tags in tags.items():
+        if len(item_tags) > 1:
+            yield f"{description[0]} has one vector under {len(item_tags)} tags"

@@ -1,0 +1,249 @@
+"""The operator's actions, through the admin API, the `Operator` class and real commands."""
+
+import asyncio
+import contextlib
+import csv
+import hashlib
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+import aiohttp
+import psutil
+
+from benchmarks.independent_check.history import CatalogWrite
+from benchmarks.independent_check.library_checks import DEFAULT_VALUES
+from splitrank.admin.operator import open_operator
+from splitrank.errors import SplitRankError
+
+ITEM_COUNT = 4000
+WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
+_REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the others get partial changes.
+_SALE_END = 4_000_000_000
+
+
+def _has_opened_store(process):
+    return process.net_connections("tcp") or any("sqlite" in each.path for each in process.open_files())
+
+
+class Command:
+    """A `splitrank` process, which can be suspended a chosen time after it has opened the store."""
+
+    def __init__(self, node, *arguments):
+        self.name = " ".join(each for each in arguments[:2] if isinstance(each, str) and "--" not in each)
+        self._arguments = [*map(str, arguments), "--config", node.config_path]
+        self.is_suspended, self.may_resume = asyncio.Event(), asyncio.Event()
+        self.active_seconds = self.exit_status = None
+
+    async def run(self, suspension_delay=None):
+        """Return the output, or None if the command failed. `is_suspended` is set at its exit too."""
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "splitrank", *self._arguments),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
+        try:
+            with contextlib.suppress(psutil.Error, OSError):
+                while process.returncode is None and not _has_opened_store(psutil.Process(process.pid)):
+                    await asyncio.sleep(0.02)
+            start = time.time()
+            if suspension_delay is not None:
+                await asyncio.sleep(suspension_delay)
+                with contextlib.suppress(ProcessLookupError):
+                    process.send_signal(signal.SIGSTOP)
+                    self.is_suspended.set()
+                    await self.may_resume.wait()
+                    process.send_signal(signal.SIGCONT)
+            output = await process.stdout.read(1)
+            self.active_seconds = time.time() - start
+            self.output = (output + await process.stdout.read()).decode()
+            self.exit_status = await process.wait()
+            return None if self.exit_status else self.output
+        finally:
+            self.is_suspended.set()
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
+
+class Operators:
+    """An error leaves an action's effect unknown, and the history says so."""
+
+    def __init__(self, cluster, recorder, directory):
+        self._cluster, self._recorder, self._directory = cluster, recorder, Path(directory)
+        self._history, self._random = recorder.history, recorder.random
+        self._active_seconds = {}  # By command name, of its last uninterrupted run.
+        self._import_count = 0
+        self.slots = asyncio.Semaphore(2)
+
+    def _choose_node(self):
+        return self._random.choice(self._cluster.store_nodes)
+
+    def _draw_price(self):
+        return f"{self._random.randrange(1000, 100_000) / 100:.2f}"
+
+    def _describe_item(self, number, edition):
+        return {
+            "title": f"Item {number % 97} style-{number % 13} edition{edition % 7}",
+            "category": f"Department {number % 5} > Category {number % 40}",
+            "brand": f"Brand {number % 30}",
+            "image": "https://shop.example/" + hashlib.shake_128(b"%d %d" % (number, edition)).hexdigest(24),
+        }
+
+    def _draw_patch(self):
+        """Return the fields of an upsert, and the values that they set."""
+        price, sale_end = self._draw_price(), _SALE_END + self._random.randrange(1000)
+        sale_price = f"{self._random.randrange(100, 1000) / 100:.2f}"
+        regions = self._random.choice([(), (), ("US",), ("DE", "US")])
+        plain_fields = [{"price": price}, {"available": False}, {"available": True}, {"regions": regions}]
+        return self._random.choice(
+            [
+                *((fields, fields) for fields in plain_fields),
+                ({"sale_price": sale_price, "sale_end": sale_end}, {"sale": (sale_price, sale_end)}),
+                ({"sale_price": None}, {"sale": ("", 0)}),
+                ({"offers": {"DE": {"price": price}}}, {"german_price": price}),
+                ({"offers": {"DE": None}}, {"german_price": ""}),
+            ]
+        )
+
+    async def _change_catalog(self, writer_index):
+        body, values = {"upserts": [], "removed_item_ids": []}, {}
+        # Half of the requests go to the same few items, so that their changes follow each other closely.
+        numbers = range(writer_index, self._random.choice([ITEM_COUNT // 10, ITEM_COUNT]), WRITER_COUNT)
+        for number in self._random.sample(numbers, self._random.choice([1, 10, 30, 150])):
+            item_id = f"sku-{number}"
+            if number % _REMOVAL_STRIDE:
+                fields, values[item_id] = self._draw_patch()
+            elif self._random.random() < 0.5:
+                fields = self._describe_item(number, self._random.randrange(1000))
+                values[item_id] = {"is_present": True, **fields}
+            else:
+                body["removed_item_ids"].append(item_id)
+                values[item_id] = DEFAULT_VALUES
+                continue
+            body["upserts"].append({"item_id": item_id, **fields})
+        start, revision, config = time.time(), None, self._choose_node().config
+        credential = (config.secrets_directory / "admin-credential").read_text().strip()
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with self._recorder.session.post(
+                f"{config.admin_url}/v1/catalog/changes",
+                json=body,
+                headers={"Authorization": f"Bearer {credential}"},
+            ) as response:
+                assert response.status != 400, await response.text()
+                revision = (await response.json())["revision"] if response.status == 200 else None
+        self._history.catalog_writes.append(CatalogWrite(start, time.time(), False, revision, values))
+
+    async def run_catalog_writer(self, writer_index, is_stopping):
+        while not is_stopping.is_set():
+            await self._change_catalog(writer_index)
+            await asyncio.sleep(self._random.uniform(0, 2))
+
+    def _prepare_import(self):
+        """The file has no price, stock or region column, so an import must keep those."""
+        values, rows = {}, []
+        rank_offset = self._random.choice(
+            [0, 0, 100, ITEM_COUNT // 2]
+        )  # The last reorders the whole library.
+        for number in range(ITEM_COUNT):
+            item_id = f"sku-{number}"
+            fields = self._describe_item(number, self._import_count * (number % 7 == 0))
+            if number % _REMOVAL_STRIDE or self._random.random() < 0.7:
+                values[item_id] = {"is_present": True, **fields}
+                rows.append(
+                    {"item_id": item_id, "sales_rank": (number + rank_offset) % ITEM_COUNT + 1, **fields}
+                )
+            else:
+                values[item_id] = DEFAULT_VALUES
+        self._import_count += 1
+        with (path := self._directory / f"catalog-{self._import_count}.csv").open("w", newline="") as file:
+            csv.writer(file).writerows([rows[0].keys(), *(row.values() for row in rows)])
+        start = time.time()
+
+        def record_result(output):
+            revision = output and int(re.search(r"revision (\d+)", output)[1])
+            self._history.catalog_writes.append(CatalogWrite(start, time.time(), True, revision, values))
+
+        return ("catalog", "import", path), record_result
+
+    def _prepare_command(self, name):
+        """Return the arguments, and a function that records the output."""
+        if name == "import":
+            return self._prepare_import()
+        version = max(self._recorder.highest_version - self._random.randrange(3), 1)
+        arguments, kind = {
+            "reencode": (("catalog", "reencode"), "feature_space"),
+            "rollback": (("rollback", version), "rollback"),
+            "publish": (("publish",), "fold"),
+        }[name]
+
+        def record_result(output):
+            if output:
+                self._history.releases.append((int(re.search(r"Published version (\d+)", output)[1]), kind))
+
+        return arguments, record_result
+
+    async def run_command(self, name):
+        arguments, record_result = self._prepare_command(name)
+        command = Command(self._choose_node(), *arguments)
+        record_result(await command.run())
+        self._active_seconds[name] = min(command.active_seconds, 3)
+        return command
+
+    @contextlib.asynccontextmanager
+    async def suspend_command(self, command, active_seconds, record_result=None):
+        """Keep `command` suspended at a random point of its work while the enclosed block runs."""
+        async with asyncio.TaskGroup() as tasks:
+            task = tasks.create_task(command.run(self._random.uniform(0, active_seconds)))
+            await command.is_suspended.wait()
+            was_running = not task.done()
+            yield
+            command.may_resume.set()
+        if was_running:
+            self._history.suspensions.append((command.name, command.exit_status))
+        if "Traceback" in command.output:
+            self._history.stalls.append(f"{command.name} crashed: {command.output}")
+        if record_result:
+            record_result(task.result())
+
+    @contextlib.asynccontextmanager
+    async def suspend_commands(self, *names):
+        async with contextlib.AsyncExitStack() as stack:
+            for name in names:
+                if name not in self._active_seconds:
+                    await self.run_command(name)
+            for name in names:
+                arguments, record_result = self._prepare_command(name)
+                command = Command(self._choose_node(), *arguments)
+                await stack.enter_async_context(
+                    self.suspend_command(command, self._active_seconds[name], record_result)
+                )
+            yield
+
+    async def perform_action(self, name):
+        with contextlib.suppress(SplitRankError):
+            async with open_operator(self._choose_node().config, timeout=1) as operator:
+                if name == "orders":
+                    item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(600)]
+                    orders = [
+                        (f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)
+                    ]
+                    await operator.import_orders(orders)
+                    return
+                if name == "publish":
+                    manifest = await operator.publish()
+                elif name == "rollback":
+                    version = await operator.get_latest_version() - self._random.randrange(10)
+                    manifest = await operator.roll_back(max(version, 1))
+                else:
+                    manifest = await operator.reencode_catalog()
+                self._history.releases.append((manifest.model.version, str(manifest.kind)))
+
+    async def run_operator(self, is_stopping):
+        while not is_stopping.is_set():
+            name = self._random.choice(["publish", "rollback", "reencode", "orders", "import"])
+            async with self.slots:
+                await (self.run_command if name == "import" else self.perform_action)(name)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_stopping.wait(), self._random.uniform(1, 9))
