@@ -40,7 +40,7 @@ from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import CatalogChanger, record_history
 from benchmarks.serving.load import LoadPlan
 from benchmarks.serving.protocol_1 import Protocol1
-from benchmarks.serving.results import SYNC_KINDS, LoadResult
+from benchmarks.serving.results import LAG_KINDS, SYNC_KINDS, LoadResult
 from benchmarks.serving.verification import DeviceProtocol
 from splitrank.cluster.launcher import LocalCluster, LocalNode
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
@@ -86,7 +86,7 @@ def summarize_result(result: LoadResult, start: int, end: int, release_time: flo
         "upload_p99_ms": result.get_latency_ms(("upload",), start, end, 0.99),
         "adoption_p99_s": None if adoption_p99 is None else round(adoption_p99, 1),
         "rates_per_s": {event: round(result.get_rate(event, start, end), 1) for event in events},
-        "generator_lag_p99_ms": round(1000 * (result.generator_lag.get_quantile(0.99) or 0), 1),
+        "generator_lag_p99_ms": result.get_latency_ms(LAG_KINDS, start, end, 0.99),
         "wrong_answers": result.wrong_answers,
     }
 

@@ -2,7 +2,8 @@
 
 Usage: python -m benchmarks.nginx_overload [--items 100000] [--seconds 10] [--rounds 3]
 
-wrk holds 64 connections to find the capacity, and then 12,000, while new installations ask for first slates.
+wrk holds 64 connections to find the capacity, and then offers three times that over 12,000, as far as
+the answers let it. Meanwhile new installations ask for first slates.
 The proxy runs deploy/nginx.conf without TLS, and then the same with no limits and one port for all requests.
 """
 
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from benchmarks.peers.nginx import configure_nginx
 from benchmarks.serving.cluster import REPOSITORY, run_cluster
+from benchmarks.serving.core_speed import keep_cores_busy
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import CursorHistory
 from benchmarks.serving.load import LoadPlan
@@ -75,8 +77,11 @@ async def main() -> None:
                         surge_rate=20,
                         surge_end=arguments.seconds,
                     )
+                    delay_ms = int(1000 * _OVERLOAD_CONNECTION_COUNT / (3.4 * capacity.success_rate))
                     overload, first_slates = await asyncio.gather(
-                        load.run_wrk(url, arguments.seconds + 4, _OVERLOAD_CONNECTION_COUNT),
+                        load.run_wrk(
+                            url, arguments.seconds + 4, _OVERLOAD_CONNECTION_COUNT, delay_ms=delay_ms
+                        ),
                         run_fleet(plan, get_available_cores()[-2:-1]),
                     )
                 report = {
@@ -94,4 +99,5 @@ async def main() -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    with keep_cores_busy(get_available_cores()[:-1]):
+        asyncio.run(main())

@@ -18,11 +18,11 @@ from pathlib import Path
 
 from benchmarks.devices_per_core import MAX_SLATE_P99_MS, measure_utilizations
 from benchmarks.serving.cluster import get_memory_mib, get_supervisors, run_cluster
-from benchmarks.serving.core_speed import CoreSpeedProbe
+from benchmarks.serving.core_speed import CoreSpeedProbe, keep_cores_busy
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import record_history
 from benchmarks.serving.load import MEAN_SESSION_SECONDS, LoadPlan
-from benchmarks.serving.results import SYNC_KINDS, LoadResult
+from benchmarks.serving.results import LAG_KINDS, SYNC_KINDS, LoadResult
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.runtime.resources import get_available_cores
@@ -138,12 +138,20 @@ async def main() -> None:
             result.get_latency_ms(SYNC_KINDS, second, second + 5, 0.99)
             for second in range(overload_end, end, 5)
         ],
+        **{
+            f"{name}_p99_ms_by_second": [
+                result.get_latency_ms(kinds, second, second + 1, 0.99)
+                for second in range(overload_end, overload_end + 16)
+            ]
+            for name, kinds in (("slate", SYNC_KINDS), ("generator_lag", LAG_KINDS))
+        },
         "recovery_s": get_recovery_seconds(result, overload_end, end),
-        "generator_lag_p99_ms": round(1000 * (result.generator_lag.get_quantile(0.99) or 0)),
+        "generator_lag_p99_ms": result.get_latency_ms(LAG_KINDS, start, end, 0.99),
         "wrong_answers": result.wrong_answers,
     }
     print(json.dumps(report | resources))
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    with keep_cores_busy(get_available_cores()[:-1]):
+        asyncio.run(main())

@@ -90,10 +90,12 @@ async def record_history(
     url = f"{config.get_gateway_address(config.address).url}{protocol.path_prefix}sync"
     token_keys, rng = load_token_keys(SecretFiles(config.secrets_directory).token_keys), Random(0)
     cursors, total_block_count = [SyncRequest(token=b"")], math.inf
-    async with aiohttp.ClientSession(raise_for_status=True) as session:
+    async with asyncio.timeout(120), aiohttp.ClientSession() as session:
         while cursors[-1].vector_block_count < total_block_count:
             request = replace(cursors[-1], token=draw_token(token_keys, rng, 1))
             async with session.post(url, data=protocol.encode_request(request), ssl=False) as reply:
+                if reply.status != 200:  # Another worker may have been ready first.
+                    continue
                 response = protocol.read_sync_response(request, await reply.read(), checks_slate=True)
             if response.catalog_revision >= max(revisions or [0]):
                 cursors.append(advance_cursor(request, response))

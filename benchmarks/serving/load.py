@@ -115,8 +115,9 @@ class Fleet(Clock):
 
     async def sleep_until(self, due_time: float) -> None:
         await asyncio.sleep(due_time - self.get_monotonic_time())
-        if self.plan.ramp_end <= due_time < self.end:
-            self.result.generator_lag.add(max(self.get_monotonic_time() - due_time, 0))
+        self.result.latencies["generator_lag", int(due_time)].add(
+            max(self.get_monotonic_time() - due_time, 0)
+        )
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         def record_error(task: asyncio.Task[None]) -> None:

@@ -21,6 +21,11 @@ function init(arguments)
   index = (thread_index * 7919 * 13) % #requests
 end
 
+local delay_ms = tonumber(os.getenv("REPLAY_DELAY_MS") or "0") -- The mean, before each request.
+if delay_ms > 0 then
+  function delay() return math.random(0, 2 * delay_ms) end
+end
+
 function request()
   index = index % #requests + 1
   return requests[index]

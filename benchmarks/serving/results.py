@@ -7,17 +7,17 @@ from dataclasses import dataclass, field
 from splitrank.simulation.checker.histogram import Histogram
 
 SYNC_KINDS = ("sync", "first_sync")
+LAG_KINDS = ("generator_lag",)  # How late the generator's own timers were.
 
 
 @dataclass
 class LoadResult:
-    # By kind (sync, first_sync, upload) and by the second in which the request was first due.
+    # By kind (sync, first_sync, upload, generator_lag) and by the second in which the request was first due.
     latencies: defaultdict[tuple[str, int], Histogram] = field(default_factory=lambda: defaultdict(Histogram))
     # By event and by the second in which it happened.
     counts: Counter[tuple[str, int]] = field(default_factory=Counter)
     # When each device that held an earlier feature space received the next.
     adoption_times: list[float] = field(default_factory=list)
-    generator_lag: Histogram = field(default_factory=Histogram)
     wrong_answers: Counter[str] = field(default_factory=Counter)
 
     def merge(self, other: "LoadResult") -> None:
@@ -25,7 +25,6 @@ class LoadResult:
             self.latencies[key].merge(histogram)
         self.counts += other.counts
         self.adoption_times += other.adoption_times
-        self.generator_lag.merge(other.generator_lag)
         self.wrong_answers += other.wrong_answers
 
     def get_latency_ms(self, kinds: tuple[str, ...], start: float, end: float, fraction: float) -> float:

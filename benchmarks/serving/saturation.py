@@ -92,7 +92,7 @@ class SaturationLoad:
         self._bodies_path.write_bytes(b"".join(struct.pack("<H", len(body)) + body for body in bodies))
 
     async def run_wrk(
-        self, url: str, seconds: int, connection_count: int, *, is_persistent: bool = True
+        self, url: str, seconds: int, connection_count: int, *, is_persistent: bool = True, delay_ms: int = 0
     ) -> WrkSummary:
         command = [
             *(
@@ -110,7 +110,7 @@ class SaturationLoad:
         process = await asyncio.create_subprocess_exec(
             *pin_command(command, self._client_cores),
             stdout=asyncio.subprocess.PIPE,
-            env={**os.environ, "OPENSSL_CONF": str(CLIENT_TLS_CONFIG)},
+            env={**os.environ, "OPENSSL_CONF": str(CLIENT_TLS_CONFIG), "REPLAY_DELAY_MS": str(delay_ms)},
         )
         output, _ = await process.communicate()
         return WrkSummary(**json.loads(output.splitlines()[-1]))

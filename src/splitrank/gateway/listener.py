@@ -87,7 +87,7 @@ class Listener:
         self._reset_budget = _MAX_RESET_BUDGET
 
     def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
-        max_count = _MIN_QUEUE_LENGTH - len(self.queue) if self.is_flooded else _MAX_ACCEPT_COUNT
+        max_count = _FLOOD_BACKLOG - len(self.queue) if self.is_flooded else _MAX_ACCEPT_COUNT
         try:
             for _ in range(min(max_count, free_descriptor_count)):
                 client_socket, address = self.socket.accept()

@@ -23,7 +23,7 @@ from splitrank.gateway.poller import READABLE
 from splitrank.gateway.tls import TlsTerminator
 
 _EVENTS_PER_ROUND = 64
-_HANDSHAKES_PER_ROUND = 8  # For each port.
+_HANDSHAKES_PER_ROUND = 16  # For each port.
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
