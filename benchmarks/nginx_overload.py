@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from benchmarks.peers.nginx import configure_nginx
 from benchmarks.serving.cluster import REPOSITORY, run_cluster
-from benchmarks.serving.core_speed import keep_cores_busy
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import CursorHistory
 from benchmarks.serving.load import LoadPlan
@@ -99,5 +98,4 @@ async def main() -> None:
 
 
 if __name__ == "__main__":
-    with keep_cores_busy(get_available_cores()[:-1]):
-        asyncio.run(main())
+    asyncio.run(main())

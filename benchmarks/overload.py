@@ -18,7 +18,7 @@ from pathlib import Path
 
 from benchmarks.devices_per_core import MAX_SLATE_P99_MS, measure_utilizations
 from benchmarks.serving.cluster import get_memory_mib, get_supervisors, run_cluster
-from benchmarks.serving.core_speed import CoreSpeedProbe, keep_cores_busy
+from benchmarks.serving.core_speed import CoreSpeedProbe
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import record_history
 from benchmarks.serving.load import MEAN_SESSION_SECONDS, LoadPlan
@@ -32,21 +32,25 @@ _EVENT_SECONDS = 20
 
 
 async def measure_capacity(plan: LoadPlan, cores: list[int], probe: CoreSpeedProbe) -> tuple[float, float]:
-    """Raise the offered rate of sessions until two steps exceed what is served.
+    """Raise the offered rate of sessions until two steps exceed what is served, and repeat the best step.
 
-    Return the highest rate of slates, and the speed of the server's core at that time.
+    Return its median rate of slates, and the speed of the server's core at that time.
     """
-    steps, rate, saturated_count = [], 2000.0, 0
-    while saturated_count < 2:
+
+    async def run_step(rate: float) -> tuple[float, float]:
         start_time = time.time() + _START_DELAY_SECONDS
         step = dataclasses.replace(
             plan, start_time=start_time, device_count=0, surge_rate=rate, surge_start=0, surge_end=6, end=6
         )
         slate_rate = (await run_fleet(step, cores)).get_rate("slate", 1, 6)
-        steps.append((slate_rate, probe.get_speed(start_time + 1, start_time + 6)))
-        saturated_count += slate_rate < 0.95 * rate
-        rate *= 1.25
-    return max(steps)
+        return slate_rate, probe.get_speed(start_time + 1, start_time + 6)
+
+    steps: dict[float, tuple[float, float]] = {}
+    while sum(slate_rate < 0.95 * rate for rate, (slate_rate, _) in steps.items()) < 2:
+        rate = 2000 * 1.25 ** len(steps)
+        steps[rate] = await run_step(rate)
+    best_rate = max(steps, key=steps.__getitem__)
+    return sorted([steps[best_rate], await run_step(best_rate), await run_step(best_rate)])[1]
 
 
 async def observe_node(cluster: LocalCluster, plan: LoadPlan) -> dict[str, object]:
@@ -153,5 +157,4 @@ async def main() -> None:
 
 
 if __name__ == "__main__":
-    with keep_cores_busy(get_available_cores()[:-1]):
-        asyncio.run(main())
+    asyncio.run(main())

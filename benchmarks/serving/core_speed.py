@@ -1,26 +1,13 @@
 """The speed of one core over time. On a shared host it varies by a factor of two within seconds."""
 
-import contextlib
 import json
 import os
 import statistics
-import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
 
 _SAMPLE_INTERVAL_SECONDS = 0.025
 _DOCUMENT = {str(index): [index, str(index)] for index in range(200)}
-
-
-@contextlib.contextmanager
-def keep_cores_busy(cores: Sequence[int]) -> Iterator[None]:
-    """Spin at idle priority. Otherwise the generator's load changes the speed of the server's hyperthread."""
-    command = ["chrt", "--idle", "0", "sh", "-c", "while kill -0 $PPID; do :; done"]
-    with contextlib.ExitStack() as stack:
-        for core in cores:
-            stack.callback(stack.enter_context(subprocess.Popen(["taskset", "-c", str(core), *command])).kill)
-        yield
 
 
 class CoreSpeedProbe(threading.Thread):

@@ -119,7 +119,7 @@ class Fleet(Clock):
             max(self.get_monotonic_time() - due_time, 0)
         )
 
-    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         def record_error(task: asyncio.Task[None]) -> None:
             self._tasks.remove(task)
             if not task.cancelled() and task.exception():
@@ -127,6 +127,7 @@ class Fleet(Clock):
 
         self._tasks.add(task := asyncio.create_task(coroutine))
         task.add_done_callback(record_error)
+        return task
 
     async def run_sessions(self, connect_time: float, sync_time: float) -> None:
         """The first session is already in progress: it has uploaded, and its next sync is at `sync_time`."""
@@ -183,6 +184,7 @@ class _Device:
         self.last_response_time = -math.inf
         self._fleet = fleet
         self._cursor = plan.history.draw_cursor(fleet.rng, token)
+        self._upload_task: asyncio.Task[None] | None = None
         self._upload: UploadRequest | None = None
         self._transport = Transport(fleet.tls_context, create_connection=fleet.connection_type)
         gateways = list(map(plan.protocol.adapt_address, fleet.directory.list_gateways(get_device_id(token))))
@@ -195,6 +197,9 @@ class _Device:
 
     def close(self) -> None:
         """A request that is still unanswered has an infinite latency."""
+        if self._upload_task and not self._upload_task.done():
+            self._upload_task.add_done_callback(lambda _: self.close())
+            return
         self._transport.close_idle_connection()
         for kind in list(self._pending_times):
             self._record_latency(kind, math.inf)
@@ -204,13 +209,11 @@ class _Device:
             await self.run_session(due_time, due_time)
 
     async def upload_in_background(self, due_time: float) -> None:
+        await self._fleet.sleep_until(due_time)
         self.has_upload = True
         self._policy.open_upload_window(has_upload=True)
         with contextlib.closing(self):
-            while due_time < self._fleet.end:
-                await self._fleet.sleep_until(due_time)
-                await self._send_upload(due_time)
-                due_time = self._policy.get_upload_due_time()
+            await self._upload_until(math.inf)
 
     async def run_session(self, due_time: float, end_time: float) -> None:
         """Sync from `due_time` to `end_time`. A sync that has become due is retried until it is answered."""
@@ -230,9 +233,13 @@ class _Device:
             due_time = policy.get_sync_due_time()
             if not is_answered and self._ignores_backoff:
                 due_time = fleet.get_monotonic_time() + _IGNORED_BACKOFF_SECONDS
-            while (upload_time := policy.get_upload_due_time()) < min(due_time, end_time + 1, fleet.end):
-                await fleet.sleep_until(upload_time)
-                await self._send_upload(upload_time)
+            if self.has_upload and (self._upload_task is None or self._upload_task.done()):
+                self._upload_task = fleet.start_task(self._upload_until(min(due_time, end_time + 1)))
+
+    async def _upload_until(self, end_time: float) -> None:
+        while (due_time := self._policy.get_upload_due_time()) < min(end_time, self._fleet.end):
+            await self._fleet.sleep_until(due_time)
+            await self._send_upload(due_time)
 
     async def _send_sync(self, due_time: float) -> bool:
         fleet, cursor, protocol = self._fleet, self._cursor, self._fleet.plan.protocol

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -62,10 +63,15 @@ class _ShardSender:
     """Keeps one request in flight. Uploads that arrive meanwhile form the next one."""
 
     def __init__(
-        self, config: NodeConfig, route: ShardRoute, receipt_key: bytes, membership: MembershipFollower
+        self,
+        config: NodeConfig,
+        route: ShardRoute,
+        receipt_key: bytes,
+        membership: MembershipFollower,
+        is_busy: Callable[[], bool],
     ) -> None:
         self._has_recent_loss = membership.has_recent_loss
-        self._schedule = SendSchedule(config, route.shard)
+        self._schedule = SendSchedule(config, route.shard, is_busy)
         self._loop = asyncio.get_running_loop()  # Each lookup is a `getpid` system call.
         self._route = route
         self._receipt_key = receipt_key
@@ -159,12 +165,16 @@ class _ShardSender:
 
 
 class UploadClient:
-    def __init__(self, config: NodeConfig, membership: MembershipFollower) -> None:
+    def __init__(
+        self, config: NodeConfig, membership: MembershipFollower, is_busy: Callable[[], bool] = bool
+    ) -> None:
         secret_files = SecretFiles(config.secrets_directory)
         context = create_mutual_tls_context(secret_files, is_server=False)
         receipt_key = read_secret(secret_files.receipt_key)
         self._senders = [
-            _ShardSender(config, ShardRoute(config, shard, context, membership), receipt_key, membership)
+            _ShardSender(
+                config, ShardRoute(config, shard, context, membership), receipt_key, membership, is_busy
+            )
             for shard in range(config.aggregation.shard_count)
         ]
 

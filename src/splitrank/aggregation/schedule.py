@@ -12,10 +12,12 @@ from collections.abc import Callable, Iterator, Sized
 from splitrank.config.node import NodeConfig
 
 _SMALL_BATCH_SIZE = 16
+_BUSY_SMALL_BATCH_SIZE = 128
 
 
 class SendSchedule:
-    def __init__(self, config: NodeConfig, shard: int) -> None:
+    def __init__(self, config: NodeConfig, shard: int, is_busy: Callable[[], bool] = bool) -> None:
+        self._is_busy = is_busy
         settings = config.aggregation
         self._interval = settings.commit_interval_seconds
         self._phase = self._interval * shard / settings.shard_count
@@ -35,10 +37,11 @@ class SendSchedule:
         """`oldest_queued_at` is on the monotonic clock, so a wall clock step cannot prolong the wait.
 
         After the loss of a node, its devices' uploads arrive as hedges that have already waited longer than a
-        small batch does, so none is held. See journal/machine-loss.md.
+        small batch does, so none is held, unless the gateway is busy. See journal/machine-loss.md.
         """
         clock_offset = time.time() - time.monotonic()
         for send_time in self.generate_send_times(oldest_queued_at + clock_offset):
             await asyncio.sleep(send_time - clock_offset - time.monotonic())
-            if len(queue) >= _SMALL_BATCH_SIZE or has_recent_loss():
+            is_due = len(queue) >= _SMALL_BATCH_SIZE or has_recent_loss()
+            if is_due and (len(queue) >= _BUSY_SMALL_BATCH_SIZE or not self._is_busy()):
                 return

@@ -20,7 +20,7 @@ _STORAGE_RETRY_SECONDS = 16.0
 # A sync and its retries use the main port only at the start of each interval, and otherwise the background
 # port. So a backlog of refused devices never delays the others. See journal/overload.md.
 _MAIN_PORT_SECONDS = 0.5
-_MAIN_PORT_INTERVAL_SECONDS = 60.0
+_MAIN_PORT_INTERVAL_SECONDS = 30.0, 120.0  # Drawn uniformly, so that a refused surge does not return at once.
 _MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
 
 
@@ -35,7 +35,9 @@ class RetryPolicy:
         "_is_sync_requested",
         "_is_upload_window_open",
         "_main_port_time",
+        "_next_main_port_time",
         "_overload_hold",
+        "_random",
         "_settings",
         "_syncs",
         "_uploads",
@@ -49,11 +51,12 @@ class RetryPolicy:
         self.is_in_session = False
         self.quiet_until = -math.inf  # Until this time, the device causes no packet.
         self._clock = clock
+        self._random = random_source
         self._syncs = Schedule(clock, random_source)
         self._uploads = Schedule(clock, random_source)
         self._overload_hold = Schedule(clock, random_source)  # Of uploads; a sync ends it.
         self._settings = DEFAULT_RETRY_SETTINGS
-        self._main_port_time = -math.inf
+        self._main_port_time = self._next_main_port_time = -math.inf
         self._is_sync_requested = False
         self._is_upload_window_open = False
 
@@ -104,8 +107,9 @@ class RetryPolicy:
 
     def start_sync(self, body: bytes, *, is_first_slate: bool) -> Request:
         now = self._clock.get_monotonic_time()
-        if not self._syncs.failure_count or now - self._main_port_time >= _MAIN_PORT_INTERVAL_SECONDS:
+        if not self._syncs.failure_count or now >= self._next_main_port_time:
             self._main_port_time = now
+            self._next_main_port_time = now + self._random.uniform(*_MAIN_PORT_INTERVAL_SECONDS)
         is_overdue = now - self._main_port_time >= _MAIN_PORT_SECONDS * self._clock.time_scale
         return self._start_request(
             SYNC_PATH,

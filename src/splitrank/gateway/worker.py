@@ -35,6 +35,7 @@ from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
+_BUSY_UTILIZATION = 0.6
 _RELEASE_POLL_SECONDS = 0.25
 _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
@@ -76,7 +77,9 @@ class GatewayWorker:
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
         self._membership = MembershipFollower(config, stores.control)
-        self._upload_client = UploadClient(config, self._membership)
+        self._upload_client = UploadClient(
+            config, self._membership, lambda: self.load_monitor.utilization >= _BUSY_UTILIZATION
+        )
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(
