@@ -171,7 +171,7 @@ class CapacityBenchmark:
         connection_count = 0 if self.is_pooled else (1 - reconnect_fraction) * device_count
         worker_count = worker_count or max(
             self.cores_per_node,
-            math.ceil(connection_count / (self.node_count - 1) / (0.9 * raise_open_file_limit())),
+            math.ceil(connection_count / (self.node_count - 1) / (0.85 * raise_open_file_limit())),
         )
         shutil.rmtree(self.directory / "run", ignore_errors=True)
         shutil.copytree(self.directory / "template", self.directory / "run")

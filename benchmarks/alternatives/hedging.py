@@ -31,20 +31,13 @@ class NeverHedging(Transport):
 
 
 class AlwaysHedging(Transport):
-    def update_hedge_credit(self, request, *, has_repeated_work):
-        pass
+    def is_hedging_allowed(self):
+        return True
 
 
 class OneBitHedging(Transport):
-    """Hedges at once only if the previous sync was on time."""
-
-    async def send(self, request):
-        start_time = asyncio.get_running_loop().time()
-        try:
-            return await super().send(request)
-        finally:
-            seconds = asyncio.get_running_loop().time() - start_time
-            self.hedge_credit = float(seconds < 2 * self.config.hedge_margin_seconds)
+    def is_hedging_allowed(self):
+        return self.was_on_time
 
 
 class CountingConnection(Connection):

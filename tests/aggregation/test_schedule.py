@@ -30,8 +30,13 @@ def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset,
     )
 
 
-@pytest.mark.parametrize(("has_recent_loss", "expected_sleep_count"), [(False, 4), (True, 1)])
-async def test_small_batch_is_not_held_after_a_loss(monkeypatch, has_recent_loss, expected_sleep_count):
+@pytest.mark.parametrize(
+    ("has_recent_loss", "is_busy", "expected_sleep_count"),
+    [(False, False, 4), (True, False, 1), (True, True, 4)],
+)
+async def test_small_batch_is_not_held_after_a_loss(
+    monkeypatch, has_recent_loss, is_busy, expected_sleep_count
+):
     delays = []
 
     async def record_sleep(seconds):
@@ -39,7 +44,9 @@ async def test_small_batch_is_not_held_after_a_loss(monkeypatch, has_recent_loss
 
     monkeypatch.setattr(asyncio, "sleep", record_sleep)
     queued_at = 600.05 - (time.time() - time.monotonic())  # Just after a send time of small batches.
-    await SendSchedule(create_config(), 0).wait_until_due(queued_at, [None], lambda: has_recent_loss)
+    await SendSchedule(create_config(), 0, lambda: is_busy).wait_until_due(
+        queued_at, [None], lambda: has_recent_loss
+    )
     assert len(delays) == expected_sleep_count
 
 

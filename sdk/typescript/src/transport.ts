@@ -13,7 +13,7 @@ const SLOW_HEDGE_MS = 1500;
 const INITIAL_RESPONSE_MS = 500;
 // A sync and its retries use the main port only this long in each interval, so that a backlog delays no other device.
 const MAIN_PORT_MS = 500;
-const MAIN_PORT_INTERVAL_MS = 60_000;
+const MIN_MAIN_PORT_INTERVAL_MS = 30_000; // Times 1 to 4, so that a refused surge does not return at once.
 
 export interface GatewayAddress {
   url: string;
@@ -47,6 +47,7 @@ export class Transport {
   private responseMs?: number; // Smoothed time to the headers of a sync response.
   private hedgeCredit = INITIAL_HEDGE_CREDIT;
   private mainPortTime = -Infinity;
+  private nextMainPortTime = -Infinity;
 
   constructor(
     gateways: (GatewayAddress | string)[],
@@ -78,8 +79,10 @@ export class Transport {
   /** A session's first attempt at an upload uses the main port too, because `fetch` has a connection to it. */
   selectEndpoint(isSync: boolean, isInSession: boolean, { failureCount }: Schedule): keyof GatewayAddress {
     const time = performance.now();
-    if (isSync && (failureCount === 0 || time - this.mainPortTime >= MAIN_PORT_INTERVAL_MS))
+    if (isSync && (failureCount === 0 || time >= this.nextMainPortTime)) {
       this.mainPortTime = time;
+      this.nextMainPortTime = time + MIN_MAIN_PORT_INTERVAL_MS * (1 + 3 * Math.random());
+    }
     const isTimely = isSync ? time - this.mainPortTime < MAIN_PORT_MS : failureCount === 0;
     return isInSession && isTimely ? "url" : "backgroundUrl";
   }

@@ -86,6 +86,7 @@ class Transport:
         self.config = config
         self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
         self.hedge_credit = _INITIAL_HEDGE_CREDIT  # A hedge that repeats a gateway's work costs 1.
+        self.was_on_time = False  # Then credit may be overdrawn, so that old stalls prevent no failover.
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
@@ -100,11 +101,15 @@ class Transport:
             raise TransportError(message, is_overload=race.has_seen_overload()) from None
         finally:
             race.cancel()
+            self.was_on_time = not race.was_late
             self.update_hedge_credit(request, has_repeated_work=race.has_repeated_work)
 
     def update_hedge_credit(self, request: Request, *, has_repeated_work: bool) -> None:
         earned_credit = request.retry_settings.hedge_budget_fraction if request.path == SYNC_PATH else 0
         self.hedge_credit = min(self.hedge_credit - has_repeated_work + earned_credit, _MAX_HEDGE_CREDIT)
+
+    def is_hedging_allowed(self) -> bool:
+        return self.hedge_credit >= (-1 if self.was_on_time else 1)
 
     def close_idle_connection(self) -> None:
         if self._idle is not None:
@@ -160,6 +165,7 @@ class _Race:
         self._was_reset = False  # A gateway closed a connection during the handshake.
         self._was_syn_lost = False
         self._is_hedged = False  # A handshake or response was hedged at once.
+        self.was_late = False
         self.has_repeated_work = False  # Such a hedge got beyond its connect.
         self.result: asyncio.Future[Response] = self._loop.create_future()
         self._start_attempt()
@@ -224,6 +230,7 @@ class _Race:
     def _hedge_step(self, attempt: _Attempt) -> None:
         if not attempt.is_waiting_in(attempt.stage):
             return
+        self.was_late = True
         request, config = self._request, self._transport.config
         is_connecting = attempt.stage is _Stage.CONNECTING
         can_hedge = (
@@ -231,7 +238,7 @@ class _Race:
             if is_connecting
             else not self._is_hedged
         )
-        if can_hedge and self._transport.hedge_credit >= 1 and not request.is_after_backoff:
+        if can_hedge and self._transport.is_hedging_allowed() and not request.is_after_backoff:
             self._is_connect_hedged |= is_connecting
             self._is_hedged |= not is_connecting
             self._start_attempt()
