@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fixtures.catalog import IndexClient, create_item, create_items
 from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.indexing import get_display_fields
@@ -115,7 +116,28 @@ def test_library_is_bounded_in_bytes_and_fills_within_an_hour():
     while not sizes or client.cache.state.block_count < client.cache.state.total_block_count:
         assert client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.block_count >= 4
         sizes.append(client.response_size)
-    assert 20 < len(sizes) <= 55 and 0.9 < sum(sizes) / MAX_LIBRARY_BYTES < 1.05
+    assert 8 < len(sizes) <= 55 and 0.45 < sum(sizes) / MAX_LIBRARY_BYTES < 0.5  # It is nearly all text.
+
+
+@pytest.mark.slow
+def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
+    catalog, clients = LocalCatalog(create_items(3000)), [IndexClient() for _ in range(6)]
+    for index, client in enumerate(clients):
+        catalog.apply_changes([ItemPatch(f"item-{2990 + index}", {"price": "1.25"})])
+        client.sync(catalog.get_index())
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"sale_price": "0.50"}) for index in range(2500)])
+    row_counts, encode_overlay = [], FrameEncoder.encode_overlay
+
+    def record_overlay(encoder, changed):
+        row_counts.append(len(changed.prices))
+        return encode_overlay(encoder, changed)
+
+    monkeypatch.setattr(FrameEncoder, "encode_overlay", record_overlay)
+    for index, client in enumerate(clients):
+        catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "2.25"})])
+        client.sync(catalog.get_index())
+        check_client(catalog, client)
+    assert sum(row_count > 100 for row_count in row_counts) == 1
 
 
 def test_new_feature_space_keeps_the_items_and_paces_their_vectors():

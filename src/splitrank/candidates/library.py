@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 from splitrank.candidates.frames import ChangedSlots, FrameEncoder, Frames, Plan
 from splitrank.catalog.pages import SLATE_SIZE
@@ -56,6 +57,10 @@ def compute_step(previous: FrameEncoder, view: CatalogView, revision: int) -> Li
     return LibraryStep(previous, encoder, encoder.find_changed_slots(previous.revision), changed_items)
 
 
+def _compute_rounding_step(age: int) -> int:
+    return 1 << max(age.bit_length() - 1 - _PRECISION_BITS, 0)
+
+
 class RegionLibrary:
     def __init__(
         self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
@@ -67,6 +72,7 @@ class RegionLibrary:
         self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
         self._changed_revision = revision  # No slot has changed since.
         self._block_revisions = [revision] * MAX_BLOCK_COUNT  # Likewise for each block.
+        self._change_counts = ChangeCounts(revision)
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._overlays: dict[tuple[int, int], Frames] = {}  # By starting revision and block count.
@@ -83,6 +89,7 @@ class RegionLibrary:
         self.is_available[len(plan.item_numbers) :] = False
         for block_index in np.flatnonzero(np.bincount(np.concatenate(changed) // BLOCK_SIZE)).tolist():
             self._changed_revision = self._block_revisions[block_index] = revision
+        self._change_counts.add_revision(revision, sum(map(len, changed)))
         self._update_limits()
 
     def _update_limits(self) -> None:
@@ -171,10 +178,11 @@ class RegionLibrary:
 
     def _get_overlay(self, since_revision: int, block_count: int) -> Frames:
         """Return an overlay from at most `since_revision` to a later revision."""
-        age = self.encoder.revision - since_revision
-        step = 1 << max(age.bit_length() - 1 - _PRECISION_BITS, 0)
         rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
-        key = max(since_revision & -step, self._first_revision), rounded_count
+        if (change_count := self._change_counts.count_changes(since_revision)) > _MAX_INLINE_ROW_COUNT:
+            return self._get_large_overlay(since_revision, rounded_count, change_count)
+        age = self.encoder.revision - since_revision
+        key = max(since_revision & -_compute_rounding_step(age), self._first_revision), rounded_count
         frames = self._overlays.get(key)
         if frames and self.encoder.revision - frames.revision <= age >> _PRECISION_BITS:
             return frames
@@ -186,6 +194,16 @@ class RegionLibrary:
             for candidate in (frames, self._overlays.get(key)):
                 if candidate and self.encoder.revision - candidate.revision <= age >> 1:
                     return candidate
+        return self._encode_overlay(key)
+
+    def _get_large_overlay(self, since_revision: int, block_count: int, change_count: int) -> Frames:
+        """Round by changes instead of revisions, so that all cursors just before a sale share its overlay."""
+        counts = self._change_counts
+        start = counts.round_revision(since_revision, _compute_rounding_step(change_count))
+        key = max(start, self._first_revision), block_count
+        frames = self._overlays.get(key)
+        if frames and counts.count_changes(frames.revision) <= change_count >> _PRECISION_BITS:
+            return frames
         return self._encode_overlay(key)
 
     def _encode_overlay(self, key: tuple[int, int]) -> Frames:

@@ -27,7 +27,9 @@ from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
-MAX_LIBRARY_BYTES = 2_400_000  # On the wire.
+MAX_LIBRARY_BYTES = 2_400_000  # On the wire, over the life of an installation.
+# Text is paid for again whenever a title, an image or the item itself is replaced.
+_TEXT_DOWNLOAD_COUNT = 2.25
 MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
 _ROW_BYTES = 24  # Besides the display fields and related slots.
@@ -73,9 +75,9 @@ def plan_libraries(
     """
     item_numbers = view.list_item_numbers()
     records = view.get_records(item_numbers)
-    sizes = _ROW_BYTES + view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
+    text_sizes = view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
     related_items = view.get_related_items(item_numbers)
-    sizes = sizes + 2 * (related_items != NO_ITEM_NUMBER).sum(axis=1)
+    sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes + 2 * (related_items != NO_ITEM_NUMBER).sum(axis=1)
     regions = list_plan_regions(view)
     max_count = min(MAX_SLOT_COUNT, MAX_TOTAL_SLOT_COUNT // len(regions))
     segment, regions_without_pages = {}, []
