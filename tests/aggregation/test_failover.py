@@ -4,13 +4,14 @@ import asyncio
 
 import psutil
 
-from fixtures.aggregation import create_upload, intercept_stores, is_writing
+from fixtures.aggregation import create_device_id, create_upload, intercept_stores, is_writing
 from fixtures.waiting import wait_until
 from splitrank.aggregation.transport import AppendRequest, read_message
 from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, send_heartbeat
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
-from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.fencing import INCARNATION_KEY
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 
 
 async def start_silent_aggregator(harness, index):
@@ -105,3 +106,17 @@ async def test_timeouts_on_live_nodes_load_the_shard_on_no_other_node(start_harn
     harness.start_task(harness.submit(create_upload()))
     await wait_until(lambda: sum(map(sum, upload_counts)) >= 3)
     assert [sum(counts) for counts in upload_counts] == [2, 1, 0]
+
+
+async def test_aggregator_forgets_the_batches_that_a_recovery_lost(start_harness):
+    harness = await start_harness()
+    store, (kept, lost) = harness.stores.control, (create_upload(device_id=create_device_id(0)) for _ in "ab")
+    position = await harness.submit(kept)
+    surviving_records = dict(await store.get_range(*get_prefix_range("shards/"), 100))
+    await harness.submit(lost)
+    later_records = dict(await store.get_range(*get_prefix_range("shards/"), 100))
+    deleted_keys = {INCARNATION_KEY, *later_records} - surviving_records.keys()
+    await store.commit(
+        expected={}, puts=surviving_records, deleted_ranges=[*map(get_prefix_range, deleted_keys)]
+    )
+    await harness.assert_counted_once([position, await asyncio.wait_for(harness.submit(lost), 30)])

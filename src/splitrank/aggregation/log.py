@@ -12,7 +12,7 @@ from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
-from splitrank.store.fencing import fence_store
+from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.stores import Stores
 
 MAX_SEGMENT_BATCH_COUNT = 1024
@@ -112,6 +112,10 @@ class ShardLog:
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
         self.store = await fence_store(self._unfenced_store)
+
+    async def check_fence(self) -> None:
+        if isinstance(self.store, FencedStore):
+            await self.store.check_incarnation()
 
     def _get_segment_key(self, sequence: int) -> str:
         return f"{self._prefix}segments/{sequence:016}"

@@ -72,7 +72,6 @@ class ShardAggregator:
         self._appended_at = self._usage_read_at = -np.inf
         self._is_store_full = False
         self._is_current = False  # Whether `_head` is likely to be the log's head; never relied on.
-        self._has_fence = False
         self._last_error = ""
 
     def _reset_state(self, epoch: int) -> None:
@@ -116,7 +115,8 @@ class ShardAggregator:
                     await self._apply_erasures()
                 self._last_error = ""
             except SplitRankError as error:
-                self._has_fence &= not isinstance(error, FencedError)
+                if isinstance(error, FencedError):  # A recovery may have lost batches that are indexed.
+                    self._reset_state(self._head.epoch)
                 self._fail_requests(requests + self._take_requests(), str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             await self._wait_for_requests()
@@ -153,16 +153,16 @@ class ShardAggregator:
 
     async def _catch_up(self) -> None:
         """Index the batches that other aggregators, or an append without an answer, added to the log."""
-        if not self._has_fence or not self._is_loaded:
-            self._has_fence = False
+        if not self._is_loaded and not self._indexed_sequence:
             # In this order, a version proves that the fence is not that of an erased or half-restored group.
             await self._log.renew_fence()
             if not await self._versions.refresh():
                 raise VersionError("no version is published yet, or a restore is unfinished")
-            self._has_fence = True
         record = self._get_latest_record()
         check_shard_count(self._settings, record)
         head = await self._log.read_head()
+        if head != self._head:
+            await self._log.check_fence()
         check_head(head, record, self._log.shard)
         if head.epoch != self._head.epoch:
             self._reset_state(head.epoch)

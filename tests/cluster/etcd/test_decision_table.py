@@ -276,3 +276,15 @@ def test_no_sequence_of_silences_and_crashes_lets_an_old_disk_complete_a_quorum(
         assert sum(indexes[each] < 10 for each in running) < 3
         if rng.random() < 0.2:
             running.discard(rng.choice(names))
+
+
+@pytest.mark.parametrize(
+    ("removed_names", "is_successor_silent", "expected"),
+    [("C", False, START), ("C", True, WAIT), ("", False, WAIT)],
+)
+def test_departed_node_is_not_awaited_once_all_present_nodes_answer(
+    removed_names, is_successor_silent, expected
+):
+    reports = {name: create_report(name, 9, voters="ABD") for name in "AD"}
+    reports |= {"B": create_report("B", 5)} | ({"D": None} if is_successor_silent else {})
+    assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected

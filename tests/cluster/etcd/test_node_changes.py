@@ -1,6 +1,7 @@
 """Store nodes are added, removed and replaced while real members run."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -108,3 +109,18 @@ async def test_paused_removal_is_checked_again_against_a_later_one(tmp_path, mon
         resumed.set()
         with pytest.raises(ConfigError, match="at least 3 store nodes"):
             await removal
+
+
+async def test_old_disk_that_lists_a_replaced_node_does_not_make_the_store_wait_for_it(tmp_path):
+    async with EtcdCluster(tmp_path / "cluster") as cluster:
+        await cluster.kill(1)
+        shutil.copytree(cluster.get_store_directory(1), tmp_path / "old-disk")
+        cluster.start(1)
+        await write_value(cluster, "key")
+        cluster.start(await cluster.add_node(replaced_index=2))
+        await wait_for_voters(cluster, 0, 1, 3)
+        await cluster.kill(0, 1, 2, 3)
+        cluster.erase_disk(1)
+        (tmp_path / "old-disk").rename(cluster.get_store_directory(1))
+        cluster.start(0, 1, 3)
+        await wait_for_voters(cluster, 0, 1, 3)

@@ -18,6 +18,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import override_waiting_members
 from splitrank.membership.connections import open_stores
 from splitrank.store.etcd_client import EtcdClient
+from splitrank.store.fencing import INCARNATION_KEY, FencedError, fence_store
 from splitrank.store.interface import StoreUnavailableError
 
 A, B, C = range(3)
@@ -450,3 +451,22 @@ async def test_commits_through_leader_kills_are_applied_at_most_once_and_never_f
     stored = dict([entry async for page in store.read_snapshot() for entry in page])
     assert int(stored.pop("head")) == len(stored)
     assert {key: key in stored for key in outcomes} == outcomes
+
+
+@pytest.mark.parametrize("survivors", [(A,), (A, B)], ids=["reseed", "start"])
+async def test_override_fences_paused_writers_although_its_command_is_interrupted(cluster, survivors):
+    paused_writer = await fence_store(cluster.stores.control)
+    await assert_on_every_member(cluster, INCARNATION_KEY, paused_writer.incarnation)
+    await cluster.kill(A, B, C)
+    cluster.start(*survivors)
+
+    async def send_override():
+        return any(each and each.has_leader for each in await cluster.fetch_reports(accept_data_loss=True))
+
+    await wait_until(send_override)
+    for index in {A, B, C} - set(survivors):
+        cluster.erase_disk(index)
+        cluster.start(index)
+    await assert_on_every_member(cluster, "key", None)
+    with pytest.raises(FencedError):
+        await paused_writer.commit(expected={}, puts={"key": b"outdated"})

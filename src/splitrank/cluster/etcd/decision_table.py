@@ -4,7 +4,7 @@ Raft assumes that a member remembers what it acknowledged. A stopped member may 
 nothing on that disk tells. So it starts only on evidence that the group is safe even if it has.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -85,6 +85,7 @@ def decide_without_quorum(
     *,
     accept_data_loss: bool = False,
     has_timed_out: bool = False,
+    removed_names: Collection[str] = (),
 ) -> Decision:
     """Decide when no member has a leader. `reports` has each node of the group; None if it is silent.
 
@@ -102,6 +103,9 @@ def decide_without_quorum(
     is_recorded = len(recorded_names) >= get_quorum_size(len(reports))
     is_recorded &= any(_is_recorded_voter(answers, node_name) for node_name in logs)
     required_names = recorded_names if is_recorded else set(reports)
+    # An old disk may list a node that has left for good. The group's present nodes then hold its writes.
+    if departed_names := required_names.intersection(removed_names) - reports.keys():
+        required_names = (required_names - departed_names) | reports.keys()
     silent_names = sorted(required_names - answers.keys())
     tolerated_count = _count_tolerated_silences(answers, logs) if is_recorded and has_timed_out else 0
     if len(silent_names) > tolerated_count and not (accept_data_loss and logs):

@@ -13,6 +13,8 @@ from splitrank.membership.placement import get_group_nodes, get_peer_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
 from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, REQUIRE_LEADER, MemberConnection, RpcError
+from splitrank.store.fencing import INCARNATION_KEY
+from splitrank.store.interface import get_prefix_range
 
 _PROBE_KEY = b"splitrank-internal/probe"
 _HASH_TIMEOUT_SECONDS = 120.0
@@ -93,6 +95,10 @@ class EtcdGroup:
     async def remove_write_barrier(self) -> None:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
+
+    async def fence_earlier_writers(self) -> None:
+        store = EtcdStore(self._client, obeys_barrier=False)
+        await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range(INCARNATION_KEY)])
 
     async def is_local_copy_corrupt(self) -> bool | None:
         """Compare the hash of all keys and values with the other members'. Return None if undecided.

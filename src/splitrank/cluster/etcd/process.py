@@ -111,6 +111,8 @@ class EtcdProcess:
         self.directory = config.data_directory / "store" / f"group-{group_index}"
         self._members_path = self.directory / "members.json"
         self._reseed_marker_path = self.directory / "member" / "reseeding"  # Erased together with the log.
+        # Exists from a start that may lose writes until the writers that read those have been fenced.
+        self.override_marker_path = self.directory / "overridden"
         self._output_task: asyncio.Task[None] | None = None
 
     @property

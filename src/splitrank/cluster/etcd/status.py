@@ -1,19 +1,14 @@
 """The state of the supervised etcd members, for the operator."""
 
 import asyncio
-import contextlib
 
 import msgspec
 
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_group_count
 from splitrank.membership.topology import get_topology
-from splitrank.store.etcd import EtcdStore
-from splitrank.store.fencing import INCARNATION_KEY
-from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -60,26 +55,14 @@ async def is_node_voting(config: NodeConfig) -> bool:
     return all(status.is_voting for status in statuses if status.node_name == config.name)
 
 
-async def _fence_earlier_writers(config: NodeConfig, group_index: int) -> None:
-    """They may have read writes that the recovery lost."""
-    async with EtcdStore(create_group_client(config, group_index), obeys_barrier=False) as store:
-        await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range(INCARNATION_KEY)])
-
-
 async def override_waiting_members(config: NodeConfig, timeout: float) -> None:
     """Tell each group without a leader to go on with the nodes that answer, and wait for its leader."""
     deadline = asyncio.get_running_loop().time() + timeout
-    recovered_groups: set[int] = set()
     while True:
         statuses = await fetch_member_statuses(config, accept_data_loss=True)
         led_groups = {status.group_index for status in statuses if status.state == "leader"}
-        if waiting_groups := {status.group_index for status in statuses} - led_groups:
-            recovered_groups |= waiting_groups
-        else:
-            with contextlib.suppress(StoreUnavailableError):
-                for group_index in recovered_groups:
-                    await _fence_earlier_writers(config, group_index)
-                return
+        if led_groups == {status.group_index for status in statuses}:
+            return
         if asyncio.get_running_loop().time() > deadline:
             raise SplitRankError(f"no leader after {timeout:g} s; `splitrank store status` shows the cause")
         await asyncio.sleep(0.5)

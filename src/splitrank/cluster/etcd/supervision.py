@@ -24,6 +24,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
+from splitrank.runtime.files import write_atomically
 from splitrank.store.etcd_client import RpcError, discard_future
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,
@@ -116,15 +117,21 @@ class MemberSupervisor:
         reports = await self._report_client.fetch_reports(self._group_index)
         return {**reports, self._config.name: await self.create_report()}
 
-    def _decide_without_quorum(self, reports: dict[str, MemberReport | None]) -> Decision:
-        accept_data_loss = time.monotonic() < self._override_deadline
+    def _decide_without_quorum(
+        self, reports: dict[str, MemberReport | None], *, allows_override: bool = True
+    ) -> Decision:
+        accept_data_loss = allows_override and time.monotonic() < self._override_deadline
         now, timeout_seconds = time.monotonic(), self._config.store.absent_member_timeout_seconds
         self._silent_since = {
             name: self._silent_since.get(name, now) for name in reports if reports[name] is None
         }
         has_timed_out = now - max(self._silent_since.values(), default=now) >= timeout_seconds
         return decide_without_quorum(
-            self._config.name, reports, accept_data_loss=accept_data_loss, has_timed_out=has_timed_out
+            self._config.name,
+            reports,
+            accept_data_loss=accept_data_loss,
+            has_timed_out=has_timed_out,
+            removed_names=get_topology(self._config).removed_names,
         )
 
     async def _commit_probe(self) -> bool:
@@ -152,6 +159,9 @@ class MemberSupervisor:
             action, reason = decide_with_quorum(name, await self.create_report(), members)
         else:
             action, reason = self._decide_without_quorum(reports)
+            safe_action = self._decide_without_quorum(reports, allows_override=False).action
+            if action in (Action.START, Action.RESEED) and action is not safe_action:
+                write_atomically(self._process.override_marker_path, b"")
         if action is Action.START and self._process.is_reseed_unfinished:
             # Its log may already make this member the only voter, with no write barrier.
             action, reason = Action.REBUILD if members else Action.RESEED, "an earlier reseed was interrupted"
@@ -295,6 +305,9 @@ class MemberSupervisor:
         if own_entry is None or own_entry.member_id != self._member_id:
             return _RETRY_INTERVAL_SECONDS
         self._listed_time = time.monotonic()
+        if self._process.override_marker_path.exists():
+            await self._group.fence_earlier_writers()
+            self._process.override_marker_path.unlink()
         if members != self._members:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()
