@@ -82,8 +82,12 @@ def count_commits():
 def test_kill_or_full_disk_at_any_write_loses_and_doubles_nothing(error, is_applied):
     commit_count = count_commits()
     assert commit_count >= 10
-    for failing_index in range(1, commit_count):  # Commit 0 is the preallocation at start-up.
-        phone = VirtualPhone(FaultyStorage(failing_index, is_applied, error))
+    for failing_index in range(commit_count):
+        storage = FaultyStorage(failing_index, is_applied, error)
+        try:
+            phone = VirtualPhone(storage)
+        except AppKilledError:  # Commit 0 is the preallocation at start-up.
+            phone = VirtualPhone(storage)
         run_two_sessions_and_drain(phone)
         check_rankings(phone)
         uploader = phone.device.client.uploader
@@ -113,8 +117,10 @@ def test_any_corrupt_record_costs_at_most_one_sync():
             check_rankings(phone)
 
 
-@pytest.mark.parametrize("key", ["slate", "model", "vectors/1", "state"])
-def test_stored_record_of_another_feature_space_is_never_combined_with_the_others(key):
+@pytest.mark.parametrize(
+    ("key", "min_tile_count"), [("slate", 512), ("model", 512), ("vectors/1", 256), ("state", 0)]
+)
+def test_stored_record_of_another_feature_space_is_never_combined_with_the_others(key, min_tile_count):
     phone = VirtualPhone()
     phone.open_feed()
     old_record = phone.storage.records[key]
@@ -122,7 +128,7 @@ def test_stored_record_of_another_feature_space_is_never_combined_with_the_other
     phone.sync_again()
     phone.storage.records[key] = old_record
     phone.restart()
-    phone.device.get_next_tiles(1000)
+    assert len(phone.device.get_next_tiles(1000)) >= min_tile_count
     check_rankings(phone)
     assert phone.device.model_version == 2
 

@@ -1,7 +1,11 @@
+from dataclasses import replace
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
-from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, START_TIME, VirtualPhone
+from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, START_TIME, VirtualPhone, create_items
+from splitrank.device import feed
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.items import compute_bucket
 from splitrank.protocol.messages import SYNC_PATH
@@ -218,6 +222,17 @@ def test_hidden_and_ordered_items_are_left_out_even_if_they_arrive_later(phone):
     assert set(range(768)) - get_all_tiles(phone).keys() == {5, 6, 7}
     phone.device.reset()
     assert set(range(768)) - get_all_tiles(phone).keys() == {7}
+
+
+def test_hidden_item_that_a_server_repeats_in_many_slots_is_ranked_at_most_twice(phone, monkeypatch):
+    items = create_items(b"A" * 16, 0, LIBRARY_ITEM_COUNT)
+    slots = np.arange(LIBRARY_ITEM_COUNT, dtype=np.uint16)
+    phone.gateway.overlays.append(replace(items, slots=slots, displays=items.displays[:1] * len(slots)))
+    phone.sync_again()
+    phone.device.hide_item("item-0")
+    monkeypatch.setattr(feed, "rank_pool", rank_pool := Mock(wraps=feed.rank_pool))
+    tiles = [tile for _ in range(20) for tile in phone.device.get_next_tiles(1)]
+    assert len(tiles) == ITEM_COUNT - LIBRARY_ITEM_COUNT and rank_pool.call_count <= len(tiles) + 2
 
 
 def test_most_behaviour_that_is_kept_fits_its_record(phone):

@@ -163,6 +163,7 @@ class Feed:
     def _rebuild_masks(self) -> None:
         excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
         self._excluded_keys = {each.key for each in excluded}
+        self._recognized_keys: set[bytes] = set()
         self._is_unrepeated: MaskArray | None = None
         self._is_available = self._adopted.pool.is_listed
         self._remove_rows(
@@ -179,8 +180,16 @@ class Feed:
         """Recognize the items that were hidden or ordered before the device held them."""
         if not self._excluded_keys:
             return []
-        keys = (compute_item_key(tile.item_id) for tile in tiles)
-        return [row for row, key in zip(rows, keys, strict=True) if key in self._excluded_keys]
+        excluded_rows = []
+        for row, tile in zip(rows, tiles, strict=True):
+            if (key := compute_item_key(tile.item_id)) in self._recognized_keys:
+                # Only a hostile server repeats an item_id, to learn from the time for its copies who hid it.
+                is_copy = self._adopted.get_column("identifier_code") == tile.item["identifier_code"]
+                excluded_rows += np.flatnonzero(is_copy).tolist()
+            elif key in self._excluded_keys:
+                self._recognized_keys.add(key)
+                excluded_rows.append(row)
+        return excluded_rows
 
     def _record_displayed(self, item_numbers: Sequence[int]) -> None:
         """A session's tiles are added to the previous session's, and replace them once it has enough."""
