@@ -152,7 +152,7 @@ def report_verdict(history):
         f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
     )
     violation_count = 0
-    for check in _CHECKS:
+    for check in _CHECKS if evidence.manifests else [serving_checks.check_recovery]:
         violations = list(dict.fromkeys(check(evidence)))
         violation_count += len(violations)
         print(f"  {check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

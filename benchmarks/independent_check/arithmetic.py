@@ -37,6 +37,7 @@ def _read_feature_table():
 
 
 _PRIOR, _LOWER_BOUNDS, _UPPER_BOUNDS = _read_feature_table()
+INITIAL_WEIGHTS = _PRIOR.astype("<f4").tobytes()
 
 
 def _compute_codeword(upload):
@@ -56,7 +57,7 @@ def _compute_scale(privacy):
 def compute_weights(manifest, manifests, deltas):
     """Return the encoded weights and optimizer state that `manifest` must have if it counted `deltas`."""
     if manifest.kind == "initial":
-        return _PRIOR.astype("<f4").tobytes(), b""
+        return INITIAL_WEIGHTS, b""
     if manifest.kind == "rollback":
         return manifests[manifest.source_version].model.weights, b""
     parent = manifests[manifest.parent_version]

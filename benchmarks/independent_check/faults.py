@@ -244,7 +244,7 @@ class Nemesis:
             await self._start(nodes)
             async with open_operator(self._cluster.config):  # Waits for a leader.
                 arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
-            async with self._operators.suspend_command(Command(nodes[0], *arguments), 1):
+            async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.4):
                 with contextlib.suppress(TimeoutError):  # The suspended process may hold SQLite's lock.
                     await asyncio.wait_for(Command(nodes[-1], *arguments).run(), _SUSPENSION_TIMEOUT_SECONDS)
                 await asyncio.sleep(4)
@@ -274,7 +274,7 @@ class Nemesis:
         self._reservations.append(reservation)
         output_directory = self._directory / f"added-{base_port}"
         arguments = ("store", *arguments, f"127.0.0.1:{base_port}", "--output", output_directory)
-        async with self._operators.suspend_command(Command(operator_node, *arguments), 0.1):
+        async with self._operators.suspend_command(Command(operator_node, *arguments), 0.03):
             while not await Command(operator_node, *arguments).run():
                 await asyncio.sleep(1)
             [path] = output_directory.glob("*/node.toml")

@@ -24,8 +24,20 @@ _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the other
 _SALE_END = 4_000_000_000
 
 
-def _has_opened_store(process):
-    return process.net_connections("tcp") or any("sqlite" in each.path for each in process.open_files())
+def _wait_for_store_access(process_id, suspension_delay):
+    """Return when the process opened the store. It runs in a thread, since the event loop is too slow."""
+    start = time.time()
+    with contextlib.suppress(psutil.Error, OSError):
+        process = psutil.Process(process_id)
+        while not (
+            process.net_connections("tcp") or any("sqlite" in each.path for each in process.open_files())
+        ):
+            time.sleep(0.005)
+        start = time.time()
+        if suspension_delay is not None:
+            time.sleep(suspension_delay)
+            process.suspend()
+    return start
 
 
 class Command:
@@ -45,16 +57,11 @@ class Command:
             stderr=asyncio.subprocess.STDOUT,
         )
         try:
-            with contextlib.suppress(psutil.Error, OSError):
-                while process.returncode is None and not _has_opened_store(psutil.Process(process.pid)):
-                    await asyncio.sleep(0.02)
-            start = time.time()
-            if suspension_delay is not None:
-                await asyncio.sleep(suspension_delay)
+            start = await asyncio.to_thread(_wait_for_store_access, process.pid, suspension_delay)
+            if suspension_delay is not None and psutil.pid_exists(process.pid):
+                self.is_suspended.set()
+                await self.may_resume.wait()
                 with contextlib.suppress(ProcessLookupError):
-                    process.send_signal(signal.SIGSTOP)
-                    self.is_suspended.set()
-                    await self.may_resume.wait()
                     process.send_signal(signal.SIGCONT)
             output = await process.stdout.read(1)
             self.active_seconds = time.time() - start
@@ -195,7 +202,7 @@ class Operators:
     async def suspend_command(self, command, active_seconds, record_result=None):
         """Keep `command` suspended at a random point of its work while the enclosed block runs."""
         async with asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(command.run(self._random.uniform(0, active_seconds)))
+            task = tasks.create_task(command.run(active_seconds * self._random.random() ** 2))
             await command.is_suspended.wait()
             was_running = not task.done()
             yield

@@ -1,0 +1,48 @@
+"""Play a hostile server to both SDKs over real sockets. See journal/independent-check.md."""
+
+import argparse
+import asyncio
+import re
+import sys
+
+from benchmarks.independent_check.hostile_server import checks
+from benchmarks.independent_check.hostile_server.recording import COMMANDS, record_trace
+from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
+
+_MIN_TIMED_PAIR_COUNT = 5
+
+
+async def find_violations(sdk_name, scenario, pair_count):
+    """Return the violations, and the planted ones that were not detected. Times need several pairs."""
+    list(scenario.create_steps())  # Fills the caches, so that encoding delays no measurement.
+    traces = await asyncio.gather(
+        *(record_trace(sdk_name, scenario, is_active) for is_active in (False, True) * pair_count)
+    )
+    selected = [checks.check_content, checks.check_installs, checks.check_uploads]
+    selected += [checks.check_times] * (pair_count >= _MIN_TIMED_PAIR_COUNT)
+    violations = [violation for check in selected for violation in check(scenario, traces)]
+    for check, name, mutated in checks.list_mutations(traces):
+        if set(check(scenario, mutated)) <= set(check(scenario, traces)):
+            violations.append(f"the planted violation {name!r} was not detected")
+    return list(dict.fromkeys(violations))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sdks", nargs="+", choices=COMMANDS, default=COMMANDS)
+    parser.add_argument("--scenarios", default="", help="run only those whose name matches this pattern")
+    parser.add_argument("--pairs", type=int, default=5, help="pairs of an idle and an active device")
+    arguments, violation_count = parser.parse_args(), 0
+    for sdk_name in arguments.sdks:
+        for name, scenario in SCENARIOS.items():
+            if re.search(arguments.scenarios, name):
+                violations = asyncio.run(find_violations(sdk_name, scenario, arguments.pairs))
+                violation_count += len(violations)
+                print(
+                    f"{sdk_name}, {name}: {len(violations)} violations", *violations, sep="\n  ", flush=True
+                )
+    sys.exit(bool(violation_count))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,136 @@
+"""One app in its own process, and what its own server on loopback observes."""
+
+import asyncio
+import base64
+import contextlib
+import json
+import re
+import sys
+import tempfile
+import time
+from collections import namedtuple
+from pathlib import Path
+
+from benchmarks.independent_check import wire
+
+COMMANDS = {
+    "python": (sys.executable, Path(__file__).with_name("python_app.py")),
+    "typescript": ("node", Path(__file__).with_name("typescript_app.mjs")),
+}
+_TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
+_STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
+_TIMEOUT_SECONDS = 90
+_ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
+_BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a hedge.
+_CHUNK_BYTES = 1 << 18
+
+Request = namedtuple("Request", "head body time writer")
+# `request` is the sync that follows the step, and `delay_seconds` the time until it arrived.
+# `close_seconds` is how long the device took to close a connection just after its session had ended.
+Round = namedtuple("Round", "step sent_bytes request is_accepted delay_seconds feed close_seconds")
+Trace = namedtuple("Trace", "is_active rounds uploads")
+
+
+def create_disk_prefix(directory, disk_bytes):
+    """Return a command prefix that mounts a small file system, which only that command sees."""
+    script = f'mount -t tmpfs -o size={disk_bytes} tmpfs "$0" && exec "$@"'
+    return "unshare", "--mount", "sh", "-c", script, directory
+
+
+async def _send_response(writer, status, body):
+    """Return how much of `body` was sent. It has no Content-Length, so the device must count by itself."""
+    sent_bytes = 0
+    with contextlib.suppress(ConnectionError):
+        writer.write(b"HTTP/1.1 %d Status\r\nTransfer-Encoding: chunked\r\n\r\n" % status)
+        while chunk := body[sent_bytes : sent_bytes + _CHUNK_BYTES]:
+            writer.write(b"%x\r\n%s\r\n" % (len(chunk), chunk))
+            await writer.drain()
+            sent_bytes += len(chunk)
+        writer.write(b"0\r\n\r\n")
+    return sent_bytes
+
+
+class _Server:
+    def __init__(self):
+        self.syncs, self.uploads, self.process = asyncio.Queue(), [], None
+
+    async def serve_connection(self, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            while head := re.sub(rb"127.0.0.1:\d+", b"", await reader.readuntil(b"\r\n\r\n")):
+                body = await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
+                if wire.SYNC_PATH.encode() in head:
+                    self.syncs.put_nowait(Request(head, body, time.monotonic(), writer))
+                else:
+                    self.uploads.append(Request(head, body, time.monotonic(), None))
+                    await _send_response(writer, 410, _STALE_REFUSAL)
+
+    async def call_app(self, *command):
+        self.process.stdin.write(json.dumps(command).encode() + b"\n")
+        return json.loads(await asyncio.wait_for(self.process.stdout.readline(), _TIMEOUT_SECONDS))
+
+    async def wait_for_sync(self, min_time=0):
+        """Skip the hedges of requests that were already answered."""
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            while True:
+                try:
+                    request = await asyncio.wait_for(self.syncs.get(), _ONLINE_NOTICE_SECONDS)
+                    if request.time > min_time and not request.writer.is_closing():
+                        return request
+                except TimeoutError:
+                    await self.call_app("notify_online")
+
+    async def measure_close_time(self, request):
+        """End the session, and answer the pending `request` with bytes that are not HTTP."""
+        await self.call_app("end_session")
+        start = time.monotonic()
+        await asyncio.sleep(0.005)
+        request.writer.write(b"invalid\r\n\r\n")
+        with contextlib.suppress(ConnectionError):
+            await request.writer.wait_closed()
+        return time.monotonic() - start
+
+    async def run_rounds(self, steps, is_active):
+        rounds, is_accepted = [], None
+        while True:
+            try:
+                step = steps.send(is_accepted)
+            except StopIteration:
+                return rounds
+            await self.call_app("start_session")
+            previous = await self.wait_for_sync()
+            start = time.monotonic()
+            sent_bytes = await _send_response(previous.writer, step.status, step.body)
+            request = await self.wait_for_sync(start)
+            counters = [
+                wire.decode_message("SyncRequest", each.body[8:]).slate_counter
+                for each in (previous, request)
+            ]
+            is_accepted = counters[1] > counters[0]
+            feed = await self.call_app("browse_feed", is_active)
+            await asyncio.sleep(request.time + _BROWSING_SECONDS - time.monotonic())
+            close_seconds = await self.measure_close_time(request)
+            rounds.append(
+                Round(step, sent_bytes, request, is_accepted, request.time - start, feed, close_seconds)
+            )
+
+
+async def record_trace(sdk_name, scenario, is_active):
+    server = _Server()
+    async with await asyncio.start_server(server.serve_connection, "127.0.0.1") as listener:
+        with tempfile.TemporaryDirectory() as directory:
+            url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
+            server.process = await asyncio.create_subprocess_exec(
+                *(create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()),
+                *COMMANDS[sdk_name],
+                json.dumps([url, _TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.DEVNULL,
+            )
+            try:
+                return Trace(
+                    is_active, await server.run_rounds(scenario.create_steps(), is_active), server.uploads
+                )
+            finally:
+                server.process.kill()
+                await server.process.wait()

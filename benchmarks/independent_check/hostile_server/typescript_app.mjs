@@ -1,0 +1,49 @@
+// The same app as python_app.py on the TypeScript SDK. Its storage compresses, as IndexedDB does.
+import { renameSync, rmSync, writeFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { deflateSync } from "node:zlib";
+
+const [url, token, directory, hasConsent, dailyEpsilon] = JSON.parse(process.argv[2]);
+const { Device } = await import("../../../src/splitrank/demo/storefront/static/splitrank.js");
+
+const storage = {
+  load: async () => ({}),
+  async commit(changes) {
+    const files = Object.entries(changes).map(([key, value]) => [`${directory}/${encodeURIComponent(key)}`, value]);
+    try {
+      for (const [path, value] of files) writeFileSync(`${path}.new`, deflateSync(value));
+      for (const [path] of files) renameSync(`${path}.new`, path);
+    } finally {
+      for (const [path] of files) rmSync(`${path}.new`, { force: true });
+    }
+  },
+};
+
+function browseFeed(isActive) {
+  const durations = [];
+  const timeCall = (name, ...parameters) => {
+    const [start, usage] = [performance.now(), process.cpuUsage()];
+    const result = device[name](...parameters);
+    // Each of the two is an upper bound on the processor time of this thread.
+    durations.push(Math.min((performance.now() - start) / 1e3, process.cpuUsage(usage).user / 1e6));
+    return result;
+  };
+  if (isActive) ["recordView", "hideItem", "recordOrder"].forEach((name, index) => timeCall(name, `sku-${index + 1}`));
+  for (let count = isActive ? 40 : 0; count > 0; count--)
+    timeCall("getNextTiles", 4).forEach((tile, index) => timeCall("recordDwell", tile, 3000 * index));
+  const tiles = timeCall("getNextTiles", 1);
+  return {
+    is_reranked: tiles.map((tile) => tile.isReranked),
+    image_urls: device.getPrefetchUrls(),
+    longest_call_seconds: Math.max(...durations),
+  };
+}
+
+Math.random = () => 0.5 + 2 ** -20 / 3; // Equal jitter on every device.
+const device = await Device.open({ gateways: [url], token, storage, hasConsent, privacyLimits: { dailyEpsilon } });
+for await (const line of createInterface({ input: process.stdin })) {
+  const [name, ...parameters] = JSON.parse(line);
+  const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  console.log(JSON.stringify(name === "browse_feed" ? browseFeed(...parameters) : (void device[method](), null)));
+}
+await device.close();
