@@ -12,6 +12,7 @@ SOURCE_DIRECTORY = Path(splitrank.__file__).parent
 PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}
 SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
+SERVICES |= {"feed_settings"}
 SERVER = SERVICES | {"gateway", "admin", "cluster"}
 ALLOWED_IMPORTS = {
     "protocol": {"errors"},
@@ -24,13 +25,14 @@ ALLOWED_IMPORTS = {
     "access": SERVER_BASE,
     "membership": SERVER_BASE,
     "catalog": SERVER_BASE | {"aggregation", "versions"},
-    "candidates": SERVER_BASE | {"catalog"},
+    "feed_settings": SERVER_BASE | {"versions"},
+    "candidates": SERVER_BASE | {"catalog", "feed_settings"},
     "aggregation": SERVER_BASE | {"membership"},
     "versions": SERVER_BASE | {"aggregation"},
     "gateway": SERVICES,
     "admin": SERVICES,
     "cluster": SERVER,
-    "evaluation": SERVER_BASE | {"catalog", "candidates", "device"},
+    "evaluation": SERVER_BASE | {"catalog", "candidates", "device", "feed_settings"},
     "simulation": SERVER | {"device"},
     "demo": SERVER | {"device", "simulation"},
     "cli": SERVER | {"device", "evaluation", "simulation", "demo"},

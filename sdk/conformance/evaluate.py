@@ -4,8 +4,13 @@ import zlib
 
 import numpy as np
 
+from fixtures.scripted_gateway import VirtualClock
+from splitrank.device.behaviour import Behaviour
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import build_candidate_set
+from splitrank.device.feed import Feed
+from splitrank.device.images import ImagePlanner, ImagePolicy, ImageSpending
+from splitrank.device.observer import Observer
 from splitrank.device.tiles import read_catalog_fields
 from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
@@ -48,11 +53,12 @@ def evaluate_digest(content):
     }
 
 
-def evaluate_sync_request(token, feature_space, library_id, receipts, **numbers):
+def evaluate_sync_request(token, feature_space, library_id, rules_digest, receipts, **numbers):
     request = SyncRequest(
         token=parse_token(token),
         library_id=bytes.fromhex(library_id),
         feature_space=bytes.fromhex(feature_space),
+        rules_digest=bytes.fromhex(rules_digest),
         receipts=tuple(map(bytes.fromhex, receipts)),
         **numbers,
     )
@@ -109,6 +115,25 @@ def evaluate_sync_sequence(responses):
             }
         )
     return {"states": states}
+
+
+def evaluate_campaigns(steps):
+    cache, behaviour, clock, sessions = Cache(), Behaviour(), VirtualClock(), []
+    for step in steps:
+        cache = install_response(cache, step["body"]) if step["body"] else cache
+        clock.unix_offset = step["unix_time"]
+        feed = Feed(behaviour, ImagePlanner(ImagePolicy(), ImageSpending(), clock), Observer(), clock)
+        feed.install_cache(cache)
+        tiles, behaviour = feed.get_next_tiles(step["tile_count"]), feed.behaviour
+        sessions.append(
+            {
+                "arms": [f"{each.experiment}/{each.arm}" for each in cache.state.rules.arms],
+                "is_reranked": tiles[0].is_reranked,
+                "is_training_enabled": cache.state.is_training_enabled,
+                "tiles": [f"{tile.item_id}|{tile.price}|{tile.label}" for tile in tiles],
+            }
+        )
+    return {"sessions": sessions}
 
 
 def create_case_event(pool, row, kind, dwell_ms, position, external=None):
@@ -184,6 +209,7 @@ EVALUATORS = {
     "upload_requests": evaluate_upload_request,
     "tiles": evaluate_tiles,
     "sync_sequences": evaluate_sync_sequence,
+    "campaigns": evaluate_campaigns,
     "models": evaluate_model,
     "codewords": evaluate_codeword,
     "randomizers": evaluate_randomizer,

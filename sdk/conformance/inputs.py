@@ -20,6 +20,7 @@ from splitrank.protocol.compression import deflate
 from splitrank.protocol.displays import DisplayEncoder, DisplayFields
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.tables import PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
 from splitrank.protocol.wire import encode_message
 
@@ -190,6 +191,48 @@ def create_session(seed, row_count, event_count, kinds):
     }
 
 
+def create_campaign_steps(is_reranking_enabled):
+    """Each step is an optional response, a restart, and a session of `tile_count` tiles."""
+    gateway, steps = ScriptedGateway(VirtualClock()), []
+
+    def create_rule(campaign_id, action, numbers, **fields):
+        item_numbers = np.array(numbers, "<u4").tobytes()
+        return CampaignRule(campaign_id=campaign_id, action=action, item_numbers=item_numbers, **fields)
+
+    def add_step(seconds, tile_count=12, updates=(), **fields):
+        defaults = {"kept_block_count": 1, "block_count": 1, "is_training_enabled": True}
+        defaults["is_reranking_enabled"] = is_reranking_enabled
+        groups = [create_overlay([1, 3, 9], scores=np.array([5, 9, 7]))]
+        unix_time = START_TIME + seconds
+        body = create_response(gateway.model, updates, groups, unix_time=unix_time, **defaults | fields)
+        steps.append({"body": body.hex() if fields else "", "unix_time": unix_time, "tile_count": tile_count})
+
+    campaigns = (
+        create_rule(1, RuleAction.PIN, [900, 77777, 9], positions=(2, 6, 7), label="Sponsored", daily_cap=3),
+        create_rule(2, RuleAction.PIN, [20], positions=(2, 8), label="Überblick", start_time=START_TIME + 5),
+        create_rule(3, RuleAction.BOOST, [901, 902, 3, 25], interval=3, label="A", end_time=START_TIME + 20),
+        create_rule(2**32 - 1, RuleAction.BOOST, [11, 12], interval=2, label="B"),
+        create_rule(5, RuleAction.BURY, [3, 0]),
+        create_rule(6, 99, [1], positions=(1,), label="Unknown action"),
+    )
+    rules = FeedRules(
+        digest=b"1", arms=(ArmAssignment("a", "b"),), campaigns=campaigns, promoted_item_count=4
+    )
+    promoted = encode_table(place_items(900, [0, 1, 2])) + encode_table(place_items(25, [3]))
+    add_step(0, 40, [place_items(0, range(30))], kept_block_count=0, rules=rules, promoted_updates=promoted)
+    add_step(10)
+    add_step(30)
+    overlay = create_overlay([0, 1], prices=["1.50", "2"], availabilities=np.array([1, 0]))
+    add_step(86400, 40, promoted_updates=encode_table(overlay))
+    gateway.publish(weights=encode_weights(-create_initial_weights()))
+    gateway.publish(feature_space=SPACE_B)
+    gateway.publish(feature_space=SPACE_A)
+    for frozen_version in (2, 3):
+        add_step(86410, rules=FeedRules(digest=b"2", frozen_model=gateway.models[frozen_version]))
+    add_step(86420, 12, [place_items(0, range(30))], kept_block_count=0)
+    return steps
+
+
 def create_inputs():
     library = ScriptedGateway(VirtualClock()).build_sync_response(SyncRequest(token=b""))
     unusual_slate = create_unusual_slate()
@@ -206,6 +249,8 @@ def create_inputs():
                 "slate_counter": 0,
                 "receipts": [],
                 "library_id": "",
+                "rules_digest": "",
+                "rules_revision": 0,
                 "block_count": 0,
                 "vector_block_count": 0,
                 "max_block_count": 255,
@@ -219,6 +264,8 @@ def create_inputs():
                 "slate_counter": 300,
                 "receipts": [bytes(range(34)).hex()] * 2,
                 "library_id": "00ff",
+                "rules_digest": "0102030405060708",
+                "rules_revision": 300,
                 "block_count": 200,
                 "vector_block_count": 3,
                 "max_block_count": 4,
@@ -236,6 +283,7 @@ def create_inputs():
         ],
         "tiles": [{"body": unusual_slate.hex(), "unix_time": START_TIME + each} for each in (0, 10, 20)],
         "sync_sequences": [{"responses": create_sync_sequence()}],
+        "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],
         "models": [
             {
                 "body": library.hex(),

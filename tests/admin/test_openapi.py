@@ -35,6 +35,10 @@ EXAMPLES = {
         "body": {"feature_schema": DEFAULT_SHAPE.feature_schema, "dimensions": DEFAULT_SHAPE.dimensions}
     },
     "create_credential": {"body": {"name": "example", "scopes": ["catalog"]}},
+    "set_arm": {"name": "example", "arm": "a", "body": {"fraction": 0.5}},
+    "stop_experiment": {"name": "example"},
+    "set_campaign": {"name": "example", "body": {"item_ids": ["item-1"]}},
+    "delete_campaign": {"name": "example"},
     "revoke_credential": {"name": "example"},
     **{f"{verb}_devices": {"body": {"devices": ["phone"]}} for verb in ("revoke", "reinstate", "erase")},
 }

@@ -12,7 +12,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fixtures.mutations import generate_mutations
-from splitrank.protocol import messages, versions, wire
+from splitrank.protocol import messages, rules, versions, wire
 from splitrank.protocol.displays import (
     MAX_DISPLAY_BYTES,
     DisplayEncoder,
@@ -74,7 +74,7 @@ def test_compiled_schema_is_current(tmp_path):
 
 @pytest.mark.parametrize("name", sorted(wire.MESSAGE_CLASSES.keys() - {"ItemTable"}))
 def test_record_has_the_fields_of_the_schema(name):
-    record_type = getattr(messages, name, None) or getattr(versions, name)
+    record_type = getattr(messages, name, None) or getattr(rules, name, None) or getattr(versions, name)
     assert set(record_type.__struct_fields__) == set(wire.MESSAGE_CLASSES[name].DESCRIPTOR.fields_by_name)
 
 

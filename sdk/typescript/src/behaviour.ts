@@ -11,6 +11,7 @@ import {
   listEvents,
 } from "./history.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE } from "./items.js";
+import { MAX_RULE_COUNT } from "./messages.js";
 import { decodeFormat1History } from "./migration.js";
 import {
   bytes,
@@ -30,7 +31,8 @@ export const TILE_BITMAP_LENGTH = 65536 / 32;
 // Offsets in the record's 32-bit words, which start with the history identifier and the number of events.
 const HIDDEN_OFFSET = 2;
 const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
-const TILES_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
+const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
+const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
 const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
 const EVENT_LENGTH = 1 + SCALAR_NAMES.length + VECTOR_SIZE;
 const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
@@ -39,12 +41,15 @@ const STRENGTH_SCALE = 2 ** 31;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
+export type ImpressionCount = [campaignId: number, utcDay: number, tileCount: number];
+
 export interface Behaviour {
   historyId: number;
   featureSpace: string; // Of the history's vectors.
   history: History;
   hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
   orderedItems: ReadonlySet<number>;
+  impressions: ImpressionCount[]; // For the campaigns' daily caps.
   previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
 }
 
@@ -54,6 +59,7 @@ export const NO_BEHAVIOUR: Behaviour = {
   history: EMPTY_HISTORY,
   hiddenItems: new Set(),
   orderedItems: new Set(),
+  impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
 };
 
@@ -78,6 +84,7 @@ export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   words.set([behaviour.historyId, events.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
+  words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
   events.forEach(({ item, strength }, index) => {
     const scalars = SCALAR_NAMES.map((name) => item[name]);
@@ -122,12 +129,17 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     SCALAR_NAMES.forEach((name, column) => (item[name] = values[column]));
     return createEvent(item, "dwell", strength / STRENGTH_SCALE);
   });
+  const impressions = Array.from(
+    { length: MAX_RULE_COUNT },
+    (_, index) => [...words.subarray(IMPRESSIONS_OFFSET + 3 * index).subarray(0, 3)] as ImpressionCount,
+  );
   return {
     historyId: words[0],
     featureSpace: record.featureSpace,
     history: createHistory(events),
     hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
-    orderedItems: new Set(words.subarray(ORDERED_OFFSET, TILES_OFFSET).filter(Boolean)),
+    orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
+    impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
     previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
   };
 }

@@ -1,7 +1,7 @@
 /** The stored form of the cache. The cursor's record holds a checksum of each record that belongs to it. */
 
 import { type Block, PART_NAMES, alignRecord, computeChecksum } from "./blocks.js";
-import { type Cache, EMPTY_CACHE, limitBlocks } from "./cache.js";
+import { type Cache, EMPTY_CACHE, limitBlocks, selectWeights } from "./cache.js";
 import { Model, SyncResponse } from "./messages.js";
 import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
 import { decodeMessage, encodeMessage } from "./protobuf.js";
@@ -20,7 +20,6 @@ import {
 } from "./schema.js";
 import { type Records, readRecord } from "./storage.js";
 import type { Steps } from "./timing.js";
-import { getUsableWeights } from "./weights.js";
 
 const CursorRecord = defineRecord({
   cursor: {
@@ -107,6 +106,9 @@ function loadItems(records: Records): Cache {
   if (getChecksum(dictionary, computeCrc32) !== dictionaryChecksum)
     return limitBlocks({ ...EMPTY_CACHE, ...fields }, 0);
   const inlineBlocks = loadBlocks(records, "inline", blockChecksums.slice(0, inlineBlockCount));
+  // A digest that no gateway has makes it send the promoted items again.
+  if (fields.cursor.rules && inlineBlocks.length < inlineBlockCount)
+    fields.cursor.rules.digest = Uint8Array.of(0);
   const blocks = loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
   return limitBlocks(
     { ...fields, dictionary, blocks, slate: { references, scores, blocks: inlineBlocks } },
@@ -121,5 +123,7 @@ export function loadCache(records: Records): Cache {
   if (!model || model.version < cache.cursor.modelVersion) return cache;
   const cursor = { ...cache.cursor, modelVersion: model.version };
   const isCompatible = model.featureSpace.length > 0 && areBytesEqual(model.featureSpace, cache.featureSpace);
-  return isCompatible ? { ...cache, cursor, model, weights: getUsableWeights(model) } : { ...cache, cursor };
+  return isCompatible
+    ? { ...cache, cursor, model, weights: selectWeights(model, cursor.rules?.frozenModel) }
+    : { ...cache, cursor };
 }

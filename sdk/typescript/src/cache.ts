@@ -11,12 +11,12 @@ import { getUsableWeights } from "./weights.js";
 export interface Slate {
   references: number[]; // A library slot, or the bitwise complement of a slot of `blocks`.
   scores: number[];
-  blocks: Block[]; // The inline items.
+  blocks: Block[]; // The promoted items, then the inline items.
 }
 
 /** Immutable, so that one assignment switches the feed from one complete state to the next. */
 export interface Cache {
-  /** The last response, without its model, dictionary and outcomes. Its version is the highest ever installed. */
+  /** The last response, with the installed rules and without its bulk. Its version is the highest ever installed. */
   cursor: SyncResponse;
   featureSpace: Uint8Array; // The tag of `model`, and of every vector.
   slateCounter: number;
@@ -43,6 +43,10 @@ export const EMPTY_CACHE: Cache = {
 export const getReportedFeatureSpace = (cache: Cache) =>
   cache.slate && cache.model ? cache.featureSpace : NO_BYTES;
 
+/** Return the weights that rank: those of a frozen arm, if the device is in one. */
+export const selectWeights = (model: Model, frozenModel = model) =>
+  areBytesEqual(frozenModel.featureSpace, model.featureSpace) ? getUsableWeights(frozenModel) : undefined;
+
 /** Return `cache` with at most `maxCount` blocks, and a cursor that says so. */
 export function limitBlocks(cache: Cache, maxCount: number): Cache {
   const blocks = cache.blocks.slice(0, maxCount);
@@ -50,14 +54,18 @@ export function limitBlocks(cache: Cache, maxCount: number): Cache {
   return { ...cache, blocks, cursor: { ...cache.cursor, blockCount: blocks.length, vectorBlockCount } };
 }
 
+const resizeBlocks = (blocks: Block[], slotCount: number) =>
+  Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
+
 export function* createSlate(
   groups: Table[],
   groupScores: ArrayLike<number>,
   dictionary: Uint8Array,
+  promotedBlocks: Block[] = [],
 ): Steps<Slate> {
   const inlineTables: Table[] = [];
   const referencesByScore: number[][] = [];
-  let inlineCount = 0;
+  let inlineCount = promotedBlocks.length * BLOCK_SIZE;
   groups.forEach((group, groupIndex) => {
     const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
     if (!group.slots) inlineTables.push({ ...group, slots });
@@ -69,18 +77,14 @@ export function* createSlate(
   return {
     scores: referencesByScore.flatMap((references, score) => references.map(() => score)).reverse(),
     references: referencesByScore.reverse().flat(),
-    blocks: yield* applyUpdates(
-      Array(Math.ceil(inlineCount / BLOCK_SIZE)).fill(EMPTY_BLOCK),
-      inlineTables,
-      dictionary,
-    ),
+    blocks: yield* applyUpdates(resizeBlocks(promotedBlocks, inlineCount), inlineTables, dictionary),
   };
 }
 
 /** Return the cache after a response, or throw ProtocolError if that would be older or inconsistent. */
 export function* applySyncResponse(
   previous: Cache,
-  { response, updates, groups }: SyncBody,
+  { response, updates, groups, promotedUpdates }: SyncBody,
   unixTime: number,
   maxBlockCount = MAX_BLOCK_COUNT,
 ): Steps<Cache> {
@@ -95,12 +99,14 @@ export function* applySyncResponse(
     `version ${modelVersion} has no model, or an empty feature_space`,
   );
   check(
-    !response.model || areBytesEqual(computeDigest(model.weights), model.weightsDigest),
+    [response.model, response.rules?.frozenModel].every(
+      (each) => !each || areBytesEqual(computeDigest(each.weights), each.weightsDigest),
+    ),
     `the weights of version ${modelVersion} do not match their digest`,
   );
   const { featureSpace } = model;
   check(
-    [...updates, ...groups].every(
+    [...updates, ...groups, ...promotedUpdates].every(
       (table) => !table.vector || areBytesEqual(table.featureSpace!, featureSpace),
     ),
     `a table's vectors lack the feature_space of version ${modelVersion}`,
@@ -115,17 +121,27 @@ export function* applySyncResponse(
     const block = index < keptBlockCount ? previous.blocks[index] : EMPTY_BLOCK;
     return isSameSpace ? block : block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
   });
+  const keepsRules =
+    !response.rules && keptBlockCount > 0 && areBytesEqual(featureSpace, getReportedFeatureSpace(previous));
+  const rules = keepsRules ? previous.cursor.rules : response.rules;
+  const promotedBlocks = yield* applyUpdates(
+    resizeBlocks(keepsRules ? previous.slate!.blocks : [], rules?.promotedItemCount ?? 0),
+    promotedUpdates,
+    dictionary,
+  );
+  const isTrainingEnabled = response.isTrainingEnabled && !rules?.frozenModel;
+  const omitted = { model: undefined, displayDictionary: NO_BYTES, promotedUpdates: NO_BYTES, outcomes: [] };
   const cache = {
-    cursor: { ...response, model: undefined, displayDictionary: NO_BYTES, outcomes: [] },
+    cursor: { ...response, ...omitted, rules, isTrainingEnabled },
     featureSpace,
     slateCounter: previous.slateCounter + 1,
     clockOffset: (response.unixTime || unixTime) - unixTime,
     priceTime: unixTime - response.catalogAgeSeconds,
     model,
-    weights: getUsableWeights(model),
+    weights: selectWeights(model, rules?.frozenModel),
     dictionary,
     blocks: yield* applyUpdates(blocks, updates, dictionary),
-    slate: yield* createSlate(groups, response.groupScores, dictionary),
+    slate: yield* createSlate(groups, response.groupScores, dictionary, promotedBlocks),
   };
   return limitBlocks(cache, maxBlockCount);
 }

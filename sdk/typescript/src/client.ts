@@ -290,6 +290,8 @@ export class ProtocolClient {
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
       ...capabilities,
+      rulesDigest: cache.cursor.rules?.digest,
+      rulesRevision: cache.cursor.rules?.revision,
       slateCounter: cache.slateCounter,
       token: this.token,
       featureSpace,

@@ -33,6 +33,12 @@ export class Device {
     return this.client.state.cache.cursor.modelVersion;
   }
 
+  /** This device's arm in each running experiment, as of the last sync. */
+  get experimentArms(): Record<string, string> {
+    const arms = this.client.state.cache.cursor.rules?.arms ?? [];
+    return Object.fromEntries(arms.map(({ experiment, arm }) => [experiment, arm]));
+  }
+
   /** The share of its region's library that the device holds, from 0 to 1. */
   get libraryFraction(): number {
     const { blockCount, totalBlockCount } = this.client.state.cache.cursor;

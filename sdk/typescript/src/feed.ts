@@ -2,6 +2,7 @@
 
 import { type Behaviour, NO_BEHAVIOUR, TILE_BITMAP_LENGTH, hashFeatureSpace } from "./behaviour.js";
 import { EMPTY_CACHE } from "./cache.js";
+import { addImpression, listActiveCampaigns, planPlacement } from "./campaigns.js";
 import {
   type BehaviourEvent,
   EMPTY_HISTORY,
@@ -31,6 +32,7 @@ const MAX_UNSAVED_COUNT = 1024;
 /** Plain data: a JSON copy of a tile is as good as the tile. */
 export interface Tile extends DisplayFields, Offer {
   canShowImage: boolean; // False if loading `image` would reveal that this tile appeared.
+  label: string; // Of the campaign that placed this tile, such as "Sponsored". The app must display it.
   isReranked: boolean; // False for server order.
   modelVersion: number;
   position: number; // Index in the result of `getNextTiles`.
@@ -61,6 +63,7 @@ export class Feed {
   private readonly displayed = new Set<number>();
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
   private readonly repeatableNumbers = new Set<number>();
+  private readonly lastPositions = new Map<number, number>(); // In this session, by campaign.
 
   constructor(private readonly images: ImagePlanner) {}
 
@@ -104,6 +107,7 @@ export class Feed {
 
   startSession(): void {
     this.displayed.clear();
+    this.lastPositions.clear();
     this.repeatableNumbers.clear();
     this.displayedBitmap.fill(0);
     this.takeSession();
@@ -145,14 +149,12 @@ export class Feed {
   }
 
   getNextTiles(count: number): Tile[] {
-    const unrepeatedCount = Math.min(count, UNREPEATED_TILE_COUNT - this.displayed.size);
-    const rows = unrepeatedCount > 0 ? this.selectRows(unrepeatedCount, this.createUnrepeatedFilter()) : [];
+    const rows: number[] = [];
+    const labels: string[] = [];
     while (rows.length < count) {
-      const nextRows = this.selectRows(
-        Math.min(count - rows.length, MAX_TILES_PER_RANKING),
-        this.createFilter(),
-      );
+      const [nextRows, label] = this.selectNextRows(count - rows.length);
       if (nextRows.length === 0) break;
+      labels[rows.length] = label;
       rows.push(...nextRows);
     }
     const { pool } = this;
@@ -167,6 +169,7 @@ export class Feed {
       const display = getDisplay(pool, row);
       const own = {
         canShowImage: this.images.canShowImage(display.image),
+        label: labels[position] ?? "",
         position,
         item: getItem(pool.columns, row),
       };
@@ -247,10 +250,49 @@ export class Feed {
     return isUnrepeated;
   }
 
-  private selectRows(count: number, isAvailable: RowFilter): number[] {
+  /** Return up to `count` rows from one ranking, and the label of the first. */
+  private selectNextRows(count: number): [number[], string] {
+    const { pool, lastPositions } = this;
+    const position = this.displayed.size + 1;
+    const serverTime = getUnixTime() + pool.cache.clockOffset;
+    const unrepeatedCount = Math.max(UNREPEATED_TILE_COUNT - this.displayed.size, 0);
+    const isAvailable = this.createFilter();
+    const isPreferred = unrepeatedCount ? this.createUnrepeatedFilter() : isAvailable;
+    const active = listActiveCampaigns(pool, this.behaviour.impressions, serverTime);
+    const { campaign, tileCount, withheldRows } = planPlacement(
+      active,
+      position,
+      lastPositions,
+      isAvailable,
+      isPreferred,
+    );
+    if (campaign) {
+      const [rows, { campaigns }] = [new Set(campaign.rows), pool];
+      lastPositions.set(campaign.campaignId, position);
+      this.changeBehaviour(({ impressions }) => ({
+        impressions: addImpression(impressions, campaign, campaigns, serverTime),
+      }));
+      return [this.selectRows(1, (row) => rows.has(row), Int32Array.from(campaign.rows)), campaign.label];
+    }
+    const excludeWithheld = (filter: RowFilter): RowFilter =>
+      withheldRows.size > 0 ? (row) => filter(row) && !withheldRows.has(row) : filter;
+    const maxCount = Math.min(count, tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
+    for (const filter of new Set([excludeWithheld(isPreferred), excludeWithheld(isAvailable), isAvailable])) {
+      const rows = this.selectRows(maxCount, filter);
+      if (rows.length > 0) return [rows, ""];
+    }
+    return [[], ""];
+  }
+
+  /** `knownRows` lists the available rows if they are too few to need retrieval. */
+  private selectRows(count: number, isAvailable: RowFilter, knownRows?: Int32Array): number[] {
     const { pool, weights, displayed } = this;
     const rows = weights
-      ? this.rankRows(weights, isAvailable, count)
+      ? this.rankRows(
+          weights,
+          knownRows ?? retrieveRows(pool, this.behaviour.history.interests, isAvailable),
+          count,
+        )
       : [...listServerOrder(pool, isAvailable, count)];
     for (const row of rows) {
       const number = pool.columns.itemNumber[row];
@@ -261,13 +303,12 @@ export class Feed {
     return rows;
   }
 
-  private rankRows(weights: number[], isAvailable: RowFilter, count: number): number[] {
+  private rankRows(weights: number[], rows: Int32Array, count: number): number[] {
     const {
       pool,
       behaviour: { history },
     } = this;
     const { columns } = pool;
-    const rows = retrieveRows(pool, history.interests, isAvailable);
     const scores = computeScores(weights, { columns, rows }, history, pool);
     const { preferredHashes } = this.images;
     const hasImages = preferredHashes.size > 0;

@@ -2,6 +2,7 @@
 
 import { hashText } from "./items.js";
 import { type ImagePolicy, checkCount } from "./options.js";
+import { BURY } from "./messages.js";
 import { type Pool, getDisplay } from "./pool.js";
 import { DAY_SECONDS } from "./privacy.js";
 import { type Parsed, defineRecord, float, uint32 } from "./schema.js";
@@ -129,14 +130,15 @@ export class ImagePlanner {
 
   /** Return the rows whose image should be fetched, among those with the best `maxImageCount` images. */
   private findMissingRows(
-    { slateRows, isListed, columns: { imageHash } }: Pool,
+    { slateRows, campaigns, isListed, columns: { imageHash } }: Pool,
     maxImageCount: number,
   ): number[] {
     const retained = (this.retainedHashes = new Set());
     const rows = [];
-    const slateCount = Math.min(slateRows.length, SLATE_PREFETCH_COUNT);
-    for (let index = -slateCount; index < isListed.length && retained.size < maxImageCount; index++) {
-      const row = index < 0 ? slateRows[slateCount + index] : index;
+    const lists = [slateRows, ...campaigns.map((each) => (each.action === BURY ? [] : each.rows))];
+    const firstRows = lists.flatMap((list) => list.slice(0, SLATE_PREFETCH_COUNT));
+    for (let index = -firstRows.length; index < isListed.length && retained.size < maxImageCount; index++) {
+      const row = index < 0 ? firstRows[firstRows.length + index] : index;
       const hash = imageHash[row];
       if (!hash || !isListed[row] || retained.has(hash)) continue;
       retained.add(hash);

@@ -22,6 +22,8 @@ export const MAX_RESPONSE_BYTES = 4 << 20;
 export const BLOCK_SIZE = 256;
 export const MIN_BLOCK_COUNT = 4;
 export const MAX_BLOCK_COUNT = 255;
+export const MAX_RULE_COUNT = 32;
+export const [BOOST, BURY, PIN] = [1, 2, 3];
 export const OUTCOME_STATUSES = ["pending", "counted", "stale", "lost", "invalid_receipt"] as const;
 export const MECHANISMS = ["codebook", "gaussian"] as const;
 export const DELTA_UPLOAD = 0;
@@ -76,6 +78,30 @@ export const RetryParameters = defineMessage("RetryParameters", {
 });
 export type RetryParameters = Decoded<typeof RetryParameters>;
 
+export const ArmAssignment = defineMessage("ArmAssignment", { experiment: [1, STRING], arm: [2, STRING] });
+
+export const CampaignRule = defineMessage("CampaignRule", {
+  campaignId: [1, UINT32],
+  action: [2, UINT32],
+  itemNumbers: [3, BYTES],
+  interval: [4, UINT32],
+  positions: [5, defineRepeated(UINT32)],
+  label: [6, STRING],
+  dailyCap: [7, UINT32],
+  startTime: [8, UINT32],
+  endTime: [9, UINT32],
+});
+export type CampaignRule = Decoded<typeof CampaignRule>;
+
+export const FeedRules = defineMessage("FeedRules", {
+  digest: [1, BYTES],
+  revision: [2, UINT32],
+  arms: [3, defineRepeated(defineNested(ArmAssignment))],
+  frozenModel: [4, defineNested(Model)],
+  campaigns: [5, defineRepeated(defineNested(CampaignRule))],
+  promotedItemCount: [6, UINT32],
+});
+
 export const SyncRequest = defineMessage("SyncRequest", {
   token: [1, BYTES],
   modelVersion: [2, UINT32],
@@ -88,6 +114,8 @@ export const SyncRequest = defineMessage("SyncRequest", {
   vectorBlockCount: [9, UINT32],
   maxBlockCount: [10, UINT32],
   maxFeatureSchema: [11, UINT32],
+  rulesDigest: [12, BYTES],
+  rulesRevision: [13, UINT32],
 });
 
 export const SyncResponse = defineMessage("SyncResponse", {
@@ -112,6 +140,8 @@ export const SyncResponse = defineMessage("SyncResponse", {
   isRerankingEnabled: [19, BOOL],
   catalogAgeSeconds: [20, UINT32],
   orderedItemNumbers: [21, BYTES],
+  rules: [22, defineNested(FeedRules)],
+  promotedUpdates: [23, BYTES],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 

@@ -15,7 +15,7 @@ import {
 } from "./blocks.js";
 import type { Cache } from "./cache.js";
 import { type Item, type ItemColumns, computeIdentifierCode, hashText } from "./items.js";
-import { BLOCK_SIZE } from "./messages.js";
+import { BLOCK_SIZE, type CampaignRule } from "./messages.js";
 import { createView, decodeText } from "./schema.js";
 import { decodeDisplay } from "./tables.js";
 import type { Steps } from "./timing.js";
@@ -47,6 +47,10 @@ export interface Relatives {
   neighbours?: Uint16Array; // Slots by descending affinity.
 }
 
+export interface Campaign extends CampaignRule {
+  rows: number[]; // The listed rows of its items, in the shop's order.
+}
+
 /** A row is a library slot, or `slotCount` plus the index of an inline item. */
 export interface Pool {
   cache: Cache;
@@ -57,6 +61,7 @@ export interface Pool {
   isListed: Uint8Array;
   slateRows: number[]; // The listed ones, in server order.
   slateRowsByCategory: Map<number, number[]>;
+  campaigns: Campaign[];
   orders: SlotOrders;
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts.
 }
@@ -109,7 +114,7 @@ export function findRow(pool: Pool, itemId: string): number | undefined {
 export const getDisplay = ({ blocks, cache }: Pool, row: number) =>
   decodeDisplay(readText(blocks, TEXT_COLUMNS.display, row), cache.dictionary);
 
-const isWithinPeriod = (time: number, start: number, end: number) =>
+export const isWithinPeriod = (time: number, start: number, end: number) =>
   start <= time && (end === 0 || time < end);
 
 export interface Offer {
@@ -201,6 +206,26 @@ function* createOrders(columns: Pool["columns"], slotCount: number): Steps<SlotO
   };
 }
 
+function* findCampaignRows(
+  rules: CampaignRule[],
+  itemNumbers: IntegerArray,
+  isListed: Uint8Array,
+): Steps<Campaign[]> {
+  if (rules.length === 0) return [];
+  const lists = rules.map((rule) => Array.from(new Uint32Array(new Uint8Array(rule.itemNumbers).buffer)));
+  const mayMatch = new Uint8Array(65536); // Spares most rows a slow operation on the map.
+  lists.flat().forEach((number) => (mayMatch[number & 65535] = 1));
+  const rowsByNumber = new Map<number, number>();
+  for (let row = 0; row < isListed.length; row++) {
+    if (mayMatch[itemNumbers[row] & 65535] && isListed[row]) rowsByNumber.set(itemNumbers[row], row);
+    if (row % ROWS_PER_STEP === 0) yield;
+  }
+  return rules.map((rule, index) => ({
+    ...rule,
+    rows: lists[index].flatMap((number) => rowsByNumber.get(number) ?? []),
+  }));
+}
+
 export function* createPool(cache: Cache, unixTime: number, previous?: Pool): Steps<Pool> {
   const { slate, cursor } = cache;
   const blocks = [...cache.blocks, ...(slate?.blocks ?? [])];
@@ -223,18 +248,24 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
   const listRows = createRowLister(columns, isListed, createView(cursor.orderedItemNumbers));
   const slateRows: number[] = [];
   const slateRowsByCategory = new Map<number, number[]>();
-  slate?.references.forEach((reference, index) => {
-    const row = reference < 0 ? slotCount + ~reference : reference;
-    if (reference >= slotCount || isListed[row]) return;
+  const addSlateRow = (row: number, score: number) => {
+    if (isListed[row]) return;
     listRows(row, row + 1);
     if (!isListed[row]) return;
     const category = columns.category[row];
-    columns.serverScore[row] = slate.scores[index];
+    columns.serverScore[row] = score;
     slateRows.push(row);
     if (!slateRowsByCategory.get(category)?.push(row)) slateRowsByCategory.set(category, [row]);
+  };
+  slate?.references.forEach((reference, index) => {
+    if (reference < slotCount)
+      addSlateRow(reference < 0 ? slotCount + ~reference : reference, slate.scores[index]);
   });
   for (let start = 0; start < slotCount; start += ROWS_PER_STEP)
     yield listRows(start, Math.min(start + ROWS_PER_STEP, slotCount));
+  // Promoted items that the device holds nowhere else end the slate.
+  const promotedEnd = slotCount + Math.ceil((cursor.rules?.promotedItemCount ?? 0) / BLOCK_SIZE) * BLOCK_SIZE;
+  for (let row = slotCount; row < promotedEnd; row++) addSlateRow(row, columns.popularity[row]);
   const hasSameKeys =
     previous?.slotCount === slotCount &&
     cache.blocks.every((block, index) =>
@@ -249,6 +280,7 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     isListed,
     slateRows,
     slateRowsByCategory,
+    campaigns: yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed),
     orders,
     relatives: new Map(),
   };

@@ -10,7 +10,14 @@ import {
   zlibInflateSetDictionary,
 } from "pako";
 import { VECTOR_SIZE } from "./items.js";
-import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT, SyncResponse } from "./messages.js";
+import {
+  BLOCK_SIZE,
+  FeedRules,
+  ItemTable,
+  MAX_BLOCK_COUNT,
+  MAX_RULE_COUNT,
+  SyncResponse,
+} from "./messages.js";
 import { check, decodeText, readFrame } from "./schema.js";
 import type { Steps } from "./timing.js";
 
@@ -19,6 +26,9 @@ export const MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE;
 
 const MAX_UPDATE_COUNT = 2048;
 const MAX_UPDATE_ROW_COUNT = 1 << 19;
+const MAX_RULE_ITEM_COUNT = 2048;
+const MAX_PROMOTED_ITEM_COUNT = 512;
+const MAX_PROMOTED_UPDATE_COUNT = 8;
 const MAX_GROUP_COUNT = 64;
 const MAX_SLATE_ROW_COUNT = 2048;
 const MAX_DICTIONARY_BYTES = 1 << 15;
@@ -198,12 +208,15 @@ export interface SyncBody {
   response: SyncResponse;
   updates: Table[];
   groups: Table[];
+  promotedUpdates: Table[];
 }
 
 /** Verify every checksum and limit that needs no device state. Frames after the slate are ignored. */
 export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
   let [content, rest] = readFrame(body);
   const response = SyncResponse.decode(content);
+  const { digest, campaigns, promotedItemCount } = response.rules ?? FeedRules.defaultValue;
+  const listSizes = campaigns.map((each) => each.itemNumbers.length);
   for (const [name, value, maximum] of [
     ["update_count", response.updateCount, MAX_UPDATE_COUNT],
     ["block_count", response.blockCount, MAX_BLOCK_COUNT],
@@ -213,9 +226,21 @@ export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
     ["the length of display_dictionary", response.displayDictionary.length, MAX_DICTIONARY_BYTES],
     ["the length of library_id", response.libraryId.length, 64],
     ["the length of ordered_item_numbers", response.orderedItemNumbers.length, 256],
+    ["the length of the rules' digest", digest.length, 8],
+    ["the number of campaigns", campaigns.length, MAX_RULE_COUNT],
+    [
+      "the length of all item_numbers",
+      listSizes.reduce((sum, size) => sum + size, 0),
+      4 * MAX_RULE_ITEM_COUNT,
+    ],
+    ["promoted_item_count", promotedItemCount, MAX_PROMOTED_ITEM_COUNT],
   ])
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
   check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
+  check(
+    listSizes.every((size) => size % 4 === 0),
+    "item_numbers has a partial number",
+  );
   function* readTables(tableCount: number, maxRowCount: number): Steps<Table[]> {
     const tables = [];
     while (tables.length < tableCount) {
@@ -229,13 +254,18 @@ export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
   }
   const updates = yield* readTables(response.updateCount, MAX_UPDATE_ROW_COUNT);
   const groups = yield* readTables(response.groupScores.length, MAX_SLATE_ROW_COUNT);
+  const promotedUpdates = [];
+  for (rest = response.promotedUpdates; rest.length > 0;) {
+    check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
+    promotedUpdates.push(...(yield* readTables(1, MAX_PROMOTED_ITEM_COUNT)));
+  }
   check(
-    updates.every(({ slots }) => slots),
+    [...updates, ...promotedUpdates].every(({ slots }) => slots),
     "a library update must have slots",
   );
   check(
     groups.every(({ score, slots, displays }) => score && !slots !== !displays),
     "a slate group must have scores, and either slots or attributes",
   );
-  return { response, updates, groups };
+  return { response, updates, groups, promotedUpdates };
 }

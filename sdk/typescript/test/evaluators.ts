@@ -1,7 +1,9 @@
 /** The SDK's result for each section of the conformance vectors. It runs in Node and in Hermes. */
 
+import { NO_BEHAVIOUR, decodeBehaviour, encodeBehaviour } from "../src/behaviour.js";
 import { encodeCacheChanges, loadCache } from "../src/cache-records.js";
 import { type Cache, EMPTY_CACHE, applySyncResponse, getReportedFeatureSpace } from "../src/cache.js";
+import { Feed } from "../src/feed.js";
 import {
   type BehaviourEvent,
   EMPTY_HISTORY,
@@ -10,6 +12,7 @@ import {
   createEvent,
   dropVector,
 } from "../src/history.js";
+import { ImagePlanner } from "../src/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
 import { computeScores } from "../src/model.js";
@@ -107,6 +110,7 @@ export const evaluators: Record<string, (input: any) => object> = {
       token,
       featureSpace: fromHex(input.feature_space),
       libraryId: fromHex(input.library_id),
+      rulesDigest: fromHex(input.rules_digest),
       receipts: input.receipts.map(fromHex),
     });
     return { body: toHex(body), device_id: toHex(getDeviceId(token)) };
@@ -154,6 +158,32 @@ export const evaluators: Record<string, (input: any) => object> = {
       };
     });
     return { states };
+  },
+
+  /** The cache and the behaviour go through their stored forms. */
+  campaigns({ steps }) {
+    const records = {};
+    let behaviour = encodeBehaviour(NO_BEHAVIOUR);
+    const sessions = steps.map(({ body, unix_time, tile_count }: any) => {
+      if (body)
+        Object.assign(
+          records,
+          runSteps(encodeCacheChanges(records, installResponse(loadCache(records), body))),
+        );
+      const cache = { ...loadCache(records), clockOffset: unix_time - Date.now() / 1000 };
+      const feed = new Feed(new ImagePlanner({} as never));
+      feed.installPool(runSteps(createPool(cache, 0)));
+      feed.importBehaviour(decodeBehaviour(behaviour)!);
+      const tiles = feed.getNextTiles(tile_count);
+      behaviour = encodeBehaviour(feed.exportBehaviour(true)[0]);
+      return {
+        arms: (cache.cursor.rules?.arms ?? []).map(({ experiment, arm }) => `${experiment}/${arm}`),
+        is_reranked: tiles[0].isReranked,
+        is_training_enabled: cache.cursor.isTrainingEnabled,
+        tiles: tiles.map(({ itemId, price, label }) => `${itemId}|${price}|${label}`),
+      };
+    });
+    return { sessions };
   },
 
   models({ body, sessions }) {

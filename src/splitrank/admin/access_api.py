@@ -12,6 +12,9 @@ class TokenBody(msgspec.Struct, forbid_unknown_fields=True):
     device: str
     region: str = ""
     recent_orders: list[str] = []
+    segment: str = ""
+    experiment_unit: str = ""
+    arm: str = ""
 
 
 class TokenResult(msgspec.Struct):

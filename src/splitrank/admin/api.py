@@ -14,6 +14,7 @@ from splitrank.access.change_log import current_actor
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
 from splitrank.admin.catalog_api import create_catalog_routes
+from splitrank.admin.feed_settings_api import create_campaign_routes, create_experiment_routes
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
 from splitrank.admin.operator import Operator
@@ -90,6 +91,8 @@ def create_routes(operator: Operator, registry: CollectorRegistry) -> list[Route
         *create_device_routes(operator),
         *create_catalog_routes(operator),
         *create_operation_routes(operator),
+        *create_experiment_routes(operator),
+        *create_campaign_routes(operator),
         *create_credential_routes(operator),
     ]
     return routes

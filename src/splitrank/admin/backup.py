@@ -14,6 +14,7 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.head import HEAD_KEY
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.errors import SplitRankError
+from splitrank.feed_settings.records import SETTINGS_PREFIX
 from splitrank.membership.heartbeats import is_node_record
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
@@ -124,7 +125,7 @@ async def _copy_records(
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
         ranges = [
             get_prefix_range(prefix)
-            for prefix in (_SHARD_PREFIX, ACCESS_PREFIX, "changes/", "versions/", "catalog/")
+            for prefix in (_SHARD_PREFIX, SETTINGS_PREFIX, ACCESS_PREFIX, "changes/", "versions/", "catalog/")
         ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,6 +24,7 @@ from splitrank.catalog.patches import Upsert
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS, issue_token
@@ -66,6 +67,7 @@ class Operator:
         self.stores = stores
         self.catalog = CatalogWriter(stores.control, get_cache_directory(config))  # Not fenced: for reads.
         self.change_log = ChangeLog(config.name)
+        self.feed = SettingsEditor(stores.control, self.run_command)
         self._context: CommandContext | None = None
 
     async def start_command(self) -> CommandContext:
@@ -210,13 +212,19 @@ class Operator:
             upload_count = await erase_uploads(self.config, stores, device_ids, _UPLOAD_DRAIN_SECONDS)
             return ErasureResult(len(device_ids), upload_count)
 
+    async def set_campaign(self, name: str, /, **fields: object) -> list[str]:
+        """See `SettingsEditor.set_campaign`. Return the identifiers that the catalog lacks so far."""
+        item_ids = (await self.feed.set_campaign(name, **fields)).item_ids
+        items = await self.catalog.find_items(item_ids) if await self.catalog.get_summary() else {}
+        return [item_id for item_id in item_ids if item_id not in items]
+
     async def get_status(self) -> ClusterStatus:
         return await StatusReader(self.config, self.stores, self.catalog).read_status()
 
-    def issue_token(self, device: str, *, region: str = "", recent_orders: Sequence[str] = ()) -> str:
-        """Reads the key file on each call. For many tokens, call `protocol.tokens.issue_token`."""
+    def issue_token(self, device: str, **claims: Any) -> str:
+        """Read the key file and call `protocol.tokens.issue_token`. For many tokens, call that directly."""
         token_keys = load_token_keys(SecretFiles(self.config.secrets_directory).token_keys)
-        return issue_token(token_keys, device, region=region, recent_orders=recent_orders)
+        return issue_token(token_keys, device, **claims)
 
 
 def _join_names(names: Sequence[str]) -> str:

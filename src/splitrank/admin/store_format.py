@@ -9,6 +9,7 @@ from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.head import read_head
 from splitrank.catalog.item import CatalogError
 from splitrank.config.node import NodeConfig
+from splitrank.feed_settings.records import read_settings
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.framing import ProtocolError
 from splitrank.store.interface import StoreFormatError
@@ -27,6 +28,7 @@ async def check_store_format(config: NodeConfig, stores: Stores) -> None:
         "latest version": read_latest_manifest,
         "upload logs": lambda: get_shard_statuses(stores),
         "catalog": lambda: read_head(stores.control),
+        "experiments and campaigns": lambda: read_settings(stores.control),
         "membership": MembershipFollower(config, stores.control).poll_store,
     }
     for name, read_records in readers.items():

@@ -35,8 +35,10 @@ _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 class Plan:
     """The item of each slot, and the slot of each item."""
 
-    def __init__(self, view: CatalogView, region: str) -> None:
-        self.item_numbers, self.revisions = item_numbers, revisions = view.get_plan(region)
+    def __init__(
+        self, view: CatalogView, item_numbers: NDArray[np.uint32], revisions: NDArray[np.uint64]
+    ) -> None:
+        self.item_numbers, self.revisions = item_numbers, revisions
         self.categories = view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)["category"]
         self.block_count = -(-len(item_numbers) // BLOCK_SIZE)
         self.first_revision = int(revisions.min()) if len(revisions) else 0
@@ -135,7 +137,7 @@ class FrameEncoder:
         vectors = self._get_vectors(self.plan.item_numbers[slots])
         return self._join_frames([self._encode_rows(slots, **vectors)] if len(slots) else [])
 
-    def encode_overlay(self, changed: ChangedSlots) -> Frames:
+    def encode_overlay(self, changed: ChangedSlots, max_item_bytes: int | None = None) -> Frames:
         frames, numbers, max_block_count = [], self.plan.item_numbers, MAX_BLOCK_COUNT
         slots = changed.availabilities
         if len(changed.items):
@@ -143,7 +145,9 @@ class FrameEncoder:
             slots = np.sort(np.append(slots, changed.items[~is_visible]))
             whole_slots = changed.items[is_visible]
             lengths = self.view.get_chain(ITEMS).get_rows(numbers[whole_slots], _LENGTH_DTYPE)["length"]
-            fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(MAX_OVERLAY_ITEM_BYTES)
+            fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(
+                max_item_bytes or MAX_OVERLAY_ITEM_BYTES
+            )
             if fitting_count < len(whole_slots):
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
             if fitting_count:

@@ -11,6 +11,7 @@ from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import LibraryStep, RegionLibrary, compute_step
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.slates import CatalogCounts, SlateBuilder
+from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
 from splitrank.protocol.framing import create_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
@@ -125,6 +126,7 @@ class CandidateIndex:
         server_time: int,
         fill_bytes: int,
         is_personalized: bool = True,
+        variant: FeedVariant | None = None,
     ) -> bytes:
         """Return the body. `other_fields` are encoded fields of the SyncResponse."""
         library, slates, library_id, region_fields = self._current_regions.get(
@@ -146,7 +148,13 @@ class CandidateIndex:
         )
         ordered_items = self.state.orders.find_items(claims.order_keys)
         step = int.from_bytes(claims.device_id[8:12], "little") + request.slate_counter
-        groups = slates.build_slate(step, cursor[2], ordered_items if is_personalized else None, server_time)
+        groups = slates.build_slate(
+            step,
+            cursor[2],
+            ordered_items if is_personalized else None,
+            server_time,
+            variant.excluded_sources if variant else (),
+        )
         group_contents, scores = zip(*groups, strict=True)
         group_scores = b"".join(scores)
         fields = [
@@ -157,6 +165,10 @@ class CandidateIndex:
             _encode_prefix("group_scores", len(group_scores)),
             group_scores,
         ]
+        if variant:
+            fields.append(
+                variant.get_fields(request, has_space and cursor[0] > 0, library, self.state.orders)
+            )
         if ordered_items:
             fields.append(_encode_prefix("ordered_item_numbers", _ITEM_NUMBER.size * len(ordered_items)))
             fields += [_ITEM_NUMBER.pack(item[0]) for item in ordered_items]

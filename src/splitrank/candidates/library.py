@@ -50,9 +50,8 @@ class LibraryStep(NamedTuple):
 def compute_step(previous: FrameEncoder, view: CatalogView, revision: int) -> LibraryStep:
     region = previous.region
     has_new_plan = view.get_chain(PLANS + view.get_plan_region(region)).max_revision > previous.revision
-    encoder = FrameEncoder(
-        view, revision, region, previous.feature_space, Plan(view, region) if has_new_plan else previous.plan
-    )
+    plan = Plan(view, *view.get_plan(region)) if has_new_plan else previous.plan
+    encoder = FrameEncoder(view, revision, region, previous.feature_space, plan)
     changed_items = np.concatenate(encoder.list_changed_items(previous.revision))
     return LibraryStep(previous, encoder, encoder.find_changed_slots(previous.revision), changed_items)
 
@@ -66,7 +65,7 @@ class RegionLibrary:
         self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
     ) -> None:
         self.budget = budget
-        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(view, region))
+        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(view, *view.get_plan(region)))
         slots = np.arange(len(self.encoder.plan.item_numbers))
         self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE

@@ -1,7 +1,7 @@
 """Assembling a region's slates from cached groups."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -109,7 +109,12 @@ class SlateBuilder:
         self._category_batches = {}
 
     def build_slate(
-        self, step: int, block_count: int, ordered_items: Sequence[OrderedItem] | None, server_time: int
+        self,
+        step: int,
+        block_count: int,
+        ordered_items: Sequence[OrderedItem] | None,
+        server_time: int,
+        excluded_sources: Collection[str],
     ) -> list[_Group]:
         """`step` grows by 1 with each slate of a device. Without `ordered_items`, a slate is a page alone."""
         is_whole = block_count >= self._encoder.plan.block_count
@@ -121,11 +126,16 @@ class SlateBuilder:
         if ordered_items is None:
             return groups
         turn = server_time // _WINDOW_SECONDS * _WINDOW_GROUP_COUNT + step % _WINDOW_GROUP_COUNT
-        keys: list[_GroupKey] = [(SlateBuilder._list_explored_items, turn, prefix * is_whole)]
-        if step * _GOLDEN_RATIO_32 & 0xFFFFFFFF < self._new_group_threshold:
+        keys: list[_GroupKey] = []
+        if "exploration" not in excluded_sources:
+            keys.append((SlateBuilder._list_explored_items, turn, prefix * is_whole))
+        if (
+            step * _GOLDEN_RATIO_32 & 0xFFFFFFFF < self._new_group_threshold
+            and "new_items" not in excluded_sources
+        ):
             keys.append((SlateBuilder._list_new_items, self._new_range_key << 40 | turn, prefix * is_whole))
         groups += [self._groups.get(key) or self._create_group(key) for key in keys]
-        order_count = len(ordered_items)
+        order_count = 0 if "orders" in excluded_sources else len(ordered_items)
         for index in range(min(order_count, ORDERS_PER_SLATE)):
             item_number, category, has_related_items = ordered_items[
                 (step * ORDERS_PER_SLATE + index) % order_count

@@ -29,6 +29,19 @@ DEFAULT_CONFIG_PATH = DEFAULT_CLUSTER_DIRECTORY / "node-1" / "node.toml"
 DEFAULT_EXECUTABLE = "/opt/splitrank/bin/splitrank"
 _STORE_TIMEOUT_SECONDS = 5.0
 
+
+def _parse_time(text: str) -> datetime.datetime:
+    try:
+        moment = datetime.datetime.fromisoformat(text)
+    except ValueError:
+        raise typer.BadParameter(f"expected ISO 8601, such as 2027-03-01T08:00+01:00, got {text!r}") from None
+    return moment.replace(tzinfo=moment.tzinfo or datetime.UTC)
+
+
+TimeOption = Annotated[
+    datetime.datetime | None,
+    typer.Option(parser=_parse_time, metavar="TIME", help="ISO 8601; UTC without an offset."),
+]
 ConfigOption = Annotated[
     Path, typer.Option("--config", envvar="SPLITRANK_CONFIG", help="Configuration file of any node.")
 ]

@@ -8,10 +8,12 @@ import typer
 
 from splitrank.cli import (
     access,
+    campaigns,
     catalog,
     cluster,
     demo,
     evaluate,
+    experiments,
     history,
     simulate,
     status,
@@ -30,7 +32,8 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (demo, cluster, status, catalog, tokens, access, versions, store, evaluate, simulate, history):
+_OPERATION_MODULES = cluster, status, catalog, tokens, access, experiments, campaigns, versions, store
+for module in (demo, *_OPERATION_MODULES, evaluate, simulate, history):
     app.add_typer(module.app)
 
 

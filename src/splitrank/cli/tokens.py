@@ -28,6 +28,11 @@ def print_token(
     order: Annotated[
         list[str] | None, typer.Option(help="An ordered item_id; repeat it, most recent first.")
     ] = None,
+    segment: Annotated[str, typer.Option(help="A group of shoppers that campaigns can name.")] = "",
+    experiment_unit: Annotated[
+        str, typer.Option(help="Assign arms by this, such as a customer number.")
+    ] = "",
+    arm: Annotated[str, typer.Option(metavar="EXPERIMENT/ARM", help="Put the device in this arm.")] = "",
     lifetime_days: Annotated[float, typer.Option()] = DEFAULT_LIFETIME_SECONDS / 86400,
     keys: Annotated[Path | None, typer.Option(help="A token-keys.json file, instead of --config.")] = None,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
@@ -40,7 +45,14 @@ def print_token(
     lifetime_seconds = lifetime_days * 86400
     print(
         issue_token(
-            token_keys, device, region=region, recent_orders=order or (), lifetime_seconds=lifetime_seconds
+            token_keys,
+            device,
+            region=region,
+            recent_orders=order or (),
+            segment=segment,
+            experiment_unit=experiment_unit,
+            arm=arm,
+            lifetime_seconds=lifetime_seconds,
         )
     )
 

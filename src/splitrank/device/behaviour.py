@@ -32,12 +32,19 @@ class ExcludedItem(NamedTuple):
     item_number: UInt32  # NO_ITEM_NUMBER if the device did not hold the item.
 
 
+class ImpressionCount(NamedTuple):
+    campaign_id: UInt32
+    day: int  # Since 1970, in UTC.
+    tile_count: int
+
+
 class Behaviour(NamedTuple):
     history: History = History()
     feature_space: bytes = b""  # The tag of the history's vectors.
     display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)  # The latest session's item numbers, modulo its bits.
     hidden_items: tuple[ExcludedItem, ...] = ()  # Oldest first.
     ordered_items: tuple[ExcludedItem, ...] = ()
+    impressions: tuple[ImpressionCount, ...] = ()  # For the campaigns' daily caps.
 
 
 class _BehaviourRecord(Message, frozen=True):
@@ -47,6 +54,7 @@ class _BehaviourRecord(Message, frozen=True):
     display_bitmap: bytes = bytes(DISPLAY_BITMAP_SIZE)
     hidden_items: tuple[ExcludedItem, ...] = ()
     ordered_items: tuple[ExcludedItem, ...] = ()
+    impressions: tuple[ImpressionCount, ...] = ()
 
 
 def _apply_mask(nonce: bytes, content: bytes) -> bytes:
@@ -71,7 +79,12 @@ def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behavio
     if stored_device_id != device_id:
         return None
     return Behaviour(
-        history, record.feature_space, record.display_bitmap, record.hidden_items, record.ordered_items
+        history,
+        record.feature_space,
+        record.display_bitmap,
+        record.hidden_items,
+        record.ordered_items,
+        record.impressions,
     )
 
 

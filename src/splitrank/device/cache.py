@@ -11,12 +11,14 @@ from splitrank.model.shapes import ShapeError, convert_weights, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
-from splitrank.protocol.messages import BlockCount, LibraryId
-from splitrank.protocol.sync_body import SyncBody
+from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, LibraryId
+from splitrank.protocol.rules import NO_RULES, FeedRules
+from splitrank.protocol.sync_body import SyncBody, decode_promoted_updates
+from splitrank.protocol.tables import ItemTable
 from splitrank.protocol.versions import Model, ModelShape
 
 EMPTY_LIBRARY = create_library()
-EMPTY_SLATE = create_slate((), b"", b"")
+EMPTY_SLATE = create_slate((), b"", EMPTY_LIBRARY)
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +39,7 @@ class SyncState(Message, frozen=True, kw_only=True):
     is_reranking_enabled: bool = True
     clock_offset_seconds: float = 0.0  # The server's Unix time minus the device's.
     price_time: float = 0.0  # Unix time on the device's clock at which the catalog revision was current.
+    rules: FeedRules = NO_RULES
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -95,7 +98,7 @@ def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_sc
         return None
 
 
-def _validate_response(cache: Cache, body: SyncBody) -> Model:
+def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[ItemTable]) -> Model:
     """Return the model that the response installs or keeps."""
     response, state = body.response, cache.state
     model = response.model or cache.model
@@ -105,9 +108,10 @@ def _validate_response(cache: Cache, body: SyncBody) -> Model:
         raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {state.catalog_revision}")
     if model is None or model.version != response.model_version or not model.feature_space:
         raise ProtocolError(f"version {response.model_version} has no model, or an empty feature_space")
-    if response.model and compute_digest(model.weights) != model.weights_digest:
-        raise ProtocolError(f"the weights of version {model.version} do not match their digest")
-    for table in (*body.updates, *body.groups):
+    for received in filter(None, (response.model, (response.rules or NO_RULES).frozen_model)):
+        if compute_digest(received.weights) != received.weights_digest:
+            raise ProtocolError(f"the weights of version {received.version} do not match their digest")
+    for table in (*body.updates, *body.groups, *promoted_updates):
         if table.vectors is not None and table.feature_space != model.feature_space:
             raise ProtocolError(f"a table's vectors lack the feature_space of version {model.version}")
     if response.kept_block_count > state.block_count:
@@ -126,15 +130,27 @@ def apply_sync_response(
     keeps_items: bool = True,
 ) -> Cache:
     """Return the cache after `body`, or raise ProtocolError if that would be older or inconsistent."""
-    response, model = body.response, _validate_response(cache, body)
+    promoted_updates = decode_promoted_updates(body.response.promoted_updates) if keeps_items else []
+    response, model = body.response, _validate_response(cache, body, promoted_updates)
     library, slate = EMPTY_LIBRARY, EMPTY_SLATE
+    keeps_rules = (
+        not response.rules
+        and response.kept_block_count
+        and model.feature_space == cache.reported_feature_space
+    )
+    rules = cache.state.rules if keeps_rules else response.rules or NO_RULES
     if keeps_items:
         library = cache.library if response.kept_block_count else create_library(response.display_dictionary)
         library = library.resize_blocks(response.kept_block_count).resize_blocks(response.block_count)
         if model.feature_space != cache.feature_space:
             library = library.drop_vectors()
         library = library.apply_updates(body.updates)
-        slate = create_slate(body.groups, response.group_scores, library.dictionary)
+        promoted = (
+            cache.slate.inline_items if keeps_rules and cache.slate else create_library(library.dictionary)
+        )
+        promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
+        promoted = promoted.apply_updates(promoted_updates)
+        slate = create_slate(body.groups, response.group_scores, promoted)
     state = SyncState(
         model_version=model.version,
         feature_space=model.feature_space,
@@ -145,10 +161,11 @@ def apply_sync_response(
         vector_block_count=response.vector_block_count,
         total_block_count=response.total_block_count,
         ordered_item_numbers=response.ordered_item_numbers,
-        is_training_enabled=response.is_training_enabled,
+        is_training_enabled=response.is_training_enabled and not rules.frozen_model,
         is_reranking_enabled=response.is_reranking_enabled,
         clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
         price_time=float(unix_time) - response.catalog_age_seconds,
+        rules=rules,
     )
-    weights = get_usable_weights(model, model.feature_space, max_feature_schema)
+    weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
     return Cache(state=state, model=model, weights=weights, library=library, slate=slate)

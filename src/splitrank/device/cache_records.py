@@ -129,7 +129,9 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, options: Devic
     cache = Cache(
         state=replace(state, model_version=model.version) if model else state,
         model=model,
-        weights=get_usable_weights(model, state.feature_space, options.max_feature_schema),
+        weights=get_usable_weights(
+            model and (state.rules.frozen_model or model), state.feature_space, options.max_feature_schema
+        ),
         library=decode_library(blocks, dictionary),
         slate=slate,
     )

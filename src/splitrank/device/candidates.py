@@ -13,6 +13,7 @@ from splitrank.model.library_index import LibraryIndex
 from splitrank.model.retrieval import Pool
 from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray, compute_identifier_code
+from splitrank.protocol.rules import CampaignRule
 from splitrank.protocol.tables import NO_SLOT
 
 _MAX_LOOKUP_COUNT = 64  # Items with one identifier code that are decoded to find an `item_id`.
@@ -22,7 +23,7 @@ _indexes: WeakKeyDictionary[Library, LibraryIndex] = WeakKeyDictionary()  # Shar
 
 @dataclass(frozen=True, slots=True, eq=False)
 class CandidateSet:
-    """Rows are those of `pool`: the library's slots, then the slate's inline items."""
+    """Rows are those of `pool`: the library's slots, the promoted items, then the slate's inline items."""
 
     cache: Cache
     pool: Pool
@@ -51,6 +52,11 @@ class CandidateSet:
         return np.asarray(
             self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
         )
+
+    def list_campaigns(self) -> list[tuple[CampaignRule, NDArray[np.int32]]]:
+        """Return each rule with the listed rows of its items."""
+        rules = self.cache.state.rules.campaigns
+        return [(rule, self.find_rows(np.frombuffer(rule.item_numbers, "<u4"))) for rule in rules]
 
     def find_item(self, item_id: str) -> np.void | None:
         """Return the record of `item_id`, if the device holds it."""
@@ -93,7 +99,7 @@ def _order_slate(cache: Cache) -> tuple[IndexArray, NDArray[np.int32]]:
     """Return the rows and scores of the slate in server order, without slots that are not held."""
     slate, slot_count = cache.slate or EMPTY_SLATE, cache.library.slot_count
     is_inline = slate.slots == NO_SLOT
-    rows = np.where(is_inline, slot_count - 1 + is_inline.cumsum(), slate.slots)
+    rows = np.where(is_inline, slot_count + slate.promoted_slot_count - 1 + is_inline.cumsum(), slate.slots)
     order = (-slate.server_scores).argsort(kind="stable")
     order = order[(is_inline | (slate.slots < slot_count))[order]]
     order = order[np.sort(np.unique(rows[order], return_index=True)[1])]
@@ -106,7 +112,7 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     inline_items = _assemble_items(
         slate.inline_items, _compute_price_buckets(slate.inline_items, server_time)
     )
-    inline_items = inline_items[: np.count_nonzero(slate.slots == NO_SLOT)]
+    inline_items = inline_items[: slate.promoted_slot_count + np.count_nonzero(slate.slots == NO_SLOT)]
     row_count = len(index.items) + len(inline_items)
     numbers = _join_column(cache, "item_number")
     is_available = (numbers != NO_ITEM_NUMBER) & (_join_column(cache, "availability") == 1)
@@ -124,6 +130,9 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     sorted_rows = rows.take(keys & (1 << 20) - 1)
     is_listed = np.zeros(row_count, np.bool_)
     is_listed[sorted_rows] = True
+    # Promoted items that the device holds nowhere else end the slate.
+    slate_rows = np.append(slate_rows, len(index.items) + np.arange(slate.promoted_slot_count))
+    slate_scores = np.append(slate_scores, inline_items["popularity"][: slate.promoted_slot_count])
     is_in_slate = is_listed[slate_rows]
     pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
     return CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)

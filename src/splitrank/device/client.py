@@ -193,6 +193,8 @@ class ProtocolClient:
                 vector_block_count=cache.state.vector_block_count if cache.reported_feature_space else 0,
                 max_block_count=self._installer.get_max_block_count(),
                 max_feature_schema=self._options.max_feature_schema,
+                rules_digest=cache.state.rules.digest,
+                rules_revision=cache.state.rules.revision,
                 receipts=tuple(each.receipt for each in self._sent_receipts),
             )
             return self.policy.start_sync(encode_message(sync), is_first_slate=not sync.feature_space)

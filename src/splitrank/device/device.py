@@ -78,6 +78,11 @@ class Device:
         """The active version; 0 before the first sync."""
         return self._feed.candidates.cache.model_version
 
+    @property
+    def experiment_arms(self) -> dict[str, str]:
+        """This device's arm in each running experiment, as of the last sync."""
+        return {each.experiment: each.arm for each in self._feed.candidates.cache.state.rules.arms}
+
     def start_session(self) -> None:
         """Call it when the feed becomes visible. The device syncs on a timer until `end_session`."""
         if not self._is_in_session:

@@ -8,6 +8,7 @@ import numpy as np
 
 from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem
 from splitrank.device.cache import Cache
+from splitrank.device.campaigns import CampaignPlanner, Placement
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candidate_set
 from splitrank.device.clock import Clock
 from splitrank.device.images import ImagePlanner
@@ -42,6 +43,7 @@ class Feed:
         self._clock = clock
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
+        self._campaigns = CampaignPlanner()
         self._clear_displayed()
 
     def install_cache(self, cache: Cache) -> None:
@@ -115,15 +117,22 @@ class Feed:
         tiles: list[Tile] = []
         rankings = []
         with self._lock:
-            self._adopt_candidates()
+            server_time = (
+                self._clock.get_unix_time() + self._adopt_candidates().cache.state.clock_offset_seconds
+            )
             while len(tiles) < count and self._is_available.any():
-                ranking = self._rank_candidates(
-                    *self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT))
-                )
-                rows, selected = ranking.selected_rows, self._create_tiles(ranking, len(tiles))
+                default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
+                context = len(self._displayed) + 1, self.behaviour.impressions, server_time
+                mask, tile_count, rule = self._campaigns.plan_placement(default, self._is_available, *context)
+                ranking = self._rank_candidates(mask, tile_count)
+                rows = ranking.selected_rows
+                selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
                 if excluded_rows := self._find_excluded_rows(rows, selected):
                     self._remove_rows(excluded_rows)
                     continue
+                if rule:
+                    impressions = self._campaigns.record_tile(rule, *context)
+                    self.behaviour = self.behaviour._replace(impressions=impressions)
                 self._remove_rows(rows)
                 self._display_state = ranking.result.display_state
                 self._record_displayed([tile.item_number for tile in selected])
@@ -150,11 +159,13 @@ class Feed:
                 history = self.behaviour.history.drop_vectors()
                 self._restart_examples(self.behaviour._replace(history=history, feature_space=feature_space))
             self._adopted = candidates
+            self._campaigns.set_candidates(candidates)
             self._rebuild_masks()
         return candidates
 
     def _clear_displayed(self) -> None:
         self._displayed = array("I")
+        self._campaigns.start_session()
         self._display_state = DisplayState()
         self._previous_bitmap = self.behaviour.display_bitmap
         self._repeatable_numbers: list[int] = []
@@ -256,7 +267,7 @@ class Feed:
             result=result,
         )
 
-    def _create_tiles(self, ranking: Ranking, first_position: int) -> list[Tile]:
+    def _create_tiles(self, ranking: Ranking, first_position: int, label: str) -> list[Tile]:
         indexes, candidates = ranking.result.selected_indexes, ranking.result.candidates
         items = candidates.items.take(indexes)  # A copy, so that a tile retains no other candidate.
         tiles, unix_time = [], self._clock.get_unix_time()
@@ -266,6 +277,7 @@ class Feed:
                 Tile(
                     **fields,
                     can_show_image=self._images.can_show_image(fields["image"]),
+                    label=label,
                     is_reranked=ranking.is_reranked,
                     model_version=ranking.cache.model_version,
                     position=first_position + position,

@@ -14,6 +14,7 @@ from splitrank.device.options import ImagePolicy, validate_count
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.protocol.framing import Message
+from splitrank.protocol.rules import RuleAction
 
 IMAGE_SPENDING_KEY = "images"
 MAX_PREFETCH_COUNT = 300
@@ -146,7 +147,14 @@ class ImagePlanner:
             self._candidates.get_column("image_key"),
             self._mask[1],
         )
-        rows = np.concatenate([pool.slate_rows[:SLATE_PREFETCH_COUNT], np.flatnonzero(pool.is_listed)])
+        campaigns = self._candidates.list_campaigns()
+        lists: list[NDArray[np.integer]] = [
+            pool.slate_rows,
+            *(rows for rule, rows in campaigns if rule.action != RuleAction.BURY),
+        ]
+        rows = np.concatenate(
+            [*(each[:SLATE_PREFETCH_COUNT] for each in lists), np.flatnonzero(pool.is_listed)]
+        )
         keys, first_indexes = np.unique(image_keys[rows], return_index=True)
         rows = rows[np.sort(first_indexes[keys != 0])][: self._policy.cache_bytes // self._get_mean_size()]
         self._retained_keys = image_keys[rows]

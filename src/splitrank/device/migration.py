@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from splitrank.device.cache import SyncState
+from splitrank.device.cache import EMPTY_LIBRARY, SyncState
 from splitrank.device.records import read_record
 from splitrank.device.slate import Slate, create_slate
 from splitrank.protocol.compression import deflate, inflate
@@ -114,4 +114,4 @@ def load_format_1_cache(records: Mapping[str, bytes]) -> tuple[SyncState, Slate 
     fields = msgspec.structs.asdict(record)
     del fields["slates"]
     tables, group_scores = [table for table, _ in groups], bytes(score for _, score in groups)
-    return SyncState(**fields), create_slate(tables, group_scores, b"") if groups else None
+    return SyncState(**fields), create_slate(tables, group_scores, EMPTY_LIBRARY) if groups else None

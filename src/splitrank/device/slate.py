@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.device.block_records import BLOCK_PARTS, decode_library, encode_part
-from splitrank.device.library import Library, create_library
+from splitrank.device.library import Library
 from splitrank.protocol.framing import Message, decode_frame, encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import NO_SLOT, ItemTable
@@ -20,17 +20,19 @@ class Slate:
     slots: NDArray[np.uint16]  # Of the device's library. NO_SLOT stands for the next item of `inline_items`.
     server_scores: NDArray[np.int32]
     inline_items: Library
+    promoted_slot_count: int = 0  # The leading blocks of `inline_items` hold the campaigns' items instead.
 
 
 class _SlateRecord(Message, frozen=True):
     slots: bytes
     server_scores: bytes
     inline_blocks: list[list[bytes]]
+    promoted_slot_count: int = 0
 
 
-def create_slate(groups: Sequence[ItemTable], group_scores: bytes, dictionary: bytes) -> Slate:
+def create_slate(groups: Sequence[ItemTable], group_scores: bytes, promoted_items: Library) -> Slate:
     slots, scores, inline_tables = [np.zeros(0, "<u2")], [np.zeros(0, "<i4")], []
-    inline_count = 0
+    inline_count = promoted_items.slot_count
     for group, group_score in zip(groups, group_scores, strict=True):
         assert group.scores is not None
         scores.append(group.scores.astype("<i4") + group_score)
@@ -38,8 +40,13 @@ def create_slate(groups: Sequence[ItemTable], group_scores: bytes, dictionary: b
         if group.slots is None:
             inline_tables.append(replace(group, slots=np.arange(group.row_count, dtype="<u2") + inline_count))
             inline_count += group.row_count
-    inline_items = create_library(dictionary).resize_blocks(-(-inline_count // BLOCK_SIZE))
-    return Slate(np.concatenate(slots), np.concatenate(scores), inline_items.apply_updates(inline_tables))
+    inline_items = promoted_items.resize_blocks(-(-inline_count // BLOCK_SIZE))
+    return Slate(
+        np.concatenate(slots),
+        np.concatenate(scores),
+        inline_items.apply_updates(inline_tables),
+        promoted_items.slot_count,
+    )
 
 
 def encode_slate(slate: Slate) -> bytes:
@@ -47,10 +54,19 @@ def encode_slate(slate: Slate) -> bytes:
         [encode_part(slate.inline_items, part, index) for part in BLOCK_PARTS]
         for index in range(slate.inline_items.block_count)
     ]
-    return encode_frame(_SlateRecord(slate.slots.tobytes(), slate.server_scores.tobytes(), inline_blocks))
+    return encode_frame(
+        _SlateRecord(
+            slate.slots.tobytes(), slate.server_scores.tobytes(), inline_blocks, slate.promoted_slot_count
+        )
+    )
 
 
 def decode_slate(encoded: bytes, dictionary: bytes) -> Slate:
     record = decode_frame(encoded, _SlateRecord)
     inline_items = decode_library(record.inline_blocks, dictionary)
-    return Slate(np.frombuffer(record.slots, "<u2"), np.frombuffer(record.server_scores, "<i4"), inline_items)
+    return Slate(
+        np.frombuffer(record.slots, "<u2"),
+        np.frombuffer(record.server_scores, "<i4"),
+        inline_items,
+        record.promoted_slot_count,
+    )

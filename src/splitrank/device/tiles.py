@@ -27,6 +27,7 @@ class Tile:
     sale_end_time: float | None  # Unix time on the device's clock, like `price_time`.
     price_time: float  # When the price and the availability were last known to be current; 0 if unknown.
     can_show_image: bool  # If False, show a placeholder: a request for `image` would reveal this tile.
+    label: str  # Of the campaign that placed this tile, such as "Sponsored". The app must display it.
     is_reranked: bool  # False for server order.
     model_version: int
     position: int  # Index in the result of `get_next_tiles`.

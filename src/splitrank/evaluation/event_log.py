@@ -103,7 +103,7 @@ def _classify_event(event: str, options: EventLogOptions) -> _RowKind:
     )
 
 
-def _parse_identifier(text: str, field_name: str) -> str:
+def parse_identifier(text: str, field_name: str) -> str:
     if "E+" in text:
         parse_item_id(text, field_name)  # Refuses a number that a spreadsheet has rounded.
     text = text.strip()
@@ -134,8 +134,8 @@ def _read_rows(
                     item_id not in index_by_item
                 ):  # A data frame writes an integer column with blanks as floats.
                     item_id = item_id.removesuffix(".0")
-            session_id = _parse_identifier(cells[session_column], "session_id")
-            user_id = _parse_identifier(cells[user_column], "user_id")
+            session_id = parse_identifier(cells[session_column], "session_id")
+            user_id = parse_identifier(cells[user_column], "user_id")
         except (TableError, CatalogError) as error:
             raise TableError(f"line {line_number}: {error}") from error
         if kind is _RowKind.OTHER:

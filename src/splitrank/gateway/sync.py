@@ -12,7 +12,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
-from splitrank.membership.heartbeats import Controls
+from splitrank.gateway.variants import VariantSelector
 from splitrank.protocol.messages import GatewayAddress, Outcome, OutcomeStatus, SyncRequest, SyncResponse
 from splitrank.protocol.receipts import LogPosition, verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
@@ -32,10 +32,11 @@ def _encode_gateways(gateways: tuple[GatewayAddress, ...]) -> bytes:
 
 
 class Release(NamedTuple):
-    """A model with the candidate index of its feature space. The two are only ever replaced together."""
+    """A model with the index and the variants of its feature space. They are only ever replaced together."""
 
     model: Model
     candidates: CandidateIndex
+    variants: VariantSelector
 
 
 class SyncService:
@@ -45,7 +46,6 @@ class SyncService:
         self, config: NodeConfig, receipt_key: bytes, get_outcome: Callable[[LogPosition], Outcome]
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
-        self.controls = Controls()
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
         self._get_outcome = get_outcome
@@ -68,7 +68,7 @@ class SyncService:
 
     def answer_sync(self, request: SyncRequest, claims: TokenClaims, shed_level: ShedLevel) -> bytes:
         """Return the response's body. It may raise EncodingPendingError."""
-        model, index = self.get_release()
+        model, index, variants = self.get_release()
         revision = index.revision
         if request.model_version > model.version or request.catalog_revision > revision:
             raise RefusalError(
@@ -78,7 +78,7 @@ class SyncService:
             )
         now = time.time()
         server_time = int(now * self._time_scale)
-        if (key := (server_time, shed_level, self.controls)) != self._shared_fields_key:
+        if (key := (server_time, shed_level)) != self._shared_fields_key:
             self._shared_fields_key, self._shared_fields = (
                 key,
                 self._encode_shared_fields(now, shed_level, index),
@@ -89,8 +89,9 @@ class SyncService:
                 SyncResponse, outcomes=self._resolve_receipts(claims.device_id, request.receipts)
             )
         is_personalized = shed_level < ShedLevel.PERSONALIZATION
+        fill_bytes, variant = _FILL_BYTES.get(shed_level, 0), variants.select_variant(claims)
         body = index.answer_sync(
-            request, claims, model, fields, server_time, _FILL_BYTES.get(shed_level, 0), is_personalized
+            request, claims, model, fields, server_time, fill_bytes, is_personalized, variant
         )
         lag = model.version - request.model_version
         metrics.SYNCS.counts["personalized" if is_personalized else "generic"] += 1
@@ -103,8 +104,6 @@ class SyncService:
             SyncResponse,
             retry=self._retry_parameters,
             next_sync_ms=self._sync_interval_ms * interval_factor,
-            is_training_enabled=self.controls.is_training_enabled,
-            is_reranking_enabled=self.controls.is_reranking_enabled,
             server_time=int(unix_time * self._time_scale),
             unix_time=int(unix_time),
             catalog_age_seconds=int(time.monotonic() - index.confirmed_at),

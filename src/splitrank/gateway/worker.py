@@ -28,6 +28,7 @@ from splitrank.gateway.connection_table import ServerLimits
 from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.utilization import UtilizationMeter
+from splitrank.gateway.variants import SettingsFollower, VariantSelector
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
@@ -82,6 +83,7 @@ class GatewayWorker:
             config, self._membership, lambda: self.load_monitor.utilization >= _BUSY_UTILIZATION
         )
         self._revocations = RevocationFollower(stores.control)
+        self._settings = SettingsFollower(stores.control)
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(
@@ -115,6 +117,7 @@ class GatewayWorker:
                 self._membership.run(),
                 self._revocations.run(),
                 _call_periodically(self._revocations.drop_expired_devices, RATE_WINDOW_SECONDS),
+                self._settings.run(),
                 _call_periodically(self._update_release, release_poll_seconds),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
@@ -171,18 +174,22 @@ class GatewayWorker:
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
-        service.controls = self._membership.controls
+        settings = self._settings.get_settings(time.time())
         live_nodes = self._membership.live_nodes
         if self._is_draining:
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes)
-        if manifest is None or not (self._membership.has_polled and self._revocations.has_polled):
+        has_polled = self._membership.has_polled and self._revocations.has_polled
+        if manifest is None or settings is None or not has_polled:
             return
         model = manifest.model
         if service.release and self._catalog.get_index(model.feature_space) is None:
             model = service.release.model  # Its index keeps following the catalog in the meantime.
-        if (index := self._catalog.get_index(model.feature_space)) is not None:
-            service.release = Release(model, index)
+        previous = service.release
+        if index := self._catalog.get_index(model.feature_space) or (previous and previous.candidates):
+            inputs = settings, self._membership.controls, model.feature_space
+            variants = previous.variants if previous and previous.variants.inputs == inputs else None
+            service.release = Release(model, index, variants or VariantSelector(*inputs))
 
     def _reload_token_keys(self) -> None:
         self.api.token_verifier = TokenVerifier(load_token_keys(self._secret_files.token_keys))

@@ -13,6 +13,11 @@ def compute_digest(content: bytes) -> bytes:
     return hashlib.shake_128(content).digest(DIGEST_SIZE)
 
 
+def compute_name_code(name: str) -> int:
+    """Return the last 32 bits of the digest of `name`. For a device's name, they end its `device_id`."""
+    return int.from_bytes(compute_digest(name.encode())[-4:])
+
+
 def normalize_text(text: str) -> str:
     """Return `text` stripped, with each run of white space or control characters replaced by one space."""
     return text.strip() if text.isprintable() and "  " not in text else _BLANK_RUN.sub(" ", text).strip()

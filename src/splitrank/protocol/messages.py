@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from splitrank.protocol.framing import Message, UInt32, UInt53
+from splitrank.protocol.rules import FeedRules, RulesDigest
 from splitrank.protocol.versions import Model
 
 SYNC_PATH = "/v2/sync"
@@ -45,6 +46,8 @@ class SyncRequest(Message, frozen=True, kw_only=True):
     vector_block_count: BlockCount = 0
     max_block_count: Annotated[int, msgspec.Meta(ge=MIN_BLOCK_COUNT, le=MAX_BLOCK_COUNT)] = MAX_BLOCK_COUNT
     max_feature_schema: UInt32 = 0
+    rules_digest: RulesDigest = b""
+    rules_revision: UInt32 = 0
 
 
 class OutcomeStatus(IntEnum):
@@ -114,6 +117,8 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     server_time: UInt53 = 0
     unix_time: UInt53 = 0
     catalog_age_seconds: UInt32 = 0
+    rules: FeedRules | None = None
+    promoted_updates: bytes = b""
 
 
 class UploadKind(IntEnum):

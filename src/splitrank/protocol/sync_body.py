@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from splitrank.protocol.framing import ProtocolError, read_frame
 from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.rules import MAX_PROMOTED_ITEM_COUNT
 from splitrank.protocol.tables import MAX_SLOT_COUNT, ItemTable, decode_table
 from splitrank.protocol.wire import decode_content
 
@@ -12,6 +13,7 @@ MAX_UPDATE_COUNT = 2048
 MAX_UPDATE_ROW_COUNT = 1 << 19
 MAX_SLATE_GROUP_COUNT = 64
 MAX_SLATE_ITEM_COUNT = 2048
+MAX_PROMOTED_UPDATE_COUNT = 8
 
 
 class SyncBody(NamedTuple):
@@ -29,6 +31,19 @@ def _read_tables(
         tables.append(decode_table(content, min(max_row_count, MAX_SLOT_COUNT)))
         max_row_count -= tables[-1].row_count
     return tables, offset
+
+
+def decode_promoted_updates(frames: bytes) -> list[ItemTable]:
+    tables: list[ItemTable] = []
+    offset = 0
+    while offset < len(frames):
+        [table], offset = _read_tables(frames, offset, 1, MAX_PROMOTED_ITEM_COUNT)
+        if table.slots is None or len(tables) == MAX_PROMOTED_UPDATE_COUNT:
+            raise ProtocolError(
+                f"promoted_updates has at most {MAX_PROMOTED_UPDATE_COUNT} tables, with slots"
+            )
+        tables.append(table)
+    return tables
 
 
 def skim_sync_body(body: bytes) -> SyncBody:

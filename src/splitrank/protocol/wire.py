@@ -46,8 +46,8 @@ def encode_message(record: msgspec.Struct) -> bytes:
 
 
 def _find_record_type(annotation: Any) -> Any:
-    """Return R for the annotations `R`, `R | None` and `tuple[R, ...]`."""
-    return getattr(annotation, "__args__", [annotation])[0]
+    """Return R for the annotations `R`, `R | None` and `tuple[R, ...]`, with or without constraints."""
+    return _find_record_type(annotation.__args__[0]) if hasattr(annotation, "__args__") else annotation
 
 
 @cache

@@ -34,6 +34,9 @@ class Ledger:
     is_valid_by_credential: dict = field(default_factory=dict)
     is_revoked_by_device: dict = field(default_factory=dict)
     erased_device_ids: set = field(default_factory=set)
+    arm_names: set = field(default_factory=set)
+    campaigns: dict = field(default_factory=dict)  # Whether each exists, by name.
+    stopped_names: set = field(default_factory=set)
 
 
 class Backup(NamedTuple):
@@ -111,6 +114,7 @@ class Cluster:
         for name, value in self.ledger.controls.items():
             assert getattr(membership.controls, name) == value
         await self._check_access(operator)
+        await self._check_feed_settings(operator)
 
     async def _check_access(self, operator):
         names = {credential.name for credential in await operator.list_credentials()}
@@ -125,6 +129,14 @@ class Cluster:
                 key for entries in await self.read_entries() for key, value in entries if device_id in value
             ]
             assert all(key.startswith("access/") for key in keys), "an erased device is in a log"
+
+    async def _check_feed_settings(self, operator):
+        settings = await operator.feed.read_settings()
+        assert self.ledger.arm_names <= {
+            arm.name for each in settings.experiments.values() for arm in each.arms
+        }
+        assert all(settings.experiments[name].stopped_at for name in self.ledger.stopped_names)
+        assert self.ledger.campaigns == {name: name in settings.campaigns for name in self.ledger.campaigns}
 
     async def _check_catalog(self, feature_space):
         with tempfile.TemporaryDirectory(dir=self.directory) as empty_cache_directory:

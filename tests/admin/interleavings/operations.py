@@ -146,6 +146,21 @@ class Process:
     async def append_erasable_uploads(self):
         await self.append_uploads(device_id=compute_digest(ERASED_DEVICE.encode()))
 
+    async def set_arm(self, name="second"):
+        await self.operator.feed.set_arm("test", name, fraction=0.1, frozen_version=1)
+        self.ledger.arm_names.add(name)
+
+    async def stop_experiment(self):
+        self.ledger.stopped_names.add((await self.operator.feed.stop_experiment("test")).name)
+
+    async def set_campaign(self, name="second"):
+        await self.operator.set_campaign(name, item_ids=["item-3"])
+        self.ledger.campaigns[name] = True
+
+    async def delete_campaign(self):
+        await self.operator.feed.delete_campaign("obsolete")
+        self.ledger.campaigns["obsolete"] = False
+
     async def append_uploads(self, shard=0, device_id=None):
         """Start an aggregator, which applies retention, appends two batches, seals them and gets a retry."""
         config, stores = self.cluster.config, self.operator.stores

@@ -30,6 +30,7 @@ LOG_OPERATIONS += ["erase_device"]
 OPERATIONS = [
     *LOG_OPERATIONS,
     *("publish_weights", "publish_shape", "roll_back", "disable_training", "disable_reranking"),
+    *("set_arm", "stop_experiment", "set_campaign", "delete_campaign"),
     *("import_delta", "import_snapshot", "remove_item", "reencode_catalog"),
     *("compact_catalog", "plan_pages", "import_orders", "drop_spaces", "collect_blobs"),
     *("create_credential", "revoke_credential", "revoke_device", "reinstate_device", "reconcile_access"),
@@ -88,6 +89,9 @@ async def create_state(cluster, state_name):
     """Give each job work to do, and make a backup whose blobs and log head a suspended job could mistake."""
     await Process(cluster).operator.import_catalog(create_items(ITEM_COUNT))
     await Process(cluster).operator.revoke_devices(["found"])
+    await Process(cluster).set_arm("first")
+    await Process(cluster).set_campaign("first")
+    await Process(cluster).operator.set_campaign("obsolete", item_ids=["item-4"])
     await run_operations(cluster, "append_erasable_uploads,reencode_catalog,drop_spaces,append_uploads")
     await run_operations(cluster, "create_backup,compact_catalog,reencode_catalog,pass_day")
     await run_operations(cluster, "append_erasable_uploads,publish_weights")

@@ -47,6 +47,8 @@ class Cursor(NamedTuple):
     catalog_revision: int
     block_count: int
     vector_block_count: int
+    rules_digest: bytes
+    rules_revision: int
 
 
 class Delivery(NamedTuple):

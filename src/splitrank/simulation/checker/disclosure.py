@@ -96,9 +96,15 @@ def check_sync_fields(
     if device.cursors[:1] != (cursor,):
         device.cursors = (cursor,)
     if response is not None:
+        feature_space = (response.model or request).feature_space
+        rules = (request.rules_digest, request.rules_revision)
+        if response.rules:
+            rules = response.rules.digest, response.rules.revision
+        elif not response.kept_block_count or feature_space != request.feature_space:
+            rules = b"", 0
         next_cursor = Cursor(
             response.model_version,
-            (response.model or request).feature_space,
+            feature_space,
             request.slate_counter + 1,
             *(
                 response.library_id,
@@ -106,6 +112,7 @@ def check_sync_fields(
                 response.block_count,
                 response.vector_block_count,
             ),
+            *rules,
         )
         device.cursors = (cursor, *device.cursors[1:][-2:], next_cursor)
 

@@ -26,11 +26,13 @@ from splitrank.simulation.checker.records import (
 _compute_digest = lru_cache(maxsize=64)(compute_digest)
 
 
-def _describe_model(cache: Cache) -> tuple[int, bytes, bytes]:
+def describe_model(cache: Cache) -> tuple[int, bytes, bytes]:
     """Return the version, the digest of the weights that the device computes with, and the tag."""
     if cache.model is None:
         return 0, b"", b""
     weights = cache.model.weights if cache.weights is None else cache.weights.tobytes()
+    if (frozen_model := cache.state.rules.frozen_model) and weights == frozen_model.weights:
+        weights = cache.model.weights  # An arm's weights belong to no version.
     return cache.model.version, _compute_digest(weights), cache.model.feature_space
 
 
@@ -60,7 +62,7 @@ class DeviceRecorder(Observer):
             Install(
                 self._device,
                 self._get_time(),
-                *_describe_model(cache),
+                *describe_model(cache),
                 cache.feature_space,
                 state.slate_counter,
                 state.catalog_revision,
@@ -77,14 +79,16 @@ class DeviceRecorder(Observer):
         rankings, self._unrecorded_rankings = self._unrecorded_rankings, []
         for ranking in rankings:
             tile_count = len(ranking.result.selected_indexes)
-            is_sampled = self._checker.libraries.should_sample_rank(
+            rules = ranking.cache.state.rules
+            has_reference = not (rules.frozen_model or rules.promoted_item_count)
+            is_sampled = has_reference and self._checker.libraries.should_sample_rank(
                 self._device, is_reranked=ranking.is_reranked
             )
             self._checker.record(
                 Rank(
                     self._device,
                     self._get_time(),
-                    *_describe_model(ranking.cache),
+                    *describe_model(ranking.cache),
                     ranking.cache.feature_space,
                     ranking.history_feature_space,
                     ranking.is_reranked,
@@ -102,7 +106,7 @@ class DeviceRecorder(Observer):
                 int(upload.kind),
                 upload.base_version,
                 upload.payload,
-                weights_digest=_describe_model(cache)[1],
+                weights_digest=describe_model(cache)[1],
                 example_feature_space=cache.feature_space,
                 clipped_delta=b"" if clipped_delta is None else clipped_delta.astype("<f4").tobytes(),
             )

@@ -46,7 +46,7 @@ export class FeedView {
   #createElement(tile) {
     const element = this.#template.cloneNode(true);
     this.pictures.render(element.querySelector(".picture"), tile);
-    element.querySelector(".brand").textContent = tile.brand;
+    element.querySelector(".brand").textContent = [tile.label, tile.brand].filter(Boolean).join(" · ");
     element.querySelector(".name").textContent = element.title = tile.title || tile.itemId;
     const regularPrice = Object.assign(document.createElement("s"), {
       textContent: tile.salePrice && tile.regularPrice,

@@ -1,0 +1,64 @@
+"""The admin API's endpoints for experiments and campaigns."""
+
+import msgspec
+from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict
+
+from splitrank.admin.operator import Operator
+from splitrank.admin.routes import RouteTable, Scope
+from splitrank.feed_settings.campaigns import Campaign
+from splitrank.feed_settings.experiments import CandidateSource, ExperimentSummary, Fraction
+from splitrank.protocol.framing import UInt32
+
+
+class ArmBody(msgspec.Struct, forbid_unknown_fields=True):
+    fraction: Fraction | UnsetType = UNSET
+    is_reranking_enabled: bool | UnsetType = UNSET
+    frozen_version: UInt32 | UnsetType = UNSET
+    excluded_sources: tuple[CandidateSource, ...] | UnsetType = UNSET
+
+
+class CampaignResult(msgspec.Struct):
+    unknown_item_ids: list[str]
+
+
+def create_experiment_routes(operator: Operator) -> RouteTable:
+    routes = RouteTable(Scope.OPERATION)
+
+    @routes.add("GET", "/v1/experiments")
+    async def list_experiments() -> list[ExperimentSummary]:
+        """List the running and the recently stopped experiments."""
+        return [each.get_summary() for each in (await operator.feed.read_settings()).experiments.values()]
+
+    @routes.add("PATCH", "/v1/experiments/{name}/arms/{arm}")
+    async def set_arm(name: str, arm: str, body: ArmBody) -> ExperimentSummary:
+        """Create an arm, or change some of its settings."""
+        return (await operator.feed.set_arm(name, arm, **msgspec.to_builtins(body))).get_summary()
+
+    @routes.add("POST", "/v1/experiments/{name}/stop")
+    async def stop_experiment(name: str) -> ExperimentSummary:
+        """Return every device to the default feed."""
+        return (await operator.feed.stop_experiment(name)).get_summary()
+
+    return routes
+
+
+def create_campaign_routes(operator: Operator) -> RouteTable:
+    routes = RouteTable(Scope.CATALOG)
+
+    @routes.add("GET", "/v1/campaigns")
+    async def list_campaigns() -> dict[str, Campaign]:
+        """Get the campaigns by name."""
+        return (await operator.feed.read_settings()).campaigns
+
+    @routes.add("PUT", "/v1/campaigns/{name}")
+    async def set_campaign(name: str, body: Campaign) -> CampaignResult:
+        """Create or replace a campaign."""
+        return CampaignResult(await operator.set_campaign(name, **asdict(body)))
+
+    @routes.add("DELETE", "/v1/campaigns/{name}")
+    async def delete_campaign(name: str) -> None:
+        """Withdraw a campaign."""
+        await operator.feed.delete_campaign(name)
+
+    return routes

@@ -1,0 +1,1 @@
+"""What the shop decides about the feed: experiments and campaigns."""

@@ -1,0 +1,81 @@
+"""Campaigns: named lists of items that devices boost, bury or pin."""
+
+from collections.abc import Collection, Sequence
+from datetime import datetime
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+
+from splitrank.errors import SplitRankError
+from splitrank.model.arrays import FloatArray
+from splitrank.protocol import rules
+from splitrank.protocol.digests import normalize_text
+from splitrank.protocol.tokens import MAX_REGION_BYTES, normalize_segment
+
+DEFAULT_INTERVAL = 5
+
+_Time = Annotated[datetime, Meta(tz=True)] | None
+_Text = Annotated[str, Meta(pattern=r"\S", max_length=255)]
+_Audience = Annotated[tuple[_Text, ...], Meta(max_length=32)]
+_MAX_AUDIENCE_NAME_COUNT = 1024
+
+
+class Campaign(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """An empty `regions`, `segments` or `arms` matches every device."""
+
+    item_ids: Annotated[tuple[_Text, ...], Meta(min_length=1, max_length=rules.MAX_RULE_ITEM_COUNT)]
+    action: Literal["boost", "bury", "pin"] = "boost"
+    interval: rules.Position = DEFAULT_INTERVAL
+    positions: rules.Positions = ()
+    label: rules.Label = ""
+    daily_cap: rules.DailyCap = 0
+    start: _Time = None
+    end: _Time = None
+    regions: _Audience = ()
+    segments: _Audience = ()
+    arms: _Audience = ()  # Each is EXPERIMENT/ARM.
+
+    def __post_init__(self) -> None:
+        self.item_ids = tuple(dict.fromkeys(map(normalize_text, self.item_ids)))
+        self.positions = tuple(sorted(set(self.positions)))
+        self.regions = tuple(region.strip().upper() for region in self.regions)
+        self.segments = tuple(map(normalize_segment, self.segments))
+        if (self.action == "pin") != bool(self.positions):
+            raise ValueError("positions must be given if and only if action is pin")
+        if self.action != "boost" and self.interval != DEFAULT_INTERVAL:
+            raise ValueError("interval applies only if action is boost")
+        if self.action == "bury" and (self.label or self.daily_cap):
+            raise ValueError("label and daily_cap do not apply if action is bury")
+        if any(len(region.encode()) > MAX_REGION_BYTES for region in self.regions):
+            raise ValueError(f"a region has at most {MAX_REGION_BYTES} bytes")
+        if not all(1 <= time.timestamp() < 2**32 for time in (self.start, self.end) if time):
+            raise ValueError("start and end must be between 1970 and 2106")
+        if self.start and self.has_ended(self.start.timestamp()):
+            raise ValueError(f"end must be after start, got {self.end}")
+
+    def has_ended(self, unix_time: float) -> bool:
+        return self.end is not None and self.end.timestamp() <= unix_time
+
+
+def _match_audiences(audiences: Sequence[Collection[str]]) -> FloatArray:
+    """Return a row for each name, and one for all others, with 1 for each campaign that matches it."""
+    names = {""}.union(*audiences)
+    if len(names) > _MAX_AUDIENCE_NAME_COUNT + 1:
+        raise SplitRankError(f"campaigns name at most {_MAX_AUDIENCE_NAME_COUNT} regions or segments in all")
+    return np.array([[not each or name in each for each in audiences] for name in names], np.float32)
+
+
+def check_device_limits(campaigns: Collection[Campaign]) -> None:
+    """Raise SplitRankError if any pair of a region and a segment gets more than a device accepts."""
+    regions = _match_audiences([set(each.regions) for each in campaigns])
+    segments = _match_audiences([set(each.segments) for each in campaigns])
+    promoted_counts = [len(each.item_ids) * (each.action != "bury") for each in campaigns]
+    for name, limit, counts in (
+        ("campaigns", rules.MAX_RULE_COUNT, [1] * len(campaigns)),
+        ("boosted or pinned items", rules.MAX_PROMOTED_ITEM_COUNT, promoted_counts),
+        ("campaign items", rules.MAX_RULE_ITEM_COUNT, [len(each.item_ids) for each in campaigns]),
+    ):
+        if (count := int((regions * counts @ segments.T).max())) > limit:
+            raise SplitRankError(f"one region and segment may have {limit} {name}, but would have {count}")

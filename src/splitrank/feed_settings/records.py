@@ -1,0 +1,157 @@
+"""The one record of the store that holds every experiment and campaign, and the commands that change it."""
+
+import time
+import zlib
+from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from splitrank.errors import SplitRankError
+from splitrank.feed_settings.campaigns import Campaign, check_device_limits
+from splitrank.feed_settings.experiments import Arm, Experiment, Name
+from splitrank.store.interface import Store, StoreFormatError
+from splitrank.store.stores import Stores
+from splitrank.versions.manifests import require_manifest
+
+SETTINGS_PREFIX = "settings/"
+SETTINGS_KEY = SETTINGS_PREFIX + "feed"
+FORMAT_VERSION = 1
+MAX_RUNNING_COUNT = 4
+MAX_STOPPED_COUNT = 32  # The latest ones stay available for reports.
+MAX_CAMPAIGN_COUNT = 256
+_MAX_RECORD_BYTES = 500_000  # A commit holds the previous value too.
+
+_CommandRunner = Callable[[str, str], AbstractAsyncContextManager[tuple[Stores, object, bytes]]]
+
+
+class FeedSettings(msgspec.Struct, kw_only=True):
+    revision: int = 0
+    experiments: dict[str, Experiment] = {}
+    campaigns: dict[str, Campaign] = {}
+
+    def list_running_experiments(self) -> list[Experiment]:
+        return [each for each in self.experiments.values() if each.stopped_at is None]
+
+
+def decode_settings(encoded: bytes | None) -> FeedSettings:
+    if encoded is None:
+        return FeedSettings()
+    if encoded[0] != FORMAT_VERSION:
+        raise StoreFormatError(
+            f"the stored experiments and campaigns have format {encoded[0]}, but this release reads format "
+            f"{FORMAT_VERSION}; upgrade SplitRank on this node"
+        )
+    return msgspec.msgpack.decode(zlib.decompress(encoded[1:]), type=FeedSettings)
+
+
+async def read_settings(store: Store) -> FeedSettings:
+    return decode_settings(await store.get_value(SETTINGS_KEY))
+
+
+def _convert_value(value: object, value_type: Any, description: str) -> Any:
+    try:
+        return msgspec.convert(value, value_type)
+    except msgspec.ValidationError as error:
+        raise SplitRankError(f"invalid {description}: {error}") from error
+
+
+class SettingsEditor:
+    """Each command is one compare-and-set, through the fenced stores that `run_command` yields."""
+
+    def __init__(self, store: Store, run_command: _CommandRunner) -> None:
+        self._store = store
+        self._run_command = run_command
+
+    async def read_settings(self) -> FeedSettings:
+        return await read_settings(self._store)
+
+    async def set_arm(self, experiment_name: str, arm_name: str, /, **changes: object) -> Experiment:
+        """Set the given fields of `Arm`. The experiment and the arm are created if they are absent."""
+        _convert_value(experiment_name, Name, "experiment name")
+
+        def change_arm(settings: FeedSettings) -> None:
+            experiment = settings.experiments.get(experiment_name, Experiment(name=experiment_name))
+            fields = next((asdict(arm) for arm in experiment.arms if arm.name == arm_name), {})
+            arm = _convert_value(fields | changes | {"name": arm_name}, Arm, "arm")
+            settings.experiments[experiment_name] = experiment.set_arm(arm, int(time.time()))
+            if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
+                raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
+
+        detail = f"{experiment_name}/{arm_name}: {changes}"
+        return (await self._update_settings("experiment set", detail, change_arm)).experiments[
+            experiment_name
+        ]
+
+    async def stop_experiment(self, name: str) -> Experiment:
+        def record_stop(settings: FeedSettings) -> None:
+            experiments = settings.experiments
+            require_name(experiments, name, "experiment")
+            if experiments[name].stopped_at is None:
+                experiments[name] = replace(experiments.pop(name), stopped_at=int(time.time()))
+            for stopped in [each for each in experiments.values() if each.stopped_at][:-MAX_STOPPED_COUNT]:
+                del experiments[stopped.name]
+
+        return (await self._update_settings("experiment stop", name, record_stop)).experiments[name]
+
+    async def set_campaign(self, name: str, /, **fields: object) -> Campaign:
+        """Create or replace a campaign with the given fields of `Campaign`, and delete those that ended."""
+        _convert_value(name, Name, "campaign name")
+        campaign: Campaign = _convert_value(fields, Campaign, "campaign")
+        if campaign.has_ended(time.time()):
+            raise SplitRankError(f"end must be in the future, got {campaign.end}")
+
+        def add_campaign(settings: FeedSettings) -> None:
+            running = settings.list_running_experiments()
+            arms = {f"{each.name}/{arm.name}": arm for each in running for arm in each.arms}
+            for arm_path in campaign.arms:
+                require_name(arms, arm_path, "running arm")
+            current = {
+                key: each for key, each in settings.campaigns.items() if not each.has_ended(time.time())
+            }
+            settings.campaigns = dict(sorted((current | {name: campaign}).items()))
+            if len(settings.campaigns) > MAX_CAMPAIGN_COUNT:
+                raise SplitRankError(f"a cluster has at most {MAX_CAMPAIGN_COUNT} campaigns")
+            check_device_limits(settings.campaigns.values())
+
+        await self._update_settings(
+            "campaign set", f"{name}: {campaign.action} {len(campaign.item_ids)} items", add_campaign
+        )
+        return campaign
+
+    async def delete_campaign(self, name: str) -> None:
+        def remove_campaign(settings: FeedSettings) -> None:
+            require_name(settings.campaigns, name, "campaign")
+            del settings.campaigns[name]
+
+        await self._update_settings("campaign delete", name, remove_campaign)
+
+    async def _update_settings(
+        self, action: str, detail: str, change_settings: Callable[[FeedSettings], None]
+    ) -> FeedSettings:
+        async with self._run_command(action, detail) as (stores, *_):
+            store = stores.control
+            while True:
+                stored = await store.get_value(SETTINGS_KEY)
+                change_settings(settings := decode_settings(stored))
+                for version in list_frozen_versions(settings):
+                    await require_manifest(store, version)
+                settings.revision += 1
+                encoded = bytes([FORMAT_VERSION]) + zlib.compress(msgspec.msgpack.encode(settings))
+                if len(encoded) > _MAX_RECORD_BYTES:
+                    raise SplitRankError(
+                        f"the campaigns exceed {_MAX_RECORD_BYTES} compressed bytes; delete some"
+                    )
+                if await store.commit(expected={SETTINGS_KEY: stored}, puts={SETTINGS_KEY: encoded}):
+                    return settings
+
+
+def list_frozen_versions(settings: FeedSettings) -> set[int]:
+    return {arm.frozen_version for each in settings.list_running_experiments() for arm in each.arms} - {0}
+
+
+def require_name(values: Mapping[str, object], name: str, kind: str) -> None:
+    if name not in values:
+        raise SplitRankError(f"the {kind} must be one of {sorted(values)}, got {name[:100]!r}")

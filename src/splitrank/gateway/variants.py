@@ -1,0 +1,170 @@
+"""Following the shop's experiments and campaigns, and selecting those of a device."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from splitrank.candidates.variants import CampaignSet, FeedVariant
+from splitrank.errors import SplitRankError
+from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
+from splitrank.feed_settings.records import SETTINGS_KEY, FeedSettings, decode_settings, list_frozen_versions
+from splitrank.membership.heartbeats import Controls
+from splitrank.model.shapes import convert_weights, decode_manifest_weights, get_layout, upgrade_shape
+from splitrank.model.weights import carry_over_weights, encode_weights
+from splitrank.protocol.digests import compute_digest, compute_name_code
+from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.rules import ArmAssignment, FeedRules
+from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.versions import Manifest, Model
+from splitrank.protocol.wire import encode_fields
+from splitrank.store.interface import Store
+from splitrank.versions.manifests import require_manifest
+
+_WATCH_TIMEOUT_SECONDS = 5.0
+_RETRY_DELAY_SECONDS = 0.5
+_MAX_VARIANT_COUNT = 8192
+
+logger = logging.getLogger(__name__)
+
+
+class ServedSettings(NamedTuple):
+    settings: FeedSettings
+    frozen_manifests: Mapping[int, Manifest]
+
+
+class SettingsFollower:
+    """Keeps the last settings while the store is down."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._served: ServedSettings | None = None
+
+    def get_settings(self, unix_time: float) -> ServedSettings | None:
+        """Return the same object until the settings change or a campaign ends; None before the first read."""
+        if self._served:
+            settings, manifests = self._served
+            current = {
+                name: each for name, each in settings.campaigns.items() if not each.has_ended(unix_time)
+            }
+            if len(current) < len(settings.campaigns):
+                self._served = ServedSettings(replace(settings, campaigns=current), manifests)
+        return self._served
+
+    async def run(self) -> None:
+        store, known_value, is_failing = self._store, None, False
+        while True:
+            try:
+                if self._served is None:
+                    value = await store.get_value(SETTINGS_KEY)
+                else:
+                    value = await store.wait_for_change(SETTINGS_KEY, known_value, _WATCH_TIMEOUT_SECONDS)
+                if self._served is None or value != known_value:
+                    settings = decode_settings(value)
+                    versions = list_frozen_versions(settings)
+                    manifests = {version: await require_manifest(store, version) for version in versions}
+                    self._served = ServedSettings(settings, manifests)
+                known_value, is_failing = value, False
+            except SplitRankError as error:
+                if not is_failing:
+                    logger.warning("cannot follow experiments and campaigns: %s", error)
+                is_failing = True
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+
+def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
+    """Return the weights of `manifest` for `feature_space`. They may differ, so they have no version."""
+    shape = upgrade_shape(manifest.shape)
+    weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, shape)
+    if manifest.model.feature_space != feature_space:
+        weights = carry_over_weights(weights, get_layout(shape).specs)
+    encoded = encode_weights(weights, len(weights))
+    return replace(
+        manifest.model,
+        version=0,
+        feature_space=feature_space,
+        feature_schema=shape.feature_schema,
+        dimensions=shape.dimensions,
+        weights=encoded,
+        weights_digest=compute_digest(encoded),
+        reference_version=0,
+        reference_weights=b"",
+    )
+
+
+class VariantSelector:
+    """The variants of one state of the settings, the switches and the feature space."""
+
+    def __init__(self, served: ServedSettings, controls: Controls, feature_space: bytes) -> None:
+        self.inputs = served, controls, feature_space
+        self._experiments = served.settings.list_running_experiments()
+        self._assign_arms = ArmAssigner(*self._experiments).assign_arms
+        self._segments = {
+            compute_name_code(name): name
+            for each in served.settings.campaigns.values()
+            for name in each.segments
+        }
+        self._variants: dict[tuple[int, int | None, str | None, bytes], FeedVariant] = {}
+        self._campaign_sets: dict[tuple[bytes, tuple[str, ...]], CampaignSet] = {}
+
+    def select_variant(self, claims: TokenClaims) -> FeedVariant:
+        key = (
+            self._assign_arms(claims.unit_code) if self._experiments else 0,
+            claims.arm_code,
+            self._segments.get(claims.segment_code),
+            claims.region,
+        )
+        variant = self._variants.get(key)
+        if variant is None:
+            if len(self._variants) >= _MAX_VARIANT_COUNT:
+                del self._variants[next(iter(self._variants))]
+            variant = self._variants[key] = self._create_variant(*key)
+        return variant
+
+    def _list_arms(self, arm_digits: int, arm_code: int | None) -> dict[str, Arm]:
+        """Return the arm of each experiment, the newest experiment first."""
+        arms = {}
+        for experiment in reversed(self._experiments):
+            arm_digits, index = divmod(arm_digits, MAX_ARM_COUNT)
+            arms[experiment.name] = next(
+                (
+                    arm
+                    for arm in experiment.arms
+                    if compute_name_code(f"{experiment.name}/{arm.name}") == arm_code
+                ),
+                experiment.arms[index],
+            )
+        return arms
+
+    def _create_variant(
+        self, arm_digits: int, arm_code: int | None, segment: str | None, region: bytes
+    ) -> FeedVariant:
+        (settings, manifests), controls, feature_space = self.inputs
+        arms = self._list_arms(arm_digits, arm_code)
+        arm_paths = {f"{name}/{arm.name}" for name, arm in arms.items()}
+        campaigns = {
+            name: each
+            for name, each in settings.campaigns.items()
+            if (not each.regions or region.decode() in each.regions)
+            and (not each.segments or segment in each.segments)
+            and (not each.arms or arm_paths.intersection(each.arms))
+        }
+        if (set_key := (region, tuple(campaigns))) not in self._campaign_sets:
+            self._campaign_sets[set_key] = CampaignSet(campaigns)
+        frozen = next((manifests[arm.frozen_version] for arm in arms.values() if arm.frozen_version), None)
+        rules = FeedRules(
+            arms=tuple(ArmAssignment(name, arm.name) for name, arm in arms.items()),
+            frozen_model=_create_frozen_model(frozen, feature_space) if frozen else None,
+        )
+        switch_fields = encode_fields(
+            SyncResponse,
+            is_training_enabled=controls.is_training_enabled and not frozen,
+            is_reranking_enabled=controls.is_reranking_enabled
+            and all(arm.is_reranking_enabled for arm in arms.values()),
+        )
+        excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
+        return FeedVariant(
+            rules, settings.revision, self._campaign_sets[set_key], excluded_sources, switch_fields
+        )

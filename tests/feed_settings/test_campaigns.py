@@ -1,0 +1,146 @@
+"""The gateway's responses, through the Python SDK."""
+
+from datetime import UTC, datetime
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from fixtures.catalog import create_item
+from fixtures.feed_settings import LocalShop, create_experiment
+from fixtures.scripted_gateway import START_TIME
+from splitrank.device.behaviour import BEHAVIOUR_KEY, BEHAVIOUR_RECORD_SIZE
+from splitrank.feed_settings.experiments import Arm
+from splitrank.protocol.digests import compute_name_code
+from splitrank.protocol.refusals import RefusalError
+
+
+@pytest.fixture
+def shop():
+    return LocalShop()
+
+
+def run_session(phone, tile_count=20):
+    """Restart the app, and return the items of the labelled tiles by position."""
+    phone.device.end_session()
+    phone.restart(has_consent=False)
+    phone.open_feed()
+    tiles = phone.device.get_next_tiles(1) + phone.device.get_next_tiles(tile_count - 1)
+    assert len({tile.item_id for tile in tiles}) == tile_count
+    return {position: tile.item_id for position, tile in enumerate(tiles, 1) if tile.label}
+
+
+@pytest.mark.parametrize("is_reranked", [True, False])
+def test_campaigns_start_end_and_reach_their_caps_offline(shop, is_reranked):
+    start, end = (datetime.fromtimestamp(START_TIME + seconds, UTC) for seconds in (100, 100_000))
+    arm = Arm(name="a", fraction=1, is_reranking_enabled=is_reranked)
+    shop.settings.experiments["test"] = create_experiment().set_arm(arm, 0)
+    shop.set_campaign("a", "pin", [1500, 0], positions=(3, 12), label="Ad", daily_cap=3, start=start, end=end)
+    phone = shop.open_phone()
+    phone.go_offline()
+    assert phone.device.get_next_tiles(1)[0].is_reranked == is_reranked
+    assert "https://images.example/1500.jpg" in phone.device.get_prefetch_urls()
+    both = {3: "item-1500", 12: "item-0"}
+    for phone.clock.now, expected in [
+        (9, {}),
+        (200, both),
+        (300, {3: "item-1500"}),
+        (400, {}),
+        (90_000, both),
+        (100_001, {}),
+    ]:
+        assert run_session(phone) == expected
+
+
+def test_boost_follows_the_shopper_and_buried_items_come_last(shop):
+    shop.set_campaign("a", "boost", range(1400, 1500), interval=4, label="Sale")
+    shop.set_campaign("b", "bury", range(30))
+    phone = shop.open_phone()
+    phone.device.record_view("item-47")
+    items = run_session(phone)
+    assert list(items) == [4, 8, 12, 16, 20]
+    assert items[4] in {f"item-{index}" for index in range(1407, 1500, 20)}
+    assert {tile.item_id for tile in phone.device.get_next_tiles(2000)[-30:]} == {
+        f"item-{index}" for index in range(30)
+    }
+
+
+def test_campaign_applies_only_to_its_audience_and_skips_hidden_items(shop):
+    shop.settings.experiments["test"] = create_experiment(a=0)
+    audience = {"regions": ("de",), "segments": ("VIP",), "arms": ("test/a",)}
+    shop.set_campaign("a", "pin", [1500, 1501], positions=(1,), label="Ad", **audience)
+    claims = {
+        "region": b"DE",
+        "segment_code": compute_name_code("vip"),
+        "arm_code": compute_name_code("test/a"),
+    }
+    for change in ({"region": b"FR"}, {"segment_code": 0}, {"arm_code": None}):
+        assert run_session(shop.open_phone(**claims | change)) == {}
+    phone = shop.open_phone(**claims)
+    phone.device.hide_item("item-1500")
+    assert run_session(phone) == {1: "item-1501"}
+    phone.claims = phone.claims._replace(segment_code=0)
+    assert run_session(phone) == {}
+
+
+@pytest.mark.slow
+def test_promoted_items_outside_the_library_follow_the_catalog(shop):
+    random, indexes = Random(2), range(1560, 1610)
+    shop.set_campaign("a", "boost", indexes, interval=1, label="Ad")
+    phones = [shop.open_phone() for _ in range(4)]
+    items = {f"item-{index}": create_item(index) for index in range(1560, 1600)}
+    for step in range(120):
+        item = create_item(random.choice(indexes), price=f"{step + 1}.50", available=random.random() < 0.7)
+        if random.random() < 0.1:
+            shop.catalog.apply_changes(removed_item_ids=[items.pop(item.item_id, item).item_id])
+        else:
+            items[item.item_id] = item
+            shop.catalog.apply_changes([item])
+        if step == 60:
+            shop.model = replace(shop.model, version=2, feature_space=shop.catalog.reencode())
+            shop.apply_settings()
+        [phone] = random.choices(phones, [8, 4, 2, 1])
+        phone.sync_again()
+        phone.device.end_session()
+        phone.device.start_session()
+        tiles = [tile for tile in phone.device.get_next_tiles(51) if tile.label]
+        assert {tile.item_id: tile.price for tile in tiles} == {
+            key: each.price for key, each in items.items() if each.available
+        }
+        assert all(tile.is_reranked and tile.item["vector"].any() for tile in tiles)
+
+
+def test_only_changes_are_sent_and_an_outdated_gateway_refuses(shop):
+    outdated_selector = shop.selector
+    shop.set_campaign("a", "boost", range(1088, 1600))
+    phone = shop.open_phone()
+    shop.catalog.apply_changes([create_item(1500, price="1.00")])
+    phone.sync_again()
+    shop.set_campaign("b", "bury", [1], regions=("FR",))
+    shop.catalog.apply_changes([create_item(5, price="1.00")])
+    phone.sync_again()
+    assert [each.rules is not None for each in shop.responses] == [True, False, False]
+    assert 0 < len(shop.responses[1].promoted_updates) < 60 and not shop.responses[2].promoted_updates
+    shop.selector = outdated_selector
+    with pytest.raises(RefusalError, match="rules revision"):
+        phone.sync_again()
+
+
+def test_impressions_change_no_request_and_fit_the_behaviour_record(shop):
+    for index in range(32):
+        shop.set_campaign(str(index), "pin", [1500 + index], positions=(index + 1,), daily_cap=1, label="Ad")
+    observations = []
+    for tile_count in (0, 600):
+        phone = shop.open_phone()
+        for tile in phone.device.get_next_tiles(tile_count)[32:]:
+            phone.device.record_dwell(tile, tile.position % 2 * 9000)
+            phone.device.hide_item(tile.item_id)
+            phone.device.record_order(tile.item_id)
+        phone.run_for(200)
+        records = dict(phone.storage.records)
+        assert len(records.pop(BEHAVIOUR_KEY)) == BEHAVIOUR_RECORD_SIZE
+        observations.append(
+            ([(time, each.body) for time, each in phone.sent], records, phone.device.get_prefetch_urls())
+        )
+    assert observations[0] == observations[1]
+    assert run_session(phone, 40) == {}
