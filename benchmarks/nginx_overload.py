@@ -2,7 +2,8 @@
 
 Usage: python -m benchmarks.nginx_overload [--items 100000] [--seconds 10] [--rounds 3]
 
-wrk holds 64 connections to find the capacity, and then 12,000, while new installations ask for first slates.
+wrk holds 64 connections to find the capacity, and then offers three times that over 12,000, as far as
+the answers let it. Meanwhile new installations ask for first slates.
 The proxy runs deploy/nginx.conf without TLS, and then the same with no limits and one port for all requests.
 """
 
@@ -75,8 +76,11 @@ async def main() -> None:
                         surge_rate=20,
                         surge_end=arguments.seconds,
                     )
+                    delay_ms = int(1000 * _OVERLOAD_CONNECTION_COUNT / (3.4 * capacity.success_rate))
                     overload, first_slates = await asyncio.gather(
-                        load.run_wrk(url, arguments.seconds + 4, _OVERLOAD_CONNECTION_COUNT),
+                        load.run_wrk(
+                            url, arguments.seconds + 4, _OVERLOAD_CONNECTION_COUNT, delay_ms=delay_ms
+                        ),
                         run_fleet(plan, get_available_cores()[-2:-1]),
                     )
                 report = {

@@ -22,7 +22,7 @@ from benchmarks.serving.core_speed import CoreSpeedProbe
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import record_history
 from benchmarks.serving.load import MEAN_SESSION_SECONDS, LoadPlan
-from benchmarks.serving.results import SYNC_KINDS, LoadResult
+from benchmarks.serving.results import LAG_KINDS, SYNC_KINDS, LoadResult
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.runtime.resources import get_available_cores
@@ -32,21 +32,25 @@ _EVENT_SECONDS = 20
 
 
 async def measure_capacity(plan: LoadPlan, cores: list[int], probe: CoreSpeedProbe) -> tuple[float, float]:
-    """Raise the offered rate of sessions until two steps exceed what is served.
+    """Raise the offered rate of sessions until two steps exceed what is served, and repeat the best step.
 
-    Return the highest rate of slates, and the speed of the server's core at that time.
+    Return its median rate of slates, and the speed of the server's core at that time.
     """
-    steps, rate, saturated_count = [], 2000.0, 0
-    while saturated_count < 2:
+
+    async def run_step(rate: float) -> tuple[float, float]:
         start_time = time.time() + _START_DELAY_SECONDS
         step = dataclasses.replace(
             plan, start_time=start_time, device_count=0, surge_rate=rate, surge_start=0, surge_end=6, end=6
         )
         slate_rate = (await run_fleet(step, cores)).get_rate("slate", 1, 6)
-        steps.append((slate_rate, probe.get_speed(start_time + 1, start_time + 6)))
-        saturated_count += slate_rate < 0.95 * rate
-        rate *= 1.25
-    return max(steps)
+        return slate_rate, probe.get_speed(start_time + 1, start_time + 6)
+
+    steps: dict[float, tuple[float, float]] = {}
+    while sum(slate_rate < 0.95 * rate for rate, (slate_rate, _) in steps.items()) < 2:
+        rate = 2000 * 1.25 ** len(steps)
+        steps[rate] = await run_step(rate)
+    best_rate = max(steps, key=steps.__getitem__)
+    return sorted([steps[best_rate], await run_step(best_rate), await run_step(best_rate)])[1]
 
 
 async def observe_node(cluster: LocalCluster, plan: LoadPlan) -> dict[str, object]:
@@ -138,8 +142,15 @@ async def main() -> None:
             result.get_latency_ms(SYNC_KINDS, second, second + 5, 0.99)
             for second in range(overload_end, end, 5)
         ],
+        **{
+            f"{name}_p99_ms_by_second": [
+                result.get_latency_ms(kinds, second, second + 1, 0.99)
+                for second in range(overload_end, overload_end + 16)
+            ]
+            for name, kinds in (("slate", SYNC_KINDS), ("generator_lag", LAG_KINDS))
+        },
         "recovery_s": get_recovery_seconds(result, overload_end, end),
-        "generator_lag_p99_ms": round(1000 * (result.generator_lag.get_quantile(0.99) or 0)),
+        "generator_lag_p99_ms": result.get_latency_ms(LAG_KINDS, start, end, 0.99),
         "wrong_answers": result.wrong_answers,
     }
     print(json.dumps(report | resources))

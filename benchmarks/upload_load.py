@@ -15,12 +15,12 @@ from random import Random
 import msgspec
 import uvloop
 
-from splitrank.protocol.framing import decode_frame, encode_frame
 from splitrank.protocol.messages import UPLOADS_PATH, UploadKind, UploadRequest, UploadResponse
 from splitrank.protocol.receipts import LogPosition, verify_receipt
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, Refusal
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.tokens import issue_token
+from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.simulation.checker.histogram import Histogram
@@ -66,7 +66,7 @@ def _create_requests(plan: UploadPlan) -> list[tuple[float, bytes, UploadRequest
         token = parse_token(issue_token(token_keys, rng.randbytes(16).hex()))
         base_version, payload = max(plan.latest_version - lag, 1), bytes([rng.randrange(16)])
         message = UploadRequest(token, rng.randbytes(16), base_version, UploadKind.DELTA, payload)
-        body = encode_frame(message)
+        body = encode_message(message)
         head = f"POST {UPLOADS_PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
         requests.append((plan.start_time + offset, head.encode() + body, message))
     return requests
@@ -108,7 +108,7 @@ class _Generator:
             acknowledged_at, body = self.acknowledgments.get(index, (math.inf, b""))
             self.result.latencies.add(acknowledged_at - intended_time)
             if body:
-                response = decode_frame(body, UploadResponse)
+                response = decode_response(body, UploadResponse)
                 position = verify_receipt(receipt_key, get_device_id(message.token), response.receipt)
                 if not position or positions.setdefault(message.upload_id, position) != position:
                     raise RuntimeError(f"request {index} got an invalid or a second position: {position}")

@@ -62,7 +62,7 @@ async def verify_outcomes(operator: Operator, result: UploadResult) -> None:
     follower = VersionFollower(operator.stores)
     await follower.refresh()
     for position in result.position_counts:
-        if (outcome := await follower.fetch_outcome(position)).status is not OutcomeStatus.COUNTED:
+        if (outcome := await follower.fetch_outcome(position)).status != OutcomeStatus.COUNTED:
             raise RuntimeError(f"{position} has the outcome {outcome}")
     versions = range(_BASE_VERSION_COUNT + 1, follower.latest_version + 1)
     reports = [await audit_version(operator.stores, version) for version in versions]
