@@ -1,5 +1,6 @@
 """Commands that read catalog files and change the live catalog."""
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -12,11 +13,10 @@ from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
     ColumnsOption,
-    DecimalSeparatorOption,
     EncodingOption,
-    FormatOption,
-    create_catalog_options,
+    add_catalog_options,
     parse_columns,
+    read_catalog_file,
 )
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
@@ -48,12 +48,13 @@ _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
 
 
 def _read_file(
-    path: Path, options: CatalogOptions, report_progress: Callable[[str, float], None]
+    path: Path,
+    options: CatalogOptions,
+    report_progress: Callable[[str, float], None],
+    is_partial: bool = False,
 ) -> "CatalogFile":
-    from splitrank.catalog.readers.files import read_catalog
-
     report_progress(f"Reading {path}", 0)
-    return read_catalog(path, options)
+    return read_catalog_file(path, options, is_partial=is_partial)
 
 
 def _describe_counts(counts: Counter[str]) -> str:
@@ -76,26 +77,23 @@ def _describe_ids(item_ids: list[str]) -> str:
 
 
 @app.command("check")
+@add_catalog_options
 def check_catalog(
     path: FileArgument,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
     as_json: JsonOption = False,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Read the file and show what an import would take from it. Needs no cluster and changes nothing.
 
     Example: splitrank catalog check products.csv --json
     """
+    from splitrank.catalog.patches import describe_item
+    from splitrank.catalog.readers.pricing import get_current_price
     from splitrank.catalog.validation import check_item
 
     with show_progress() as report_progress:
-        catalog = _read_file(
-            path,
-            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
-            report_progress,
-        )
+        catalog = _read_file(path, catalog_options, report_progress)
         for item in catalog.items + catalog.unavailable_items:
             check_item(item)
     exclusion_counts = Counter(map(str, catalog.exclusions.values()))
@@ -104,6 +102,8 @@ def check_catalog(
     )
     sample = [
         {name: getattr(item, name) for name in (*_SAMPLE_COLUMNS, "image", "sales_rank", "regions")}
+        | {name: value for name, value in describe_item(item).items() if name != "vector"}
+        | {"price": get_current_price(item, time.time()), "regular_price": item.price}
         | {"vector_dimension": len(item.vector) // 4}
         for item in catalog.items[:_SAMPLE_SIZE]
     ]
@@ -130,27 +130,22 @@ def check_catalog(
 
 
 @app.command("import")
+@add_catalog_options
 def import_catalog(
     path: FileArgument,
     allow_shrink: Annotated[
         bool, typer.Option("--allow-shrink", help="Accept a file with under half of the current item count.")
     ] = False,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Make the file the whole catalog: items that it lacks are removed. The feature space is kept.
 
     Example: splitrank catalog import products.csv
     """
     with show_progress() as report_progress:
-        catalog = _read_file(
-            path,
-            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
-            report_progress,
-        )
+        catalog = _read_file(path, catalog_options, report_progress)
 
         items = catalog.items + catalog.unavailable_items
         previous_count = len(catalog.items)
@@ -191,29 +186,21 @@ def import_catalog(
 
 
 @app.command("update")
+@add_catalog_options
 def update_items(
     path: FileArgument,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Add, change or unlist the file's products. Other products and absent columns keep their values.
 
     Example: splitrank catalog update changed-products.csv
     """
-    from splitrank.catalog.patches import create_patch
-
     with show_progress() as report_progress:
-        catalog = _read_file(
-            path,
-            create_catalog_options(catalog_format, columns, decimal_separator, encoding),
-            report_progress,
-        )
+        catalog = _read_file(path, catalog_options, report_progress, is_partial=True)
         report_progress("Applying the changes", 0)
-        items = catalog.items + catalog.unavailable_items
-        patches = [create_patch(item, catalog.field_paths) for item in items]
+        patches = catalog.create_patches()
         removed_ids = catalog.exclusions.keys() - {item.item_id for item in catalog.unavailable_items}
         result = run_operator(
             config, lambda operator: operator.apply_catalog_changes(patches, [*removed_ids])

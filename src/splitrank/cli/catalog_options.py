@@ -1,22 +1,23 @@
 """The options of every command that reads a catalog file."""
 
-from typing import Annotated
+import functools
+import inspect
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.errors import SplitRankError
 
-FormatOption = Annotated[
-    CatalogFormat | None, typer.Option("--format", help="The catalog's format.  [default: recognized]")
-]
+if TYPE_CHECKING:
+    from splitrank.catalog.readers.files import CatalogFile
+
 ColumnsOption = Annotated[
     list[str] | None,
     typer.Option("--column", metavar="FIELD=NAME", help="The catalog column that holds a field. Repeatable."),
-]
-DecimalSeparatorOption = Annotated[
-    str | None,
-    typer.Option("--decimal-separator", help="Of the catalog's prices: '.' or ','.  [default: recognized]"),
 ]
 EncodingOption = Annotated[
     str, typer.Option("--encoding", help="Text encoding, such as cp1252 or shift_jis.")
@@ -29,15 +30,68 @@ def parse_columns(option: str, assignments: list[str] | None) -> dict[str, str]:
     return dict(assignment.split("=", 1) for assignment in assignments or ())
 
 
-def create_catalog_options(
-    catalog_format: CatalogFormat | None,
-    columns: list[str] | None,
-    decimal_separator: str | None,
-    encoding: str,
+def _create_catalog_options(
+    *,
+    catalog_format: Annotated[
+        CatalogFormat | None, typer.Option("--format", help="The catalog's format.  [default: recognized]")
+    ] = None,
+    columns: ColumnsOption = None,
+    decimal_separator: Annotated[
+        str | None, typer.Option(help="Of the catalog's prices: '.' or ','.  [default: recognized]")
+    ] = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    time_zone: Annotated[
+        str | None, typer.Option(help="Of the catalog's dates, such as Europe/Berlin.  [default: UTC]")
+    ] = None,
+    currencies: Annotated[
+        list[str] | None,
+        typer.Option("--currency", metavar="[REGION=]CODE", help="Of prices that name none. Repeatable."),
+    ] = None,
+    url_template: Annotated[
+        str, typer.Option(help="Of items without a URL, such as https://shop.example/products/{item_id}.")
+    ] = "",
 ) -> CatalogOptions:
+    from zoneinfo import ZoneInfo
+
+    try:
+        zone = None if time_zone is None else ZoneInfo(time_zone)
+    except (KeyError, ValueError, OSError):
+        raise SplitRankError(
+            f"--time-zone must be an IANA name such as Europe/Berlin, got {time_zone!r}"
+        ) from None
+    assignments = (assignment.upper().rpartition("=") for assignment in currencies or ())
     return CatalogOptions(
         format=catalog_format,
         columns=parse_columns("--column", columns),
         decimal_separator=decimal_separator,
         encoding=encoding,
+        time_zone=zone,
+        currencies={region.strip(): code.strip() for region, _, code in assignments},
+        url_template=url_template,
     )
+
+
+def add_catalog_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the `catalog_options` parameter of `command` with the command-line options that define it."""
+    option_parameters = inspect.signature(_create_catalog_options).parameters
+
+    @functools.wraps(command)
+    def run_command(**arguments: Any) -> None:
+        catalog_options = _create_catalog_options(**{name: arguments.pop(name) for name in option_parameters})
+        command(**arguments, catalog_options=catalog_options)
+
+    parameters = {**inspect.signature(command).parameters, **option_parameters}
+    del parameters["catalog_options"]
+    run_command.__signature__ = inspect.Signature(list(parameters.values()))  # type: ignore[attr-defined]
+    run_command.__annotations__ = {name: parameter.annotation for name, parameter in parameters.items()}
+    return run_command
+
+
+def read_catalog_file(path: Path, options: CatalogOptions, *, is_partial: bool = False) -> "CatalogFile":
+    """Read `path`, and print its warnings to standard error."""
+    from splitrank.catalog.readers.files import read_catalog
+
+    catalog = read_catalog(path, options)
+    for warning in catalog.list_warnings(is_partial=is_partial):
+        typer.echo(f"warning: {warning}", err=True)
+    return catalog

@@ -7,13 +7,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
-    ColumnsOption,
-    DecimalSeparatorOption,
-    EncodingOption,
-    FormatOption,
-    create_catalog_options,
+    add_catalog_options,
+    read_catalog_file,
 )
 from splitrank.cli.common import (
     DEFAULT_CLUSTER_DIRECTORY,
@@ -97,6 +94,7 @@ async def _run_local_cluster(cluster: "LocalCluster", catalog: "CatalogFile | No
 
 
 @app.command("up")
+@add_catalog_options
 def start_local_cluster(
     nodes: Annotated[
         int | None, typer.Option(min=1, help="1 uses SQLite; 3 or more use etcd.  [default: 1]")
@@ -109,21 +107,17 @@ def start_local_cluster(
         int | None, typer.Option(help=f"The first node's first port.  [default: {DEFAULT_BASE_PORT}]")
     ] = None,
     settings: SettingsOption = None,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Run a cluster on this machine until Ctrl-C. A directory that holds one is started again.
 
     Example: splitrank up --nodes 3 --catalog products.csv
     """
-    from splitrank.catalog.readers.files import read_catalog
     from splitrank.cluster.deployment import has_cluster_files, parse_settings
     from splitrank.cluster.launcher import LocalCluster
 
-    options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
-    catalog_file = None if catalog is None else read_catalog(catalog, options)
+    catalog_file = None if catalog is None else read_catalog_file(catalog, catalog_options)
     if has_cluster_files(directory):
         cluster = LocalCluster(directory)
         first_port = cluster.config.address.base_port

@@ -6,13 +6,10 @@ from typing import Annotated
 
 import typer
 
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
-    ColumnsOption,
-    DecimalSeparatorOption,
-    EncodingOption,
-    FormatOption,
-    create_catalog_options,
+    add_catalog_options,
+    read_catalog_file,
 )
 from splitrank.cli.common import console, show_progress
 from splitrank.errors import SplitRankError
@@ -21,28 +18,25 @@ app = typer.Typer()
 
 
 @app.command("demo")
+@add_catalog_options
 def start_demo(
     node_count: Annotated[int, typer.Option("--nodes", min=1, help="1 uses SQLite; 3 or more use etcd.")] = 1,
     catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
     is_web: Annotated[bool, typer.Option("--web", help="Serve a feed for a browser until Ctrl-C.")] = False,
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port of --web; 0 picks a free one.")] = 0,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Show re-ranking, offline use and private learning on a temporary cluster, in about a minute.
 
     Example: splitrank demo --nodes 3 --catalog products_export.csv
     """
-    from splitrank.catalog.readers.files import read_catalog
     from splitrank.demo.narration import run_demo
     from splitrank.runtime.signals import run_until_terminated
 
     if node_count == 2:
         raise SplitRankError("--nodes must be 1, or at least 3 so that a majority survives a failure; got 2")
-    options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
-    shop_items = None if catalog_path is None else read_catalog(catalog_path, options).items
+    shop_items = None if catalog_path is None else read_catalog_file(catalog_path, catalog_options).items
     if is_web:
         from splitrank.demo.web import run_web_demo
 

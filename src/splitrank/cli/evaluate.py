@@ -6,14 +6,11 @@ from typing import Annotated, Any, Literal
 import msgspec
 import typer
 
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
-    ColumnsOption,
-    DecimalSeparatorOption,
-    EncodingOption,
-    FormatOption,
-    create_catalog_options,
+    add_catalog_options,
     parse_columns,
+    read_catalog_file,
 )
 from splitrank.cli.common import JsonOption, console, print_json, print_table, show_progress
 from splitrank.config.aggregation import AggregationConfig
@@ -25,6 +22,7 @@ _DEFAULT_BUFFER_SIZE = AggregationConfig().buffer_size
 
 
 @app.command("evaluate")
+@add_catalog_options
 def evaluate_log(
     catalog_path: Annotated[Path, typer.Option("--catalog", help="Catalog file, in any supported format.")],
     events_path: Annotated[
@@ -61,17 +59,14 @@ def evaluate_log(
     timestamp_format: Annotated[
         str | None, typer.Option(help="A strptime pattern, such as %d/%m/%Y.")
     ] = None,
-    catalog_format: FormatOption = None,
-    columns: ColumnsOption = None,
-    decimal_separator: DecimalSeparatorOption = None,
-    encoding: EncodingOption = DEFAULT_ENCODING,
     as_json: JsonOption = False,
+    *,
+    catalog_options: CatalogOptions,
 ) -> None:
     """Replay an event log through the whole product, and compare it with other rankers.
 
     Example: splitrank evaluate --catalog catalog.csv --events events.csv.gz --report report.json
     """
-    from splitrank.catalog.readers.files import read_catalog
     from splitrank.evaluation.dataset import build_dataset
     from splitrank.evaluation.evaluation import Evaluator
     from splitrank.evaluation.event_log import EventLogOptions, read_events
@@ -88,17 +83,16 @@ def evaluate_log(
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
         raise SplitRankError(f"--report would overwrite the input file {report_path}")
-    catalog_options = create_catalog_options(catalog_format, columns, decimal_separator, encoding)
     log_options = EventLogOptions(
         columns=parse_columns("--event-column", event_columns),
         tap_events=tap_events or (),
         purchase_events=purchase_events or (),
         timestamp_format=timestamp_format,
-        encoding=encoding,
+        encoding=catalog_options.encoding,
     )
     with show_progress() as report_progress:
         report_progress("Reading", 0)
-        items = read_catalog(catalog_path, catalog_options).items
+        items = read_catalog_file(catalog_path, catalog_options).items
         log = read_events(events_path, [item.item_id for item in items], log_options)
         evaluator = Evaluator(
             seed=seed, privacy=privacy, buffer_size=buffer_size, report_progress=report_progress

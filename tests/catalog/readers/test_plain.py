@@ -30,7 +30,7 @@ PLAIN_ITEMS = [
         "Products, spring export\n\n" + PLAIN + ",,,,\n  \n",
         PLAIN.replace("NA,,,,", "item_id,title,category,brand,price\nNA"),
         "sep=;\nItem ID;TITLE;Category;Brand;Price;\n"
-        "007;Rain jacket, blue;Apparel>Jackets;Nörd;129,99 €;\nNA;;;;;\n",
+        "007;Rain jacket, blue;Apparel>Jackets;Nörd;129,99;\nNA;;;;;\n",
         "SKU\tProduct name\tCategories\tVendor\tUnit price\n"
         "007\tRain jacket, blue\tApparel > Jackets\tNörd\t$129.99\nNA\n",
         "price | id | name | category | manufacturer\n"
@@ -185,9 +185,28 @@ HEADERS = [
     "id,item_group_id,title,price,sale_price,sale_price_effective_date,sales_rank,vector,regions,availability",
     "Handle,Title,Published,Status,Variant Price,Variant Inventory Qty,Variant Inventory Policy",
     "ID,Type,SKU,Name,Parent,Regular price,Sale price,Date sale price ends,Categories,In stock?",
+    "handleId,fieldType,name,price,surcharge,discountValue,discountMode,inventory,ribbon,strikethroughPrice",
+    "id,region,sku,price,compare_at_price,sale_price,sale_start,sale_end,availability,currency",
+    "id,sku,price,offers.DE.price,offers.DE.sale_price,offers.DE.included,attributes.a,expiration_date,url",
 ]
 CELLS = st.sampled_from(
-    ["", "1", "a", "id:1", "variation", "0", "1,299", "9.5", "2030-01-01", "0001-01-01T00:00+23:00", '"']
+    [
+        "",
+        "1",
+        "a",
+        "id:1",
+        "variation",
+        "Product",
+        "Variant",
+        "PERCENT",
+        "2 EUR",
+        "0",
+        "1,299",
+        "9.5",
+        "2030-01-01",
+        "0001-01-01T00:00+23:00",
+        '"',
+    ]
 )
 
 

@@ -8,7 +8,7 @@ from splitrank.catalog.readers.prices import parse_prices
 
 def parse_file_prices(*texts, decimal_separator=None):
     prices = parse_prices({text: index + 2 for index, text in enumerate(texts)}, decimal_separator)
-    return [prices[text] for text in texts]
+    return [prices[text].number for text in texts]
 
 
 @pytest.mark.parametrize(
@@ -42,7 +42,7 @@ def test_price_is_read(text, expected):
 
 @pytest.mark.parametrize(
     "text",
-    ["-5", "$-5", "-$5", "(5.00)", "5-", "10-20", "from 5", "15k", "5%", "1e3", "nan", "1,2,3",
+    ["-5", "$-5", "-$5", "(5.00)", "5-", "10-20", "from 5", "15k", "5 off", "5%", "1e3", "nan", "1,2,3",
      "1.2.3,00", "12 50", "1,299,00", "9" * 13, "9" * 5000],
     ids=lambda text: text[:16],
 )  # fmt: skip
@@ -68,12 +68,6 @@ def test_ambiguous_price_follows_the_option_or_the_other_prices():
 def test_price_that_contradicts_the_option_is_refused():
     with pytest.raises(CatalogError, match="decimal separator ','"):
         parse_file_prices("19.99", decimal_separator=",")
-
-
-def test_two_currencies_are_refused():
-    assert parse_file_prices("5 USD", "$6", "7") == ["5", "6", "7"]
-    with pytest.raises(CatalogError, match="line 3: price '6 EUR' is not in USD"):
-        parse_file_prices("5 USD", "6 EUR")
 
 
 @given(

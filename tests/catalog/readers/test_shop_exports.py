@@ -80,8 +80,8 @@ def test_woocommerce(read_text):
     assert catalog.format == "woocommerce"
     assert catalog.items == [
         CatalogItem("10", "Tee", "Clothing > Tops, Tees & More", "Nord", "22.50", "https://x.test/a,1.jpg"),
-        CatalogItem("20", "-50% mug", brand="Clay", price="4"),
-        CatalogItem("21", "Cap", price="8"),
+        CatalogItem("20", "-50% mug", brand="Clay", price="8", sale_price="4", sale_start=978307200),
+        CatalogItem("21", "Cap", price="8", sale_price="4", sale_end=978393600),
     ]
     assert catalog.exclusions == {
         "30": "unpublished",
@@ -98,8 +98,26 @@ def test_woocommerce_refuses_a_repeated_product(read_text):
 
 
 MERCHANT_ITEMS = [
-    CatalogItem("jacket", '"Storm" jacket & hood', "Men > Jackets", "Nord", "79.00", "https://x.test/1.jpg"),
-    CatalogItem("tv", '22" TV', "Electronics", price="1299.00"),
+    CatalogItem(
+        "jacket",
+        '"Storm" jacket & hood',
+        "Men > Jackets",
+        "Nord",
+        "99.00",
+        "https://x.test/1.jpg",
+        currency="USD",
+        sale_price="79.00",
+    ),
+    CatalogItem(
+        "tv",
+        '22" TV',
+        "Electronics",
+        price="1299.00",
+        currency="USD",
+        sale_price="999.00",
+        sale_start=983009220,
+        sale_end=983401620,
+    ),
 ]
 MERCHANT_TSV = (
     "id\ttitle\timage link\tavailability\tprice\tsale price\tsale_price_effective_date\titem group id\t"
@@ -120,6 +138,8 @@ MERCHANT_ENTRIES = """
 </{0}><{0}><id>urn:uuid:1</id><g:id>
   tv
   </g:id><g:title><![CDATA[22" TV]]></g:title><g:price>1.299,00 USD</g:price><category>News</category>
+  <g:sale_price>999.00 USD</g:sale_price>
+  <g:sale_price_effective_date>2001-02-24T11:07+0100/2001-02-28T23:07Z</g:sale_price_effective_date>
   <g:google_product_category>Electronics</g:google_product_category></{0}>
 <{0}><g:id>gone</g:id><g:availability>out_of_stock</g:availability></{0}>
 """
@@ -151,8 +171,8 @@ def test_google_merchant(read_text, content, expected_format):
         ('<!DOCTYPE rss [<!ENTITY a SYSTEM "other.txt">]><rss>&a;</rss>', "entity declarations"),
         ("<a>" * 1000, "nest at most 32 deep"),
         ('<rss a="' + "x" * (5 << 20), "a tag has at most"),
-        (RSS[:-200], "line 9: invalid XML"),
-        (RSS.replace("<g:id>gone</g:id>", ""), "line 11: item_id is empty"),
+        (RSS[:-200], "line 11: invalid XML"),
+        (RSS.replace("<g:id>gone</g:id>", ""), "line 13: item_id is empty"),
         ('<?xml version="1.0" encoding="Shift_JIS"?><rss/>', "unsupported XML encoding"),
         ("<html><body>Sign in</body></html>", "no products"),
     ],
@@ -214,12 +234,6 @@ def test_woocommerce_with_a_translated_header(read_text, header):
     assert catalog.exclusions == {"3": "unpublished", "4": "hidden", "5": "out_of_stock"}
 
 
-def test_woocommerce_in_an_unknown_language_is_refused(read_text):
-    header = "ID,Type,SKU,Naam,Gepubliceerd,Uitgelicht?,Op voorraad?,Nabestellingen toestaan?,Los verkocht?"
-    with pytest.raises(CatalogError, match="--format woocommerce"):
-        read_text(header + "\n2,variation,,Jas - S,1,0,1,0,0")
-
-
 def test_atom_publication_date_is_not_the_published_flag(read_text):
     feed = '<feed xmlns="http://www.w3.org/2005/Atom"><entry><id>a</id><published>2026-01-02T03:04:05Z</published>'
-    assert read_text(feed + "</entry></feed>").items == [CatalogItem("a")]
+    assert read_text(feed + "<title>A</title></entry></feed>").items == [CatalogItem("a", "A")]

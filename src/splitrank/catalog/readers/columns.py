@@ -1,19 +1,23 @@
 """Mapping a table's columns to the fields of a format."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers.delimited import Table
-from splitrank.catalog.readers.listings import Listing
 
 Row = Sequence[str]  # One cell for each field of the format, in the order of its ColumnNames.
 ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of each field, preferred first.
 
 
-def find_columns(table: Table, column_names: ColumnNames, overrides: Mapping[str, str]) -> dict[str, int]:
+def find_columns(
+    table: Table,
+    column_names: ColumnNames,
+    overrides: Mapping[str, str],
+    known_indexes: Mapping[str, int] = {},
+) -> dict[str, int]:
     """Return the column index of each field that `table` has. An empty override ignores the field."""
-    indexes = {}
+    indexes = {field: index for field, index in known_indexes.items() if field not in overrides}
     for field, name in overrides.items():
         if field not in column_names:
             raise CatalogError(
@@ -24,7 +28,7 @@ def find_columns(table: Table, column_names: ColumnNames, overrides: Mapping[str
                 raise CatalogError(f"--column {field}={name}: the header has no such column")
             indexes[field] = index
     for field, names in column_names.items():
-        for name in () if field in overrides else (field, *names):
+        for name in () if field in overrides or field in indexes else (field, *names):
             index = table.find_column(name)
             if index is not None and index not in indexes.values():
                 indexes[field] = index
@@ -33,23 +37,15 @@ def find_columns(table: Table, column_names: ColumnNames, overrides: Mapping[str
 
 
 def select_columns(
-    table: Table, column_names: ColumnNames, indexes: Mapping[str, int], defaults: Mapping[str, str]
+    rows: Iterable[tuple[int, list[str]]],
+    fields: Iterable[str],
+    indexes: Mapping[str, int],
+    defaults: Mapping[str, str],
 ) -> Iterator[tuple[int, Row]]:
     """Yield each row's line number and its cells in field order. An absent field has its default or ""."""
-    appended_cells = ["", *defaults.values()]
-    indexes = {field: len(table.header) + 1 + offset for offset, field in enumerate(defaults)} | dict(indexes)
-    get_cells = itemgetter(*(indexes.get(field, len(table.header)) for field in column_names))
-    for line_number, cells in table:
+    appended_cells = [*defaults.values(), ""]
+    indexes = {field: index for index, field in enumerate(defaults, -len(appended_cells))} | dict(indexes)
+    get_cells = itemgetter(*(indexes.get(field, -1) for field in fields))
+    for line_number, cells in rows:
         cells += appended_cells
         yield line_number, get_cells(cells)
-
-
-def convert_rows(
-    rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], Iterable[Listing]]
-) -> Iterator[Listing]:
-    """Yield the listings of each row, and add the line number to an error."""
-    for line_number, row in rows:
-        try:
-            yield from convert_row(line_number, row)
-        except CatalogError as error:
-            raise CatalogError(f"line {line_number}: {error}") from None

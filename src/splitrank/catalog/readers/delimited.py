@@ -9,6 +9,7 @@ import re
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
 
 from splitrank.errors import SplitRankError
@@ -18,6 +19,8 @@ SEPARATORS = ",\t;|"
 MAX_LINE_CHARACTERS = 1 << 22
 MAX_PREAMBLE_LINES = 50
 MAX_COLUMN_COUNT = 8192
+_FIRST_ROW_COUNT = 100
+_BINARY_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")  # ZIP, which includes .xlsx, and .xls.
 
 # Tab-separated exports seldom quote, so a field such as `"Classic" fit` is literal text.
 _LITERAL_QUOTE_FIELD = re.compile(r'(?<![^\t])"[^"\t]+"[^"\t\r\n][^\t\r\n]*')
@@ -42,10 +45,21 @@ class Table:
         self.normalized_header = [normalize_name(name) for name in header]
         self._header_line = header_line
         self._lines = map(_quote_literal_fields, lines) if separator == "\t" else lines
+        self._rows = self._read_rows()
+
+    @cached_property
+    def first_rows(self) -> list[list[str]]:
+        """A sample of the rows that iteration will yield."""
+        rows = list(itertools.islice(self._rows, _FIRST_ROW_COUNT))
+        self._rows = itertools.chain(rows, self._rows)
+        return [cells for _, cells in rows]
 
     def find_column(self, *names: str) -> int | None:
         """Return the index of the column with the earliest of `names`, or None."""
-        for name in map(normalize_name, names):
+        for exact_name in names:
+            name = normalize_name(exact_name)
+            if exact_name.endswith("?") and self.header.count(exact_name) == 1:
+                return self.header.index(exact_name)  # WooCommerce has both ¿Existencias? and Existencias.
             if self.normalized_header.count(name) > 1:
                 raise TableError(f"line {self._header_line}: more than one column is named {name!r}")
             if name in self.normalized_header:
@@ -53,6 +67,9 @@ class Table:
         return None
 
     def __iter__(self) -> Iterator[tuple[int, list[str]]]:
+        return self._rows
+
+    def _read_rows(self) -> Iterator[tuple[int, list[str]]]:
         """Yield each row's first line number and its cells, one for each column, not stripped.
 
         Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped.
@@ -102,6 +119,8 @@ def open_table(
     """
     csv.field_size_limit(MAX_LINE_CHARACTERS)
     with open_bytes(path) as file:
+        if file.peek(4).startswith(_BINARY_SIGNATURES):
+            raise TableError("the file is a workbook or a ZIP archive; save it as CSV, or extract it")
         if file.peek(2).startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             encoding = "utf-16"  # Excel's "Unicode Text".
         try:

@@ -1,135 +1,133 @@
 """Reading a catalog file of any supported format."""
 
-from collections.abc import Iterable
+import re
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.readers import flat, merchant_xml, shopify, woocommerce
-from splitrank.catalog.readers.columns import find_columns, select_columns
-from splitrank.catalog.readers.delimited import Table, TableError, normalize_name, open_table
-from splitrank.catalog.readers.listings import Exclusion, fold_listings
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, create_patch
+from splitrank.catalog.readers import flat, merchant_xml
+from splitrank.catalog.readers.columns import select_columns
+from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
+from splitrank.catalog.readers.currencies import CURRENCY_CODES
+from splitrank.catalog.readers.delimited import TableError, normalize_name, open_table
+from splitrank.catalog.readers.folding import PRICE_FIELDS, Products, fold_listings
+from splitrank.catalog.readers.formats import (
+    ITEM_ID_NAMES,
+    TABLE_READERS,
+    detect_format,
+    find_catalog_columns,
+)
+from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.pricing import PriceTable
+from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
 
-_TABLE_READERS = {
-    CatalogFormat.CSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
-    CatalogFormat.MERCHANT_TSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
-    CatalogFormat.SHOPIFY: (shopify.COLUMN_NAMES, shopify.read_listings, shopify.DEFAULTS),
-    CatalogFormat.WOOCOMMERCE: (woocommerce.COLUMN_NAMES, woocommerce.read_listings, {}),
+_SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
+_OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available"})
+# The fields of an item or an offer that a reader's field supplies, where their names differ.
+_SUPPLIED_FIELDS = {
+    "structured_title": ("title",),
+    "google_product_category": ("category",),
+    "category_slugs": ("category",),
+    "variant_image": ("image",),
+    "availability": ("available",),
+    "inventory_quantity": ("available",),
+    "included": ("available",),
+    "sale_price": _SALE_FIELDS,  # The dates of an earlier sale must not limit this one.
+    "compare_at_price": _SALE_FIELDS,
+    "sale_start": (),
+    "sale_end": (),
 }
-# A header has a format if it has a name from each of the format's sets.
-_SIGNATURES = {
-    CatalogFormat.SHOPIFY: [
-        {"handle", "urlhandle"},
-        {
-            "variantprice",
-            "option1value",
-            "bodyhtml",
-            "imagesrc",
-            "productimageurl",
-            "urlhandle",
-            "variantsku",
-        },
-    ],
-    CatalogFormat.WOOCOMMERCE: [
-        {"type", *map(normalize_name, woocommerce.COLUMN_NAMES["type"])},
-        {"regularprice", "isfeatured", *map(normalize_name, woocommerce.COLUMN_NAMES["visibility"])},
-    ],
-    CatalogFormat.MERCHANT_TSV: [
-        {"id", "gid"},
-        {"imagelink", "gimagelink", "itemgroupid", "googleproductcategory", "link"},
-    ],
-}
-_ITEM_ID_NAMES = {normalize_name(name) for name in ("item_id", "URL handle", *flat.COLUMN_NAMES["item_id"])}
-
-# The field of CatalogItem that a reader's field supplies, where their names differ.
-_ITEM_FIELDS = {
-    "google_product_category": "category",
-    "variant_image": "image",
-    "availability": "available",
-    "inventory_quantity": "available",
-}
-_READ_FIELDS = {
-    "title",
-    "category",
-    "brand",
-    "price",
-    "image",
-    "sales_rank",
-    "vector",
-    "regions",
-    "available",
-}
+_MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class CatalogFile:
     format: CatalogFormat
     items: list[CatalogItem]
-    unavailable_items: list[CatalogItem]  # Out of stock. They are in `exclusions` too.
+    unavailable_items: list[CatalogItem]  # Out of stock in every region. They are in `exclusions` too.
     field_paths: frozenset[str]  # The item fields that the file has, as `create_patch` takes them.
     exclusions: dict[str, Exclusion]  # Why each product was left out, by item_id.
+    row_regions: dict[str, set[str]]  # Of each product with a regional row; "" is a row without a region.
     columns: dict[str, str]  # The column that supplied each field.
     ignored_columns: list[str]
+    has_assumed_utc: bool
 
     @property
     def excluded_count(self) -> int:
         return len(self.exclusions)
 
+    def create_patches(self) -> list[ItemPatch]:
+        """Return the changes of a partial file. A product keeps its values where it has no row."""
+
+        @cache
+        def list_paths(regions: frozenset[str]) -> list[str]:
+            if not self.row_regions:
+                return list(self.field_paths)
+            paths = _list_column_paths(self.format, self.columns) | (self.field_paths & {"currency", "url"})
+            fields = _list_row_fields(self.columns, paths)
+            regional_paths = {f"offers.{region}.{field}" for region in regions for field in fields}
+            return [*(paths if "" in regions else ()), *(regional_paths & self.field_paths)]
+
+        return [
+            create_patch(item, list_paths(frozenset(self.row_regions.get(item.item_id, [""]))))
+            for item in self.items + self.unavailable_items
+        ]
+
+    def list_warnings(self, *, is_partial: bool) -> list[str]:
+        warnings = []
+        if self.has_assumed_utc:
+            warnings.append("Dates without a time zone were read as UTC; pass the shop's --time-zone.")
+        if names := [name for name in self.ignored_columns if _MARKET_COLUMN.match(name)]:
+            warnings.append(f"Ignored market columns such as {names[0]!r}; see --column offers.REGION.FIELD.")
+        if is_partial:
+            return warnings
+        if count := sum("" not in regions for regions in self.row_regions.values()):
+            warnings.append(f"{count} products have regional rows only, so other regions do not see them.")
+        blank_ids = [item.item_id for item in self.items if not (item.title or item.category or item.image)]
+        if blank_ids and (self.ignored_columns or "title" in self.field_paths):
+            warnings.append(
+                f"{len(blank_ids)} products, such as {blank_ids[0]!r}, have no title, category or image."
+            )
+        return warnings
+
 
 def read_catalog(path: Path, options: CatalogOptions | None = None) -> CatalogFile:
-    """Return the available products of `path`, or raise a CatalogError that names the line and the cause."""
+    """Return the products of `path`, or raise a CatalogError that names the line and the cause."""
     options = options or CatalogOptions()
     try:
+        overrides = {normalize_path(field) or field: name for field, name in options.columns.items()}
         is_xml = options.format == CatalogFormat.MERCHANT_XML or (
             options.format is None and merchant_xml.is_xml_file(path)
         )
-        catalog = _read_feed(path, options) if is_xml else _read_table(path, options)
+        catalog = (_read_feed if is_xml else _read_table)(path, options, overrides)
     except (CatalogError, TableError) as error:
         raise CatalogError(f"{path}: {error}") from error
     if not catalog.items and not catalog.exclusions:
         raise CatalogError(f"{path}: the file has no products")
+    is_blank = catalog.columns.keys() <= {"item_id", "variant_id"} and catalog.ignored_columns
+    if is_blank and not options.format:
+        raise CatalogError(
+            f"{path}: only the identifier is recognized, not {catalog.ignored_columns[0][:80]!r}; name the"
+            f" columns, as in --column title=NAME, or pass --format {catalog.format} to ignore them"
+        )
     return catalog
 
 
-def _list_field_paths(catalog_format: CatalogFormat, reader_fields: Iterable[str]) -> frozenset[str]:
-    item_fields = _ITEM_FIELDS | ({"type": "category"} if catalog_format == CatalogFormat.SHOPIFY else {})
-    return frozenset(item_fields.get(field, field) for field in reader_fields) & _READ_FIELDS
+def _read_feed(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
+    path_columns = list_path_columns(overrides)
+    feed = merchant_xml.Feed({**flat.COLUMN_NAMES, **path_columns}, overrides)
+    context = ReadContext(CatalogFormat.MERCHANT_XML, options, feed.columns, list(path_columns))
+    listings = flat.read_listings(feed.read_rows(path), context)
+    return _create_catalog(listings, context, options, feed.ignored_names)
 
 
-def _read_feed(path: Path, options: CatalogOptions) -> CatalogFile:
-    if options.columns:
-        raise CatalogError("--column applies to delimited files, not to XML")
-    present_fields: set[str] = set()
-    listings = flat.read_listings(merchant_xml.read_rows(path, present_fields))
-    items, unavailable_items, exclusions = fold_listings(listings, options.decimal_separator)
-    return CatalogFile(
-        format=CatalogFormat.MERCHANT_XML,
-        items=items,
-        exclusions=exclusions,
-        unavailable_items=unavailable_items,
-        field_paths=_list_field_paths(CatalogFormat.MERCHANT_XML, present_fields),
-        columns={},
-        ignored_columns=[],
-    )
-
-
-def _detect_format(table: Table) -> CatalogFormat:
-    for catalog_format, signature in _SIGNATURES.items():
-        if all(not alternatives.isdisjoint(table.normalized_header) for alternatives in signature):
-            return catalog_format
-    # In every language, a WooCommerce header starts with "ID" and names its five flags with questions.
-    if table.normalized_header[0] == "id" and sum(name.strip().endswith("?") for name in table.header) >= 4:
-        raise CatalogError(
-            "this looks like a WooCommerce export in an unknown language; export it in English, pass "
-            "--format woocommerce with a --column for each field, or pass --format csv if it is not one"
-        )
-    return CatalogFormat.CSV
-
-
-def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
-    id_column = options.columns.get("item_id")
-    id_names = {normalize_name(id_column)} if id_column else _ITEM_ID_NAMES
+def _read_table(path: Path, options: CatalogOptions, overrides: dict[str, str]) -> CatalogFile:
+    id_column = overrides.get("item_id")
+    id_names = {normalize_name(id_column)} if id_column else ITEM_ID_NAMES
     with open_table(
         path,
         lambda names: not id_names.isdisjoint(names),
@@ -138,22 +136,85 @@ def _read_table(path: Path, options: CatalogOptions) -> CatalogFile:
         else "an item_id column (name it with --column item_id=NAME)",
         encoding=options.encoding,
     ) as table:
-        catalog_format = options.format or _detect_format(table)
-        column_names, read_listings, defaults = _TABLE_READERS[catalog_format]
-        indexes = find_columns(table, column_names, options.columns)
-        if "item_id" not in indexes and "sku" not in indexes:
-            raise CatalogError(f"no column identifies a {catalog_format} product; pass --column item_id=NAME")
-        listings = read_listings(select_columns(table, column_names, indexes, defaults))
-        items, unavailable_items, exclusions = fold_listings(listings, options.decimal_separator)
-    used_indexes = set(indexes.values())
+        catalog_format = options.format or detect_format(table)
+        column_names, read_listings, defaults = TABLE_READERS[catalog_format]
+        path_columns = list_path_columns([*table.header, *overrides])
+        indexes = find_catalog_columns(table, catalog_format, {**column_names, **path_columns}, overrides)
+        paths = [field for field in path_columns if field in indexes]
+        columns = {field: table.header[index].strip() for field, index in indexes.items()}
+        context = ReadContext(catalog_format, options, columns, paths)
+        is_woocommerce = catalog_format == CatalogFormat.WOOCOMMERCE
+        rows = check_unknown_columns(table, indexes, overrides) if is_woocommerce else table
+        fields = [*column_names, *paths]
+        listings = read_listings(select_columns(rows, fields, indexes, defaults), context)
+        used_indexes = set(indexes.values())
+        ignored_names = [name for index, name in enumerate(table.header) if index not in used_indexes]
+        return _create_catalog(listings, context, options, ignored_names)
+
+
+def _create_catalog(
+    listings: Iterable[Listing], context: ReadContext, options: CatalogOptions, ignored_names: Iterable[str]
+) -> CatalogFile:
+    header_code = normalize_name(context.columns.get("price", "")).upper()[len("price") :]  # "Price (EUR)"
+    currencies = ({"": header_code} if header_code in CURRENCY_CODES else {}) | dict(options.currencies)
+    price_table = PriceTable(options.decimal_separator, currencies)
+    products = fold_listings(listings, price_table, context.times.current_time)
     return CatalogFile(
-        format=catalog_format,
-        items=items,
-        exclusions=exclusions,
-        unavailable_items=unavailable_items,
-        field_paths=_list_field_paths(catalog_format, indexes),
-        columns={name: table.header[index].strip() for name, index in indexes.items()},
-        ignored_columns=[
-            name for index, name in enumerate(table.header) if name and index not in used_indexes
-        ],
+        format=context.format,
+        items=products.items,
+        unavailable_items=products.unavailable_items,
+        field_paths=_list_field_paths(context, products),
+        exclusions=products.exclusions,
+        row_regions=products.row_regions,
+        columns=dict(context.columns),
+        ignored_columns=[name for name in ignored_names if name.strip()],
+        has_assumed_utc=context.times.has_assumed_utc,
     )
+
+
+def _list_column_paths(catalog_format: CatalogFormat, reader_fields: Collection[str]) -> set[str]:
+    supplied_fields = dict(_SUPPLIED_FIELDS)
+    if catalog_format in (CatalogFormat.SHOPIFY, CatalogFormat.WIX):
+        # Their sale price is derived from the price, so a new price makes the stored one wrong.
+        supplied_fields |= {"type": ("category",), "price": ("price", *_SALE_FIELDS)}
+    elif catalog_format == CatalogFormat.WOOCOMMERCE:
+        supplied_fields["url"] = ()  # Every export has the column, but only external products use it.
+    paths = {field for field in reader_fields if field.startswith("attributes.")}
+    for reader_field in set(reader_fields) - paths - {"item_id"}:
+        prefix, separator, name = reader_field.rpartition(".")
+        fields = set(supplied_fields.get(name, [name])).intersection(CatalogItem.__struct_fields__)
+        paths.update(prefix + separator + field for field in fields)
+    return paths
+
+
+def _list_row_fields(reader_fields: Collection[str], paths: set[str]) -> set[str]:
+    """Return the fields of an offer that a regional row can supply."""
+    has_state = not set(flat.STATE_FIELDS).isdisjoint(reader_fields)
+    return paths & _OFFER_FIELDS | {"currency"} | ({"available"} if has_state else set())
+
+
+def _list_field_paths(context: ReadContext, products: Products) -> frozenset[str]:
+    paths = _list_column_paths(context.format, context.columns)
+    items = products.items + products.unavailable_items
+    if products.row_regions:
+        fields = _list_row_fields(context.columns, paths) - ({"currency"} - paths)
+        regional_count = sum("" not in regions for regions in products.row_regions.values())
+        if regional_count == len(items) and paths.isdisjoint(DESCRIPTIVE_FIELDS):
+            paths -= _OFFER_FIELDS  # A regional inventory feed, which supplements the catalog.
+        elif regional_count:
+            paths.add("available")
+            fields.add("available")
+        regions = set().union(*products.row_regions.values()) - {""}
+        paths.update(f"offers.{region}.{field}" for region in regions for field in fields)
+    # These values may come from price texts, options or other variants instead of a column of their own.
+    if any(item.currency for item in items):
+        paths.add("currency")
+    if any(item.url for item in items):
+        paths.add("url")
+    offers = {(offer.region, offer.currency) for item in items for offer in item.offers if offer.price}
+    for region, currency in offers:
+        if f"offers.{region}.price" not in paths:
+            paths.update(f"offers.{region}.{field}" for field in PRICE_FIELDS)
+        elif currency:
+            paths.add(f"offers.{region}.currency")
+    return frozenset(paths)

@@ -1,21 +1,29 @@
-"""Formats with one self-contained row per item or variant: plain CSV and Google Merchant feeds."""
+"""Formats with one self-contained row per item, variant or region: plain CSV and Google Merchant feeds."""
 
+import csv
+import re
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 
-from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
-from splitrank.catalog.readers.listings import Exclusion, Listing
+from msgspec.structs import replace
+
+from splitrank.catalog.item import CatalogError, CatalogItem, Offer
+from splitrank.catalog.readers.columns import ColumnNames, Row
+from splitrank.catalog.readers.context import ReadContext
+from splitrank.catalog.readers.listings import Exclusion, Listing, RegionalListing
+from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.catalog.readers.values import (
+    check_currency,
     choose_category,
-    choose_price,
+    is_false_word,
     parse_flag,
     parse_item_id,
     parse_regions,
     parse_sales_rank,
     parse_vector,
 )
-from splitrank.catalog.validation import clean_text
+from splitrank.catalog.validation import clean_text, clean_url
+from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 
 # fmt: off
@@ -26,62 +34,147 @@ COLUMN_NAMES: ColumnNames = {
     "variant_id": ("sku", "variant_sku"),  # Tells apart the rows of one item_id.
     "item_group_id": ("g:item_group_id", "parent_id", "parent_sku"),
     "title": ("g:title", "name", "product_name", "product_title", "item_name", "item_title", "product",
-              "produktname", "artikelname", "bezeichnung"),
+              "produktname", "artikelname", "bezeichnung", "titel"),
+    "structured_title": ("g:structured_title", "structured_title(digital_source_type:content)"),
     "category": ("category_path", "product_category", "category_name", "categories", "product_type",
-                 "g:product_type", "department", "main_category", "kategorie", "warengruppe"),
+                 "g:product_type", "department", "main_category", "kategorie", "warengruppe", "produkttyp"),
     "subcategory": (),
     "google_product_category": ("g:google_product_category",),
     "brand": ("g:brand", "brand_name", "vendor", "manufacturer", "maker", "marke", "hersteller"),
-    "price": ("g:price", "unit_price", "regular_price", "retail_price", "selling_price", "list_price",
-              "product_price", "price_usd", "price_eur", "price_gbp", "preis", "preis_eur"),
-    "sale_price": ("g:sale_price", "special_price"),
-    "sale_price_effective_date": ("g:sale_price_effective_date",),
+    "price": ("g:price", "selling_price", "current_price", "unit_price", "regular_price", "retail_price",
+              "list_price", "product_price", "price_usd", "price_eur", "price_gbp", "verkaufspreis", "preis",
+              "preis_eur"),
+    "compare_at_price": ("regular_price", "original_price", "old_price", "was_price", "streichpreis"),
+    "currency": ("currency_code", "price_currency", "währung"),
+    "sale_price": ("g:sale_price", "special_price", "discounted_price", "promo_price", "angebotspreis",
+                   "sonderpreis", "sonderangebotspreis"),
+    "on_sale": ("is_on_sale",),
+    "sale_price_effective_date": ("g:sale_price_effective_date", "sonderangebotszeitraum"),
+    "sale_start": ("sale_start_date", "sale_starts", "sale_from", "sale_price_start", "sale_price_start_date",
+                   "date_on_sale_from", "special_from_date", "special_price_from_date"),
+    "sale_end": ("sale_end_date", "sale_ends", "sale_to", "sale_until", "sale_price_end",
+                 "sale_price_end_date", "date_on_sale_to", "special_to_date", "special_price_to_date"),
     "image": ("image_link", "g:image_link", "image_url", "image_src", "base_image", "picture", "photo",
-              "thumbnail"),
+              "thumbnail", "bild", "bild_url", "bildlink"),
+    "url": ("link", "g:link", "product_url", "product_link", "permalink"),
     "sales_rank": ("rank", "best_seller_rank", "popularity_rank"),
     "vector": ("embedding",),
     "regions": (),
-    "published": ("is_published", "active", "is_active", "enabled", "status"),
-    "visible": ("is_visible",),
+    "region": ("region_id", "g:region_id", "region_code", "market"),
     "availability": ("g:availability", "in_stock", "is_in_stock", "stock_status", "available", "is_available",
-                     "stock", "stock_quantity", "inventory", "inventory_quantity"),
+                     "stock", "stock_quantity", "stock_qty", "stock_level", "quantity_in_stock", "inventory",
+                     "inventory_quantity", "verfügbarkeit", "verfügbar", "lagerbestand", "bestand"),
+    # The fields of _find_exclusion:
+    "published": ("is_published", "active", "is_active", "enabled", "aktiv", "veröffentlicht",
+                  "product_online", "status", "product_status"),
+    "status": (),
+    "visible": ("is_visible", "visibility", "sichtbar"),
+    "pause": ("g:pause",),
+    "disclosure_date": ("g:disclosure_date",),
+    "expiration_date": ("g:expiration_date",),
 }
 # fmt: on
 
+_STATE_INDEX = list(COLUMN_NAMES).index("published")
+STATE_FIELDS = list(COLUMN_NAMES)[_STATE_INDEX:]
+_STATUS_CODE = re.compile(r"0*([2-9]|[1-9][0-9]+)([.,]0+)?")
+_DIGITAL_SOURCE_TYPE = re.compile(r'^\s*"?(default|trained_algorithmic_media)?"?:', re.IGNORECASE)
 
-def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
-    return convert_rows(rows, _convert_row)
 
-
-def _convert_row(line_number: int, row: Row) -> tuple[Listing]:
-    (
-        item_id, variant_id, group_id, title, category, subcategory, taxonomy_category, brand, price,
-        sale_price, sale_dates, image, sales_rank, vector, regions, published, visible, availability,
-    ) = row  # fmt: skip
-    item_id = parse_item_id(item_id)
-    if sale_price:
-        sale_start, _, sale_end = sale_dates.partition("/")
-        price = choose_price(price, sale_price, sale_start, sale_end)
-    exclusion = None
-    if published and parse_flag("published", published) is False:
-        exclusion = Exclusion.UNPUBLISHED
-    elif visible and parse_flag("visible", visible) is False:
-        exclusion = Exclusion.HIDDEN
-    elif availability and parse_flag("availability", availability) is False:
-        exclusion = Exclusion.OUT_OF_STOCK
-    item = CatalogItem(
-        (group_id and _parse_group_id(group_id)) or item_id,
-        clean_text("title", title),
-        choose_category(category + CATEGORY_SEPARATOR + subcategory, taxonomy_category),
-        _clean_brand(brand),
-        price,
-        image and clean_text("image", image),
-        parse_sales_rank(sales_rank) if sales_rank else None,
-        parse_vector(vector) if vector else b"",
-        parse_regions(regions) if regions else (),
+def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
+    has_category_lists = context.format == CatalogFormat.MERCHANT_TSV and context.has_column(
+        "category", "product_type", "g:product_type", "produkttyp"
     )
-    row_id = f"{item_id} ({variant_id.strip()})" if variant_id else item_id
-    return (Listing(line_number, item, True, exclusion, row_id),)
+
+    # A feed's elements are known only once it is read.
+    has_state = context.format == CatalogFormat.MERCHANT_XML or not context.columns.keys().isdisjoint(
+        STATE_FIELDS
+    )
+
+    @lru_cache(maxsize=1 << 12)
+    def find_exclusion(cells: Row) -> Exclusion | None:
+        return _find_exclusion(cells, context)
+
+    def convert_row(line_number: int, row: Row) -> list[Listing]:
+        (
+            item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
+            brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
+            image, url, sales_rank, vector, regions, offer_regions, availability, _, _, _, _, _, _,
+        ) = row  # fmt: skip
+        item_id = parse_item_id(item_id)
+        if structured_title and not title.strip():
+            title = _DIGITAL_SOURCE_TYPE.sub("", structured_title).strip()
+            title = title[1:-1].replace('""', '"') if title.startswith('"') and title.endswith('"') else title
+        if has_category_lists:
+            category = _parse_first_value(category)
+        item = CatalogItem(
+            (group_id and _parse_group_id(group_id)) or item_id,
+            clean_text("title", title),
+            choose_category(
+                category + CATEGORY_SEPARATOR + subcategory if subcategory else category, taxonomy_category
+            ),
+            _clean_brand(brand),
+            price,
+            image and clean_text("image", image),
+            parse_sales_rank(sales_rank) if sales_rank else None,
+            parse_vector(vector) if vector else b"",
+            parse_regions(regions) if regions else (),
+            url and clean_url(url),
+            currency and check_currency(currency),
+        )
+        if sale_price and parse_flag("on_sale", on_sale) is not False:
+            if sale_period.strip():
+                sale_start, _, sale_end = sale_period.partition("/")
+            sale_price, start_time, end_time = context.parse_sale(sale_price, sale_start, sale_end)
+            item = replace(item, sale_price=sale_price, sale_start=start_time, sale_end=end_time)
+        exclusion = find_exclusion(row[_STATE_INDEX:]) if has_state else None
+        is_available = parse_flag("availability", availability) if availability and not exclusion else None
+        row_id = f"{item_id} ({variant_id.strip()})" if variant_id else item_id
+        if offer_regions and (codes := parse_regions(offer_regions)):
+            prices = (item.price, item.currency, item.sale_price, item.sale_start, item.sale_end)
+            item = replace(item, price="", currency="", sale_price="", sale_start=None, sale_end=None)
+            offers = (Offer(code, *prices, False if exclusion else is_available) for code in codes)
+            return [
+                Listing(
+                    line_number,
+                    item,
+                    exclusion=Exclusion.OUT_OF_STOCK,
+                    row_id=row_id,
+                    regional_listings=(RegionalListing(offer, compare_at_price),),
+                    region=offer.region,
+                )
+                for offer in offers
+            ]
+        if is_available is False:
+            exclusion = Exclusion.OUT_OF_STOCK
+        return [Listing(line_number, item, True, exclusion, row_id, compare_at_price)]
+
+    return context.convert_rows(rows, convert_row)
+
+
+def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:
+    published, status, visible, pause, disclosure_date, expiration_date = cells
+    if _STATUS_CODE.fullmatch(published.strip()):
+        if context.has_column("published", "product_online"):  # Magento writes 2 for a disabled product.
+            return Exclusion.UNPUBLISHED
+        raise CatalogError(
+            f"published must be true or false, got the status code {published[:40]!r};"
+            " pass --column published= to ignore the column"
+        )
+    times = context.times
+    is_disclosed = (times.parse_time("disclosure_date", disclosure_date) or 0) <= times.current_time
+    if parse_flag("published", published) is False or is_false_word(status) or not is_disclosed:
+        return Exclusion.UNPUBLISHED
+    if parse_flag("visible", visible) is False or pause.strip().casefold() == "all":
+        return Exclusion.HIDDEN
+    expiration_time = times.parse_time("expiration_date", expiration_date, True)
+    return None if expiration_time is None or expiration_time > times.current_time else Exclusion.EXPIRED
+
+
+@lru_cache(maxsize=1 << 14)
+def _parse_first_value(text: str) -> str:
+    """In a Merchant text feed, commas separate the values of a repeated attribute unless they are quoted."""
+    return next(csv.reader([normalize_text(text) + ","], escapechar="\\"))[0]
 
 
 def _parse_group_id(text: str) -> str:

@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import tzinfo
 from enum import StrEnum
 
 from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.currencies import CURRENCY_CODES
 from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 
 
@@ -12,6 +14,7 @@ class CatalogFormat(StrEnum):
     CSV = "csv"
     SHOPIFY = "shopify"
     WOOCOMMERCE = "woocommerce"
+    WIX = "wix"
     MERCHANT_TSV = "merchant_tsv"
     MERCHANT_XML = "merchant_xml"
 
@@ -22,7 +25,15 @@ class CatalogOptions:
     columns: Mapping[str, str] = field(default_factory=dict)  # Column name by field; "" ignores the field.
     decimal_separator: str | None = None
     encoding: str = DEFAULT_ENCODING  # An XML file declares its own.
+    time_zone: tzinfo | None = None  # Of dates that name none. None is UTC.
+    currencies: Mapping[str, str] = field(default_factory=dict)  # Of prices that name none, by region or "".
+    url_template: str = ""  # Of items without a URL.
 
     def __post_init__(self) -> None:
         if self.decimal_separator not in (None, ".", ","):
             raise CatalogError(f"decimal_separator must be '.' or ',', got {self.decimal_separator!r}")
+        for code in self.currencies.values():
+            if code not in CURRENCY_CODES:
+                raise CatalogError(f"currency must be an ISO 4217 code such as EUR, got {code[:40]!r}")
+        if self.url_template and "{item_id}" not in self.url_template:
+            raise CatalogError(f"url_template must contain {{item_id}}, got {self.url_template[:80]!r}")

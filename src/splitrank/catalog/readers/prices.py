@@ -4,8 +4,10 @@ import re
 import unicodedata
 from collections.abc import Mapping
 from decimal import Decimal
+from typing import NamedTuple
 
 from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.currencies import Currencies, find_currencies
 
 _MAX_PRICE_CHARACTERS = 48
 _MAX_WHOLE_DIGITS = 12
@@ -14,48 +16,45 @@ _PRICE = re.compile(r"([^0-9]*?) ?((?:(?<![^\W\d])[.,])?[0-9](?:[0-9.,' ]*[0-9])
 _GROUPED_DIGITS = re.compile(r"[1-9][0-9]{0,2}(?:([.,' ])[0-9]{3}(?:\1[0-9]{3})*|(?:,[0-9]{2})+,[0-9]{3})")
 _AMBIGUOUS_NUMBER = re.compile(r"[1-9][0-9]{0,2}[.,][0-9]{3}")
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9](\.[0-9]{1,17})?[Ee][-+][0-9]{2}")
-_CURRENCY_ABBREVIATIONS = frozenset(
-    {"kr", "zł", "kč", "ft", "lei", "лв", "руб", "грн", "rs", "rp", "rm", "r", "fr", "tl", "円", "元", "원"}  # noqa: RUF001
-)
 _UNKNOWN_PRICES = frozenset({"", "-", "n/a", "na", "null", "none"})
+
+
+class Price(NamedTuple):
+    number: str = ""  # A plain decimal number; empty if unknown.
+    currencies: Currencies = frozenset()  # Those that the text's code or symbol can mean.
 
 
 def parse_prices(
     first_lines: Mapping[str, int], decimal_separator: str | None, optional_lines: Mapping[str, int] = {}
-) -> dict[str, str]:
-    """Return the plain decimal number of each price text in `first_lines`, which gives its line number.
+) -> dict[str, Price]:
+    """Return the price of each text in `first_lines`, which gives its line number.
 
     `1.299` and `1,299` are read with `decimal_separator` or, without it, with the separator on which all
     other prices of the file agree. Otherwise they are refused. A text of `optional_lines` is read in the
     same way, but gives an unknown price instead of an error.
     """
-    prices, ambiguous_numbers = dict.fromkeys(optional_lines, ""), {}
+    prices, ambiguous_numbers = dict.fromkeys(optional_lines, Price()), {}
     observed_separators: set[str] = set()
-    currencies: dict[bool, str] = {}  # Codes and symbols are compared separately: `$` can mean USD.
     for text, line_number in [*first_lines.items(), *optional_lines.items()]:
         if text.strip().casefold() in _UNKNOWN_PRICES:
-            prices[text] = ""
+            prices[text] = Price()
             continue
         try:
-            number, currency = _split_currency(text)
-            if currency and currencies.setdefault(_is_currency_code(currency), currency) != currency:
-                raise CatalogError(
-                    f"is not in {currencies[_is_currency_code(currency)]}, as earlier prices are"
-                )
+            number, currencies = _split_currency(text)
             if decimal_separator is None and _AMBIGUOUS_NUMBER.fullmatch(number):
-                ambiguous_numbers[text] = number
+                ambiguous_numbers[text] = number, currencies
                 continue
             separator = decimal_separator or _infer_decimal_separator(number)
-            prices[text] = _format_number(number, separator)
+            prices[text] = Price(_format_number(number, separator), currencies)
         except CatalogError as error:
             if text not in first_lines:
                 continue
             raise CatalogError(f"line {line_number}: price {text[:60]!r} {error}") from None
         if text in first_lines and ("." in number or "," in number):
             observed_separators.add(separator)
-    for text, number in ambiguous_numbers.items():
+    for text, (number, currencies) in ambiguous_numbers.items():
         if len(observed_separators) == 1:
-            prices[text] = _format_number(number, *observed_separators)
+            prices[text] = Price(_format_number(number, *observed_separators), currencies)
         elif text in first_lines:
             raise CatalogError(
                 f"line {first_lines[text]}: price {text!r} is ambiguous: it has a thousands separator or"
@@ -64,24 +63,16 @@ def parse_prices(
     return prices
 
 
-def _is_currency_code(currency: str) -> bool:
-    return len(currency) == 3 and currency.isascii() and currency.isalpha()
-
-
-def _is_currency(word: str) -> bool:
-    is_symbol = len(word) <= 3 and unicodedata.category(word[-1]) == "Sc" and word[0] not in "-+(<>~"
-    return is_symbol or _is_currency_code(word) or word.casefold().rstrip(".") in _CURRENCY_ABBREVIATIONS
-
-
-def _split_currency(text: str) -> tuple[str, str]:
+def _split_currency(text: str) -> tuple[str, Currencies]:
     normalized = unicodedata.normalize("NFKC", text).replace("\N{RIGHT SINGLE QUOTATION MARK}", "'").strip()
     if _SCIENTIFIC_NOTATION.fullmatch(normalized):  # Padded, so that its point is never ambiguous.
-        return f"{Decimal(normalized):.{_MAX_FRACTION_DIGITS + 1}f}", ""
+        return f"{Decimal(normalized):.{_MAX_FRACTION_DIGITS + 1}f}", frozenset()
     match = _PRICE.fullmatch(normalized) if len(normalized) <= _MAX_PRICE_CHARACTERS else None
-    words = f"{match[1]} {match[3]}".upper().split() if match else []
-    if not match or not all(map(_is_currency, words)):
+    candidates = [find_currencies(word) for word in f"{match[1]} {match[3]}".split()] if match else []
+    currencies = frozenset.intersection(*candidates) if candidates else frozenset()
+    if not match or (candidates and not currencies):
         raise CatalogError("is not one non-negative number with an optional currency")
-    return match[2], max(words, key=_is_currency_code, default="")
+    return match[2], currencies
 
 
 def _infer_decimal_separator(number: str) -> str:

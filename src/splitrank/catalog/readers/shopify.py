@@ -6,8 +6,9 @@ variant, an image or both.
 
 from collections.abc import Iterable, Iterator
 
-from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.readers.columns import ColumnNames, Row
+from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
 from splitrank.catalog.validation import clean_text
@@ -23,6 +24,7 @@ COLUMN_NAMES: ColumnNames = {
     "published": ("Published on online store",),
     "status": (),
     "price": ("Variant Price",),
+    "compare_at_price": ("Variant Compare At Price",),
     "option_value": ("Option1 Value",),
     "variant_image": ("Variant image URL",),
     "inventory_tracker": ("Variant Inventory Tracker",),
@@ -32,13 +34,23 @@ COLUMN_NAMES: ColumnNames = {
 DEFAULTS = {"inventory_tracker": "shopify"}  # Without the column, a quantity is taken as tracked.
 
 
-def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
-    return convert_rows(rows, _convert_row)
+def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
+    untitled_lines: dict[str, int] = {}  # The first line of each handle, or 0 once it has a title.
+    for listing in context.convert_rows(rows, _convert_row):
+        handle = listing.item.item_id
+        untitled_lines[handle] = 0 if listing.item.title else untitled_lines.get(handle, listing.line_number)
+        yield listing
+    for handle, line_number in untitled_lines.items() if "title" in context.columns else ():
+        if line_number:
+            raise CatalogError(
+                f"line {line_number}: no row of the handle {handle!r} has a title;"
+                " add the product's first row, or pass --column title= to keep the stored titles"
+            )
 
 
-def _convert_row(line_number: int, row: Row) -> Iterator[Listing]:
+def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, title, category, product_type, google_category, vendor, image, published, status = row[:9]
-    price, option_value, variant_image, tracker, quantity, policy = row[9:]
+    price, compare_at_price, option_value, variant_image, tracker, quantity, policy = row[9:]
     handle = parse_item_id(handle, "handle")
     exclusion = None
     if status.strip().casefold() == "unlisted":
@@ -52,8 +64,8 @@ def _convert_row(line_number: int, row: Row) -> Iterator[Listing]:
         brand=clean_text("brand", vendor),
         image=clean_text("image", image),
     )
-    yield Listing(line_number, product, is_variant=False, exclusion=exclusion)
-    if price.strip() or option_value.strip():
+    listings = [Listing(line_number, product, is_variant=False, exclusion=exclusion)]
+    if price.strip() or option_value.strip() or quantity.strip():
         # Without a tracker Shopify ignores the quantity, and exports it as 0.
         is_sold_out = (
             tracker.strip()
@@ -61,4 +73,6 @@ def _convert_row(line_number: int, row: Row) -> Iterator[Listing]:
             and not parse_flag("inventory_policy", policy)
         )
         variant = CatalogItem(item_id=handle, price=price, image=clean_text("image", variant_image))
-        yield Listing(line_number, variant, exclusion=Exclusion.OUT_OF_STOCK if is_sold_out else None)
+        exclusion = Exclusion.OUT_OF_STOCK if is_sold_out else None
+        listings.append(Listing(line_number, variant, exclusion=exclusion, compare_at_price=compare_at_price))
+    return listings

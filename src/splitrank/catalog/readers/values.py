@@ -1,13 +1,12 @@
 """Cell values that several formats share."""
 
-import math
 import re
-from datetime import UTC, datetime
 from functools import lru_cache
 
 import numpy as np
 
 from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers.currencies import find_currencies
 from splitrank.catalog.readers.delimited import normalize_name
 from splitrank.catalog.validation import (
     check_sales_rank,
@@ -20,14 +19,25 @@ from splitrank.catalog.validation import (
 _TRUE_WORDS = (
     "true yes y t x on wahr vrai verdadero ja active enabled published publish visible live continue"
     " instock available preorder presale backorder onbackorder limitedavailability lowstock buildtoorder"
-    " availablefororder"
+    " availablefororder public catalog catalogsearch unlimited aktiv auflager verfügbar lieferbar vorbestellt"
 )
 _FALSE_WORDS = (
     "false no n f off falsch faux falso nein inactive disabled unpublished draft pending private archived"
     " unlisted hidden deleted deny outofstock soldout unavailable notavailable discontinued"
+    " staging search notvisibleindividually inaktiv entwurf nichtauflager nichtverfügbar nichtlieferbar"
+    " ausverkauft vergriffen"
 )
 _FLAGS = dict.fromkeys(_TRUE_WORDS.split(), True) | dict.fromkeys(_FALSE_WORDS.split(), False)
-_NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,' ][0-9]+)*)")  # Exports put an apostrophe before a minus sign.
+# The category that WordPress, Shopify or Wix gives to a product that has none.
+# fmt: off
+_DEFAULT_CATEGORIES = frozenset(map(normalize_name, (
+    "Uncategorized", "Uncategorised", "Unkategorisiert", "Nicht kategorisiert", "Non classé",
+    "Sin categorizar", "Sin categoría", "Sem categoria", "Senza categoria", "Geen categorie",
+    "Ongecategoriseerd", "Bez kategorii", "Nezařazené", "Okategoriserad", "Ukategoriseret", "Ukategorisert",
+    "Без категории", "Без рубрики", "未分類", "未分类", "All Products",
+)))
+# fmt: on
+_NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,'\s][0-9]+)*)")  # Exports put an apostrophe before a minus sign.
 _GROUPED_INTEGER = re.compile(r"([0-9]{1,3}(?:[.,'\s][0-9]{3})+|[0-9]{1,12})(?:[.,]0{1,2})?")
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
@@ -46,7 +56,7 @@ def parse_flag(field: str, text: str) -> bool | None:
     """Read a yes or no word, a status or a quantity (true if positive). Return None for a blank cell."""
     if not text.strip():
         return None
-    if match := _NUMBER.fullmatch(text.strip()):
+    if match := _NUMBER.fullmatch(text.strip().replace("\N{MINUS SIGN}", "-")):
         return not match[1].startswith("-") and any(digit in "123456789" for digit in match[1])
     flag = _FLAGS.get(normalize_name(text))
     if flag is None:
@@ -57,11 +67,15 @@ def parse_flag(field: str, text: str) -> bool | None:
     return flag
 
 
+def is_false_word(text: str) -> bool:
+    return _FLAGS.get(normalize_name(text)) is False
+
+
 @lru_cache(maxsize=1 << 14)
 def choose_category(*texts: str) -> str:
     """Return the first of `texts` that names a category."""
     categories = (clean_category(text) for text in texts)
-    return next((category for category in categories if category.casefold() not in ("", "uncategorized")), "")
+    return next((name for name in categories if name and normalize_name(name) not in _DEFAULT_CATEGORIES), "")
 
 
 def parse_sales_rank(text: str) -> int | None:
@@ -92,24 +106,11 @@ def parse_regions(text: str) -> tuple[str, ...]:
     return clean_regions(tuple(re.findall(r"[^\s,;|]+", text)))
 
 
-def choose_price(price: str, sale_price: str, sale_start: str, sale_end: str) -> str:
-    """Return `sale_price` if it is set and the present lies within the sale's dates, otherwise `price`."""
-    if not sale_price.strip().strip("0.,"):
-        return price
-    now = datetime.now(UTC).timestamp()
-    is_on_sale = (
-        _parse_time(sale_start, -math.inf, "00:00") <= now <= _parse_time(sale_end, math.inf, "23:59")
-    )
-    return sale_price if is_on_sale else price
-
-
-def _parse_time(text: str, default: float, default_time_of_day: str) -> float:
-    text = text.strip()
-    if not text:
-        return default
-    padded = re.sub(r" (?=[0-9]:)", " 0", text) if ":" in text else f"{text} {default_time_of_day}"
-    try:
-        moment = datetime.fromisoformat(padded)
-    except ValueError:
-        raise CatalogError(f"a sale date must be in ISO 8601 form (2026-11-27), got {text[:40]!r}") from None
-    return moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+@lru_cache(maxsize=1 << 10)
+def check_currency(text: str) -> str:
+    if text.strip() and not find_currencies(text):
+        raise CatalogError(
+            f"currency must be an ISO 4217 code such as EUR, got {text[:40]!r};"
+            " pass --column currency= to ignore the column"
+        )
+    return text.strip()

@@ -2,93 +2,86 @@
 
 import html
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
-import msgspec
+from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.columns import ColumnNames, Row, convert_rows
-from splitrank.catalog.readers.listings import Exclusion, Listing
-from splitrank.catalog.readers.values import choose_category, choose_price, parse_flag, parse_item_id
-from splitrank.catalog.validation import clean_text
-
-_ATTRIBUTE_COUNT = 8  # A brand is looked for among this many product attributes.
-
-# WooCommerce translates the header but not the values. English, German, French and Spanish:
-# fmt: off
-COLUMN_NAMES: ColumnNames = {
-    "item_id": ("ID",),
-    "sku": ("Artikelnummer", "UGS"),
-    "type": ("Typ", "Tipo"),
-    "parent": ("Übergeordnetes Produkt", "Superior"),
-    "title": ("Name", "Nom", "Nombre"),
-    "category": ("Categories", "Kategorien", "Catégories", "Categorías"),
-    "brand": ("Brands", "Marken", "Marques", "Marcas"),
-    "image": ("Images", "Bilder", "Imágenes"),
-    "price": ("Regular price", "Regulärer Preis", "Tarif régulier", "Precio normal"),
-    "sale_price": ("Angebotspreis", "Tarif promo", "Precio rebajado"),
-    "sale_start": ("Date sale price starts", "Datum, an dem Angebotspreis beginnt", "Date de début de promo",
-                   "Día en que empieza el precio rebajado"),
-    "sale_end": ("Date sale price ends", "Datum, an dem Angebotspreis endet", "Date de fin de promo",
-                 "Día en que termina el precio rebajado"),
-    "published": ("Veröffentlicht", "Publié", "Publicado"),
-    "visibility": ("Visibility in catalog", "Visibility in catalogue", "Sichtbarkeit im Katalog",
-                   "Visibilité dans le catalogue", "Visibilidad en el catálogo"),
-    "availability": ("In stock?", "Vorrätig?", "En stock ?", "¿En inventario?", "¿Existencias?"),
-} | {f"attribute_{n}_{part}": () for n in range(1, _ATTRIBUTE_COUNT + 1) for part in ("name", "values")}
-# fmt: on
+from splitrank.catalog.readers.columns import Row
+from splitrank.catalog.readers.context import ReadContext
+from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
+from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
+from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
+from splitrank.catalog.validation import clean_text, clean_url
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")
+_ZERO_FRACTION = re.compile(r"[.,]0+$")  # Of an integer that a spreadsheet saved as a decimal.
+_PENDING_REVIEW = "2"
+_BRAND_NAMES = frozenset({"brand", "brands", "marke", "marque", "marca", "merk"})
+_ATTRIBUTE_FIELDS = {
+    name: name.replace("_name", "_values") for name in COLUMN_NAMES if name.endswith("_name")
+}
 
 
-def read_listings(rows: Iterable[tuple[int, Row]]) -> Iterator[Listing]:
+def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iterator[Listing]:
     item_ids: dict[str, str] = {}  # By each form of reference.
     variations: list[Listing] = []  # Resolved last, because a variation may precede its product.
 
-    def convert_row(line_number: int, row: Row) -> Iterator[Listing]:
-        row = [_FORMULA_ESCAPE.sub("", cell.strip()) for cell in row]
-        product_id, sku, product_type, parent = row[:4]
-        product_id = product_id.removesuffix(".0")  # An integer that a spreadsheet saved as a decimal.
-        if "variation" in product_type.casefold():
-            variations.append(_create_listing(line_number, parent or f"line {line_number}", True, row[4:]))
-            return
-        item_id = parse_item_id(product_id or sku, "ID")
-        item_ids.update({sku: item_id, f"id:{product_id}": item_id})
-        yield _create_listing(line_number, item_id, False, row[4:])
+    def convert_row(line_number: int, row: Row) -> list[Listing]:
+        cells = dict(
+            zip(COLUMN_NAMES, (cell and _FORMULA_ESCAPE.sub("", cell.strip()) for cell in row), strict=True)
+        )
+        if "variation" in cells["type"].casefold() or (cells["parent"] and not cells["type"]):
+            return [
+                _create_listing(line_number, cells["parent"] or f"line {line_number}", True, cells, context)
+            ]
+        product_id = _ZERO_FRACTION.sub("", cells["item_id"])
+        item_id = parse_item_id(product_id or cells["sku"], "ID")
+        item_ids.update({cells["sku"]: item_id, f"id:{product_id}": item_id})
+        return [_create_listing(line_number, item_id, False, cells, context)]
 
-    yield from convert_rows(rows, convert_row)
+    for listing in context.convert_rows(rows, convert_row):
+        if listing.is_variant:
+            variations.append(listing)
+        else:
+            yield listing
     for variation in variations:
         if item_id := item_ids.get(variation.item.item_id):
-            variation.item = msgspec.structs.replace(variation.item, item_id=item_id)
+            yield replace(variation, item=replace(variation.item, item_id=item_id))
         else:
-            # Not under the parent's identifier, which `catalog update` would remove.
-            variation.item = CatalogItem(f"variation of {variation.item.item_id}")
-            variation.exclusion = Exclusion.PARENT_MISSING
-        yield variation
+            yield create_orphan_listing(variation.line_number, variation.item.item_id)
 
 
 def _split_list(text: str) -> list[str]:
     return [html.unescape(value.replace("\\,", ",")) for value in _LIST_SEPARATOR.split(text)]
 
 
-def _create_listing(line_number: int, item_id: str, is_variant: bool, row: Row) -> Listing:
-    name, categories, brands, images, price, sale_price, sale_start, sale_end = row[:8]
-    published, visibility, availability, *attributes = row[8:]
+def _create_listing(
+    line_number: int, item_id: str, is_variant: bool, cells: Mapping[str, str], context: ReadContext
+) -> Listing:
     exclusion = None
-    if parse_flag("published", published) is False:
+    published = _ZERO_FRACTION.sub("", cells["published"])
+    if published == _PENDING_REVIEW or parse_flag("published", published) is False:
         exclusion = Exclusion.UNPUBLISHED
-    elif not is_variant and visibility.casefold() in ("hidden", "search"):
+    elif not is_variant and cells["visibility"].casefold() in ("hidden", "search"):
         exclusion = Exclusion.HIDDEN
-    elif parse_flag("availability", availability) is False:
+    elif parse_flag("availability", cells["availability"]) is False:
         exclusion = Exclusion.OUT_OF_STOCK
-    attribute_values = dict(zip(map(str.casefold, attributes[::2]), attributes[1::2], strict=True))
+    brands = (
+        cells[field] for name, field in _ATTRIBUTE_FIELDS.items() if cells[name].casefold() in _BRAND_NAMES
+    )
+    sale_price, start, end = context.parse_sale(cells["sale_price"], cells["sale_start"], cells["sale_end"])
     item = CatalogItem(
         item_id=item_id,
-        title=clean_text("title", html.unescape(name)),
-        category=choose_category(*sorted(_split_list(categories), key=lambda path: -path.count(">"))),
-        brand=clean_text("brand", _split_list(brands or attribute_values.get("brand", ""))[0]),
-        price=choose_price(price, sale_price, sale_start, sale_end),
-        image=clean_text("image", re.split(r",\s+|,(?=http)", images, maxsplit=1)[0]),
+        title=clean_text("title", html.unescape(cells["title"])),
+        category=choose_category(*sorted(_split_list(cells["category"]), key=lambda path: -path.count(">"))),
+        brand=clean_text("brand", _split_list(cells["brand"] or next(brands, ""))[0]),
+        price=cells["price"],
+        image=clean_text("image", re.split(r",\s+|,(?=http)", cells["image"], maxsplit=1)[0]),
+        url=clean_url(cells["url"]),
+        sale_price=sale_price,
+        sale_start=start,
+        sale_end=end,
     )
     return Listing(line_number, item, is_variant, exclusion, row_id="" if is_variant else item_id)

@@ -1,0 +1,135 @@
+"""What all formats share while a file is read, including the columns of attributes and regional offers."""
+
+import re
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from urllib.parse import quote
+
+from msgspec.structs import replace
+
+from splitrank.catalog.item import CatalogError, Offer
+from splitrank.catalog.readers.columns import ColumnNames, Row
+from splitrank.catalog.readers.delimited import normalize_name
+from splitrank.catalog.readers.listings import Listing, RegionalListing
+from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
+from splitrank.catalog.readers.times import TimeParser
+from splitrank.catalog.readers.values import check_currency, parse_flag
+from splitrank.catalog.validation import MAX_ATTRIBUTE_COUNT, clean_regions, clean_text, clean_url
+
+# Devices receive every attribute, so any other column, such as a cost or a custom label, must be named.
+_PUBLIC_ATTRIBUTES: ColumnNames = {
+    "attributes.rating": ("rating", "average_rating", "avg_rating", "star_rating", "product_review_average"),
+    "attributes.review_count": (
+        "review_count",
+        "reviews_count",
+        "rating_count",
+        "product_review_count",
+        "Product rating count (product.metafields.reviews.rating_count)",
+    ),
+    "attributes.badge": ("badge", "ribbon"),
+}
+_OFFER_FIELDS = (
+    "price", "currency", "sale_price", "sale_start", "sale_end", "available", "compare_at_price", "included",
+)  # fmt: skip
+_PATH = re.compile(r"attributes\.(.+)|offers\.(.+)\.([^.]+)", re.IGNORECASE)
+
+
+def normalize_path(name: str) -> str | None:
+    """Return the normal form of `attributes.NAME` or `offers.REGION.FIELD`, or None for another name."""
+    if not (match := _PATH.fullmatch(name.strip())):
+        return None
+    if match[1]:
+        return f"attributes.{clean_text('attribute name', match[1])}"
+    fields = {normalize_name(field): field for field in _OFFER_FIELDS} | {"availability": "available"}
+    if not (field := fields.get(normalize_name(match[3]))):
+        raise CatalogError(f"{name[:80]!r} must end in one of {', '.join(_OFFER_FIELDS)}")
+    return f"offers.{clean_regions((match[2],))[0]}.{field}"
+
+
+def list_path_columns(names: Iterable[str]) -> ColumnNames:
+    """Return the public attributes, and the paths among `names`."""
+    return {**_PUBLIC_ATTRIBUTES} | {path: (name,) for name in names if (path := normalize_path(name))}
+
+
+class ReadContext:
+    """Each row ends with one cell for each of `paths`, which `convert_rows` hides from the format."""
+
+    def __init__(
+        self,
+        catalog_format: CatalogFormat,
+        options: CatalogOptions,
+        columns: Mapping[str, str],
+        paths: Sequence[str],
+    ) -> None:
+        self.format = catalog_format
+        self.columns = columns  # The column name of each field that the file has.
+        self.times = TimeParser(options.time_zone)
+        self._url_template = options.url_template
+        self._path_count = len(paths)
+        self._attribute_indexes: dict[str, int] = {}  # Negative, from the end of the row.
+        self._offer_indexes: dict[str, dict[str, int]] = {}
+        for path, index in sorted(zip(paths, range(-len(paths), 0), strict=True)):
+            kind, _, name = path.partition(".")
+            if kind == "attributes":
+                self._attribute_indexes[name] = index
+            else:
+                region, _, field = name.rpartition(".")
+                self._offer_indexes.setdefault(region, {})[field] = index
+        clean_regions(tuple(self._offer_indexes))
+        if (count := len(self._attribute_indexes)) > MAX_ATTRIBUTE_COUNT + len(_PUBLIC_ATTRIBUTES):
+            raise CatalogError(f"a file has at most {MAX_ATTRIBUTE_COUNT} attribute columns, got {count}")
+
+    def has_column(self, field: str, *names: str) -> bool:
+        return normalize_name(self.columns.get(field, "")) in map(normalize_name, names)
+
+    def convert_rows(
+        self, rows: Iterable[tuple[int, Row]], convert_row: Callable[[int, Row], Sequence[Listing]]
+    ) -> Iterator[Listing]:
+        """Yield the listings of each row, the product's before the variant's. An error names its line."""
+        for line_number, row in rows:
+            try:
+                if self._path_count or self._url_template:
+                    listings = convert_row(line_number, row[: len(row) - self._path_count])
+                    self._add_shared_fields(listings, row)
+                    yield from listings
+                else:
+                    yield from convert_row(line_number, row)
+            except CatalogError as error:
+                raise CatalogError(f"line {line_number}: {error}") from None
+
+    def _add_shared_fields(self, listings: Sequence[Listing], row: Row) -> None:
+        item = listings[0].item
+        attributes = [
+            (name, value)
+            for name, index in self._attribute_indexes.items()
+            if row[index] and (value := clean_text("attribute value", row[index]))
+        ]
+        url = item.url or (
+            self._url_template and clean_url(self._url_template.replace("{item_id}", quote(item.item_id, "")))
+        )
+        listings[0].item = replace(item, attributes=tuple(attributes), url=url)
+        for region, indexes in self._offer_indexes.items():
+            cells = dict.fromkeys(_OFFER_FIELDS, "") | {field: row[index] for field, index in indexes.items()}
+            if "".join(cells.values()).strip():
+                if listings[-1].region:
+                    raise CatalogError(
+                        f"a row with a region must have no value in the offers.{region} columns"
+                    )
+                listings[-1].regional_listings += (self._create_regional_listing(region, cells),)
+
+    def _create_regional_listing(self, region: str, cells: Mapping[str, str]) -> RegionalListing:
+        offer = Offer(
+            region,
+            cells["price"],
+            check_currency(cells["currency"]),
+            *self.parse_sale(cells["sale_price"], cells["sale_start"], cells["sale_end"]),
+            parse_flag(f"offers.{region}.available", cells["available"]),
+        )
+        is_included = parse_flag(f"offers.{region}.included", cells["included"])
+        return RegionalListing(offer, cells["compare_at_price"], is_included is False)
+
+    def parse_sale(self, sale_price: str, start: str, end: str) -> tuple[str, int | None, int | None]:
+        """Return the values of `sale_price`, `sale_start` and `sale_end`."""
+        if not sale_price.strip():
+            return "", None, None
+        parse_time = self.times.parse_time
+        return sale_price, parse_time("sale_start", start), parse_time("sale_end", end, True)

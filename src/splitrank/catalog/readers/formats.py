@@ -1,0 +1,87 @@
+"""Recognizing the format of a delimited catalog, and the columns that it is read from."""
+
+import re
+from collections.abc import Mapping
+
+from splitrank.catalog.item import CatalogError
+from splitrank.catalog.readers import flat, shopify, wix, woocommerce, woocommerce_columns
+from splitrank.catalog.readers.columns import ColumnNames, find_columns
+from splitrank.catalog.readers.delimited import Table, normalize_name
+from splitrank.catalog.readers.options import CatalogFormat
+
+# The column names, the reader, and the values of absent columns.
+TABLE_READERS = {
+    CatalogFormat.CSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
+    CatalogFormat.MERCHANT_TSV: (flat.COLUMN_NAMES, flat.read_listings, {}),
+    CatalogFormat.SHOPIFY: (shopify.COLUMN_NAMES, shopify.read_listings, shopify.DEFAULTS),
+    CatalogFormat.WOOCOMMERCE: (woocommerce_columns.COLUMN_NAMES, woocommerce.read_listings, {}),
+    CatalogFormat.WIX: (wix.COLUMN_NAMES, wix.read_listings, {"field_type": "Product"}),
+}
+ITEM_ID_NAMES = {*map(normalize_name, ("item_id", "URL handle", "handleId", *flat.COLUMN_NAMES["item_id"]))}
+
+_WOOCOMMERCE_NAMES = woocommerce_columns.COLUMN_NAMES
+# A header has a format if it has a name from each tuple of one signature.
+# fmt: off
+_SIGNATURES: list[tuple[CatalogFormat, list[tuple[str, ...]]]] = [
+    (CatalogFormat.WIX, [("handleId", "handle"), ("fieldType", "handleId")]),
+    (CatalogFormat.SHOPIFY, [("Handle", "URL handle"),
+                             ("Variant Price", "Option1 Value", "Body (HTML)", "Image Src", "URL handle",
+                              "Product image URL", "Variant SKU", "Variant Inventory Qty")]),
+    (CatalogFormat.WOOCOMMERCE, [("Type",), ("Is featured?",), ("In stock?", "Regular price")]),
+    (CatalogFormat.WOOCOMMERCE, [_WOOCOMMERCE_NAMES["visibility"] + _WOOCOMMERCE_NAMES["sale_start"]
+                                 + _WOOCOMMERCE_NAMES["sale_end"]]),
+    (CatalogFormat.MERCHANT_TSV, [("id", "g:id"),
+                                  ("g:id", "link", "image_link", "item_group_id", "google_product_category",
+                                   "sale_price_effective_date")]),
+    (CatalogFormat.MERCHANT_TSV, [("id",), ("product_type",), ("availability",)]),
+]
+# fmt: on
+# A column of the first field is read only beside a column of the second.
+_REQUIRED_FIELDS = {
+    "status": "published",
+    "compare_at_price": "price",
+    **dict.fromkeys(("sale_start", "sale_end", "sale_price_effective_date", "on_sale"), "sale_price"),
+}
+_COUNTRY_CODE = re.compile(r"[A-Za-z]{2}(-\w+)?")
+
+
+def _find_known_columns(table: Table, column_names: ColumnNames) -> set[str]:
+    names = {normalize_name(name) for field, names in column_names.items() for name in (field, *names)}
+    return names.intersection(table.normalized_header)
+
+
+def detect_format(table: Table) -> CatalogFormat:
+    header = set(table.normalized_header)
+    for catalog_format, signature in _SIGNATURES:
+        if all(not header.isdisjoint(map(normalize_name, names)) for names in signature):
+            return catalog_format
+    if normalize_name("Product ID [Non Editable]") in header:
+        raise CatalogError("this is a Squarespace export, which is not supported; use a Google Merchant feed")
+    # WooCommerce exports any subset of its columns.
+    plain_names = _find_known_columns(table, flat.COLUMN_NAMES) - {"stock"}
+    woocommerce_names = _find_known_columns(table, _WOOCOMMERCE_NAMES)
+    if woocommerce_columns.find_columns_by_order(table) or (
+        plain_names <= woocommerce_names
+        and ("stock" not in header or "instock" in header)
+        and (woocommerce_columns.has_type_column(table) or len(woocommerce_names - plain_names) >= 2)
+    ):
+        return CatalogFormat.WOOCOMMERCE
+    return CatalogFormat.CSV
+
+
+def find_catalog_columns(
+    table: Table, catalog_format: CatalogFormat, column_names: ColumnNames, overrides: Mapping[str, str]
+) -> dict[str, int]:
+    is_woocommerce = catalog_format == CatalogFormat.WOOCOMMERCE
+    known_indexes = woocommerce_columns.find_columns_by_order(table) if is_woocommerce else {}
+    indexes = find_columns(table, column_names, overrides, known_indexes)
+    if "item_id" not in indexes and "sku" not in indexes:
+        raise CatalogError(f"no column identifies a {catalog_format} product; pass --column item_id=NAME")
+    if "region" in indexes and "region" not in overrides and not {"title", "category"}.isdisjoint(indexes):
+        # Beside a product's description, the column may hold its origin, such as Bordeaux.
+        cells = (row[indexes["region"]] for row in table.first_rows)
+        if not all(
+            _COUNTRY_CODE.fullmatch(code) for cell in cells for code in re.findall(r"[^\s,;|]+", cell)
+        ):
+            del indexes["region"]
+    return {field: index for field, index in indexes.items() if _REQUIRED_FIELDS.get(field, field) in indexes}
