@@ -1,7 +1,9 @@
 PYTHON ?= python3
+RELEASE_COMMIT := c75f5ca
+RELEASE_DIRECTORY := build/release-$(RELEASE_COMMIT)
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-store test-typescript lint bench bench-setup etcd schema
+.PHONY: install demo test test-lowest test-store test-typescript test-upgrade lint bench bench-setup etcd schema
 
 install: .venv/installed
 
@@ -46,6 +48,20 @@ test-store: .venv/installed-dev etcd
 test-lowest: .venv-lowest/installed etcd
 	.venv-lowest/bin/pytest --numprocesses 4 --dist worksteal $(ARGS) tests/cli tests/catalog tests/model \
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
+
+# Upgrades clusters and device storage of the previous release to this checkout, by the documented steps.
+test-upgrade: .venv/installed-dev $(RELEASE_DIRECTORY)/installed etcd
+	rm -f dist/wheels/splitrank-*.whl
+	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
+	RELEASE_DIRECTORY=$(RELEASE_DIRECTORY) .venv/bin/pytest --numprocesses 2 tests/upgrade $(ARGS)
+
+$(RELEASE_DIRECTORY)/installed:
+	mkdir -p $(@D)/source
+	git archive --output $(@D)/source.tar $(RELEASE_COMMIT)
+	tar --extract --file $(@D)/source.tar --directory $(@D)/source
+	$(PYTHON) -m venv --clear $(@D)/venv
+	$(@D)/venv/bin/pip install --quiet --constraint $(@D)/source/constraints.txt $(@D)/source
+	touch $@
 
 .venv-lowest/installed: pyproject.toml
 	$(PYTHON) -m venv --clear .venv-lowest

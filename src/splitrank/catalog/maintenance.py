@@ -101,6 +101,11 @@ async def run_catalog_maintenance(
         if head := await read_head(store):
             await asyncio.to_thread(blobs.prune_cache, head.list_blobs(), REPLACED_BLOB_TIMEOUT_SECONDS)
 
+    async def migrate_catalog() -> None:
+        """Needs no maintenance lease, which a node of the previous release holds during a rolling upgrade."""
+        if (head := await read_head(store)) and not head.index:
+            await CatalogWriter(await fence_store(store), get_cache_directory(config)).migrate()
+
     async def lead_maintenance() -> None:
         store = await fence_store(stores.control)
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
@@ -118,6 +123,7 @@ async def run_catalog_maintenance(
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_repeat_step(prune_cache))
         if not config.is_gateway_node:
+            tasks.create_task(_repeat_step(migrate_catalog))
             tasks.create_task(_repeat_step(lead_maintenance))
 
 

@@ -37,7 +37,7 @@ from splitrank.catalog.differences import (
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, Space, commit_head, read_head, read_served_space
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
-from splitrank.catalog.leases import REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.leases import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, hold_lease
 from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts, index_orders, index_related_items
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert, create_patch
@@ -129,7 +129,11 @@ class CatalogWriter:
         _, head = await self._committer.require_head()
         while not head.index:
             await wait_for_space(self._store, 0)  # The lease would delay garbage collection.
-            async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+            async with (
+                hold_lease(self._store, REBUILD_LEASE_KEY),
+                hold_lease(self._store, COMMIT_LEASE_KEY),  # Each change by a 0.1.0 node would restart it.
+                self._blobs.delete_uncommitted_blobs(),
+            ):
                 encoded, head = await self._committer.require_head()
                 if not head.index:
                     entries = apply_entries({}, (await self._builder.load_entries(head.source)).values())

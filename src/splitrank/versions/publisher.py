@@ -5,6 +5,7 @@ import logging
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.heads import count_pending_uploads, read_heads
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
@@ -13,7 +14,7 @@ from splitrank.store.fencing import fence_store
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.folding import fold_logs
-from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
+from splitrank.versions.lineage import Draft, Version, commit_version, create_reshaped_manifest, read_parent
 
 logger = logging.getLogger(__name__)
 
@@ -32,12 +33,19 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
     return 1 if age_seconds < settings.staleness_limit_seconds else 0
 
 
+async def _replace_outdated_shape(settings: AggregationConfig, stores: Stores, parent: Version) -> bool:
+    """Return whether `parent` has a shape that devices no longer run, after trying to supersede it."""
+    if (shape := upgrade_shape(parent.manifest.shape)) == parent.manifest.shape:
+        return False
+    draft = Draft(create_reshaped_manifest(settings, parent.manifest, shape), parent.record.upload_counts)
+    await commit_version(settings, stores.control, draft, parent.record)
+    return True
+
+
 async def publish_if_due(settings: AggregationConfig, stores: Stores, cluster_time: float) -> bool:
     """Return False if a shard was unavailable."""
     parent = await read_parent(settings, stores.control)
-    if (shape := upgrade_shape(parent.manifest.shape)) != parent.manifest.shape:
-        draft = Draft(create_reshaped_manifest(settings, parent.manifest, shape), parent.record.upload_counts)
-        await commit_version(settings, stores.control, draft, parent.record)
+    if await _replace_outdated_shape(settings, stores, parent):
         return True
     required_count = compute_required_count(settings, cluster_time - parent.record.cluster_time)
     if required_count is None:
@@ -59,6 +67,12 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
     while True:
         try:
             fenced_stores = stores.replace_control(await fence_store(stores.control))
+            # During a rolling upgrade, a node of the previous release drives the clock.
+            while await read_latest_record(fenced_stores.control):
+                parent = await read_parent(config.aggregation, fenced_stores.control)
+                if not await _replace_outdated_shape(config.aggregation, fenced_stores, parent):
+                    break
+                await asyncio.sleep(tick_seconds)
             clock = ClockDriver(fenced_stores.control, config.time_scale)
             while True:
                 if (cluster_time := await clock.advance_clock()) is not None:

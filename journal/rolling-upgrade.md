@@ -1,0 +1,21 @@
+# Rolling upgrade from 0.1.0
+
+Each stored format had a migration test, but no test ran two releases in one cluster. `make test-upgrade` does.
+
+## When to migrate
+
+A 0.1.0 node can read neither the new catalog head nor a new manifest, and an upgraded gateway needs both. Migrating after
+the last node would leave no gateway ready while that node restarts. So the first upgraded node migrates. The others then
+behave as if cut off from the catalog and the versions: they serve from memory and append uploads, and their garbage
+collector stops at the head's format byte. The cost is that the only way back is the backup.
+
+## What a mixed cluster showed
+
+| Defect | Cause | Fix |
+|---|---|---|
+| The first upgraded node never became ready | Migration ran under the maintenance lease, which a 0.1.0 node held. The test's first version hid this, because its catalog changes triggered the migration | Every store node migrates, without that lease |
+| New apps got server order and sent no uploads | Only the clock's driver converted the model's shape, and that was a 0.1.0 node | The publisher converts it when it starts |
+| Catalog changes through 0.1.0 nodes could restart a long migration forever (found by reading) | Its commit expects the head from which it started | It holds the commit lease |
+
+A 0.1.0 node that drives the clock keeps it while it fails to publish, so automatic publication can pause until it is upgraded.
+Uploads stay in the log meanwhile, and `splitrank publish` works.

@@ -1,0 +1,283 @@
+"""Clusters and device storage that the previous release wrote, upgraded as docs/deployment.md says."""
+
+import itertools
+import os
+import shutil
+import threading
+import time
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+import tomli_w
+
+from fixtures.releases import RELEASED_PYTHON, Machine, Phone, list_values, poll_until, run_process
+from splitrank.cluster.ports import reserve_port_block
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif("RELEASE_DIRECTORY" not in os.environ, reason="run `make test-upgrade`"),
+]
+
+LANGUAGES = ("python", "typescript")
+TAPPED_CATEGORY = "Department 7 > Category 7"
+COLLECTION_SECONDS = 45  # The previous release collects a blob that has been unreferenced for 30 s.
+CREATE_CLUSTER = """
+import pathlib, sys
+from splitrank.cluster.launcher import LocalCluster
+settings = {"gateway": {"worker_count": 1, "tls_enabled": True}}
+LocalCluster.create(pathlib.Path(sys.argv[1]), node_count=3, settings=settings)
+"""
+
+
+def run_in_parallel(function, arguments):
+    with ThreadPoolExecutor(4) as executor:
+        return list(executor.map(function, arguments))
+
+
+@contextmanager
+def repeat_in_background(*functions):
+    is_stopped = threading.Event()
+
+    def repeat_function(function):
+        while not is_stopped.wait(0.1):
+            function()
+
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat_function, function) for function in functions]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    for future in futures:
+        future.result()
+
+
+class Shop:
+    """The operator's and the phones' side of an upgrade, and all that the cluster has acknowledged."""
+
+    def __init__(self, directory, resources):
+        self.directory, self.resources = directory, resources
+        self.machines, self.phones, self.numbers = [], [], itertools.count()
+        self.backup_path, self.catalog_path = directory / "released.backup", directory / "catalog.csv"
+        self.items = {f"item-{index}": self.create_item(f"item-{index}", index) for index in range(120)}
+        rows = [self.items["item-0"].keys(), *(item.values() for item in self.items.values())]
+        self.catalog_path.write_text("\n".join(map(",".join, rows)))
+
+    @staticmethod
+    def create_item(item_id, index):
+        category = f"Department {index % 12} > Category {index % 12}"
+        return {"item_id": item_id, "title": f"Café {item_id}", "category": category, "price": f"{index}.50"}
+
+    def add_machine(self, name, node_directory):
+        machine = Machine(self.directory / name, node_directory)
+        self.resources.callback(lambda: print(name, machine.process and machine.log_path.read_text()[-1500:]))
+        self.resources.callback(machine.stop)
+        return machine
+
+    def reserve_base_port(self):
+        base_port, reservation = reserve_port_block()
+        self.resources.enter_context(reservation)
+        return base_port
+
+    def create_phone(self, language, token=None, machines=None):
+        name, machines = f"phone-{next(self.numbers)}", machines or self.machines
+        command = [RELEASED_PYTHON, "-m", "splitrank", "token", name, "--config", machines[0].config_path]
+        token = token or run_process(*command).stdout.strip()
+        return Phone(self.directory / name, language, token, machines, TAPPED_CATEGORY)
+
+    def copy_phone(self, phone):
+        copy = self.create_phone(phone.language, phone.settings["token"])
+        shutil.copytree(phone.directory, copy.directory, dirs_exist_ok=True)
+        return copy
+
+    def upload_from_new_phone(self, language, machines=None, is_upgraded=False):
+        self.phones.append(phone := self.create_phone(language, machines=machines))
+        phone.is_upgraded = is_upgraded
+        phone.run_app("sync", "browse", "upload")
+        return phone
+
+    def upsert_item(self, machine, item):
+        if (status := machine.post_change(upserts=[item])) == 200:
+            self.items[item["item_id"]] = item
+        return status
+
+    def use_previous_release(self):
+        """Leave two feature spaces, a folded and two unfolded uploads, two queued ones, and a backup."""
+        machine = self.machines[0]
+        machine.run_command("catalog", "remove", self.items.pop("item-1")["item_id"])
+        machine.run_command("catalog", "reencode")
+        assert self.upsert_item(machine, self.items["item-2"] | {"price": "7.25"}) == 200
+        self.upload_from_new_phone("python")
+        assert machine.read_json("publish", "--json")["counted_upload_count"] == 1
+        self.returning_phones = run_in_parallel(self.upload_from_new_phone, LANGUAGES)
+        for phone in self.returning_phones:
+            assert list_values(phone.run_app("browse", is_online=False), "queued", "uploadId")
+        self.outdated_phones = list(map(self.copy_phone, self.returning_phones))
+        machine.run_command("store", "backup", self.backup_path)
+        self.released_items, self.released_versions = dict(self.items), self.list_versions()
+
+    def list_versions(self):
+        versions = self.machines[0].read_json("versions", "--json", "--limit", 10_000)
+        return {version["version"]: version for version in versions}
+
+    def check_store(self, expected_items):
+        machine, versions = self.machines[0], self.list_versions()
+        items = machine.read_json("catalog", "show", "item-1", *self.items)
+        assert {item["item_id"]: item for item in items} == expected_items
+        assert {number: versions[number] for number in self.released_versions} == self.released_versions
+        run_in_parallel(lambda number: machine.run_command("audit", number), versions)
+
+    def check_cached_feed(self, phone):
+        (tiles,) = list_values(phone.run_app("list_tiles", is_online=False), "tiles", "tiles")
+        assert len(tiles) >= 100
+        for item_id, _, price, is_reranked in tiles:
+            assert is_reranked and price == self.released_items[item_id]["price"]
+        assert [category for _, category, *_ in tiles[:10]].count(TAPPED_CATEGORY) >= 4
+
+    def upgrade_returning_phone(self, phone):
+        phone.is_upgraded = True
+        self.check_cached_feed(phone)
+        phone.run_app("upload", "sync")
+        assert not list_values(phone.run_app("browse", is_online=False), "queued", "uploadId")
+        assert list_values(phone.run_app("browse", "upload", daily_epsilon=12), "queued", "uploadId")
+
+    def upgrade_outdated_phone(self, phone):
+        """Its original has already sent the same queued upload."""
+        expected_error = "upgrade the app" if phone.language == "python" else "404 not_found"
+        assert expected_error in list_values(phone.run_app("fail_sync"), "error", "error")[0]
+        self.check_cached_feed(phone)
+        phone.is_upgraded = True
+        phone.run_app("upload")
+
+    def resolve_receipts(self, phone):
+        phone.is_upgraded = True
+        upload_ids = list_values(phone.events, "queued", "uploadId")
+        poll_until(
+            lambda: (
+                phone.run_app("sync")
+                and len(list_values(phone.events, "outcome", "status")) >= len(upload_ids)
+            )
+        )
+        (tiles,) = list_values(phone.run_app("sync", "list_tiles"), "tiles", "tiles")
+        assert sorted(list_values(phone.events, "outcome", "uploadId")) == sorted(upload_ids)
+        assert set(list_values(phone.events, "outcome", "status")) == {"counted"}
+        assert len(tiles) >= 100 and "item-1" not in [item_id for item_id, *_ in tiles]
+
+    def check_upgraded_cluster(self):
+        machine = self.machines[0]
+        run_in_parallel(self.upgrade_returning_phone, self.returning_phones)
+        run_in_parallel(self.upgrade_outdated_phone, self.outdated_phones)
+        machine.run_command("publish")
+        run_in_parallel(self.resolve_receipts, self.phones)
+        counts = Counter(
+            {number: each["counted_upload_count"] for number, each in self.list_versions().items()}
+        )
+        events = [event for phone in self.phones for event in phone.events]
+        assert Counter(list_values(events, "outcome", "version")) == counts
+        first_space = self.released_versions[1]["feature_space"]
+        assert len({version["feature_space"] for version in self.released_versions.values()}) == 2
+        assert machine.read_json("rollback", 1, "--json")["feature_space"] == first_space
+        self.check_store(self.items)
+        for machine in self.machines:
+            for log_path in (machine.log_path, *machine.node_directory.glob("node.log")):
+                assert "Traceback" not in log_path.read_text()
+
+    def check_restored_backup(self):
+        run_in_parallel(Machine.stop, self.machines)
+        for machine in self.machines:
+            shutil.rmtree(machine.node_directory / "data")
+            machine.start()
+        poll_until(machine.has_healthy_store)
+        machine.run_command("store", "restore", self.backup_path, "--version-floor", 1000)
+        run_in_parallel(Machine.wait_until_ready, self.machines)
+        self.check_store(self.released_items)
+        phone = self.upload_from_new_phone("python", is_upgraded=True)
+        machine.run_command("publish")
+        self.resolve_receipts(phone)
+        for phone in self.outdated_phones:  # The backup has its first upload, but not its second.
+            assert list_values(phone.run_app("sync"), "outcome", "status") == ["counted", "lost"]
+
+
+@pytest.fixture
+def shop(tmp_path):
+    with ExitStack() as resources:
+        yield Shop(tmp_path, resources)
+
+
+def test_single_node_under_up(shop):
+    cluster_directory = shop.directory / "splitrank-data"
+    shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
+    command = ["up", "--directory", cluster_directory, "--catalog", shop.catalog_path]
+    machine.start(*command, "--base-port", shop.reserve_base_port(), "--set", "gateway.worker_count=1")
+    machine.wait_until_ready()
+    shop.use_previous_release()
+
+    machine.stop()
+    machine.install_wheel()
+    machine.start(*command)
+    machine.wait_until_ready()
+    shop.check_upgraded_cluster()
+    shop.check_restored_backup()
+
+
+def test_rolling_upgrade_of_three_nodes(shop):
+    deployment = shop.directory / "deployment"
+    run_process(RELEASED_PYTHON, "-c", CREATE_CLUSTER, deployment)
+    base_ports = {f"node-{number}": shop.reserve_base_port() for number in (1, 2, 3)}
+
+    def start_machine(name):
+        machine = shop.add_machine(name, shutil.copytree(deployment / name, shop.directory / name / "etc"))
+        config = tomllib.loads(machine.config_path.read_text())
+        config["nodes"] = [node | {"base_port": base_ports[node["name"]]} for node in config["nodes"]]
+        machine.config_path.write_text(tomli_w.dumps(config))
+        machine.start()
+        return machine
+
+    shop.machines = machines = run_in_parallel(start_machine, base_ports)
+    poll_until(machines[0].has_healthy_store)
+    machines[0].run_command("catalog", "import", shop.catalog_path)
+    run_in_parallel(Machine.wait_until_ready, machines)
+    shop.use_previous_release()
+
+    serving_machines, change_statuses = set(machines), Counter()
+
+    def check_readiness():
+        for machine in list(serving_machines):
+            assert machine.is_ready() or machine not in serving_machines
+
+    def send_changes():
+        for machine in list(serving_machines):
+            change_statuses[
+                shop.upsert_item(machine, shop.create_item(f"added-{next(shop.numbers)}", 0))
+            ] += 1
+
+    run_process("splitrank", "cluster", "upgrade", "--directory", deployment)
+    with repeat_in_background(check_readiness, send_changes):
+        for index, machine in enumerate(machines):
+            serving_machines.remove(machine)
+            machine.stop()
+            for name in ("ca.crt", "authority.pem", "join-secret"):
+                shutil.copy(deployment / machine.directory.name / "secrets" / name, machine.ca_path.parent)
+            machine.install_wheel()
+            machine.start()
+            machine.wait_until_ready()
+            serving_machines.add(machine)
+            if index == 0:
+                migration_time = time.monotonic()
+
+            def upload_through_node(node_index, upgraded_count=index + 1):
+                language = LANGUAGES[(node_index + upgraded_count) % 2]
+                shop.upload_from_new_phone(language, [machines[node_index]], node_index < upgraded_count)
+
+            run_in_parallel(upload_through_node, range(3))
+            for outdated_machine in machines[index + 1 :]:
+                assert outdated_machine.run_command("publish", check=False).returncode == 1
+            assert machine.read_json("publish", "--json")["counted_upload_count"] >= 3
+            if index == 1:
+                time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
+    assert change_statuses[200] >= 30
+    shop.check_upgraded_cluster()
+    shop.check_restored_backup()
