@@ -55,10 +55,13 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         """Return the offer that applies in `region`, with the item's own values filled in."""
         regional = next((offer for offer in self.offers if offer.region == region), None) or Offer(region)
         sale = regional if regional.price or regional.sale_price else self
+        price = regional.price or self.price
+        if price and sale.sale_price and float(sale.sale_price) >= float(price):
+            sale = Offer(region)  # A partial update has lowered the regular price.
         is_available = self.available if regional.available is None else regional.available
         return Offer(
             region,
-            regional.price or self.price,
+            price,
             regional.currency or self.currency,
             sale.sale_price,
             sale.sale_start,

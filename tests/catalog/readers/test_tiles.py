@@ -58,7 +58,7 @@ def check_tiles(directory, gateways):
         "lamp\tDE\t\t\t28 EUR\n"
         "rug\t\tRug\t\t80 USD\t\t\tin_stock\n"
         "rug\tDE\t\t\t\t\t\tout_of_stock\n"
-        "vase\t\tVase\t\t9 USD\t\t\tout_of_stock\n"
+        "vase\t\tVase\t\t12 USD\t10 USD\t\tout_of_stock\n"
     )
     run_command("catalog", "import", path, "--time-zone", TIME_ZONE)
 
@@ -71,7 +71,7 @@ def check_tiles(directory, gateways):
         assert (lamp.price, lamp.regular_price) == (expected_price, "30")
 
     clock.offset_seconds = 0
-    path.write_text("id,stock\nvase,3\n")
+    path.write_text("id,stock,price\nvase,3,9\n")  # Below the stored sale price.
     run_command("catalog", "update", path)
     tiles = list_tiles(sync_device("DE", lambda tiles: "vase" in tiles))
     prices = {tile.title: f"{tile.price} {tile.currency}" for tile in tiles.values()}
