@@ -15,6 +15,7 @@ collector stops at the head's format byte. The cost is that the only way back is
 |---|---|---|
 | The first upgraded node never became ready | Migration ran under the maintenance lease, which a 0.1.0 node held. The test's first version hid this, because its catalog changes triggered the migration | Every store node migrates, without that lease |
 | New apps got server order and sent no uploads | Only the clock's driver converted the model's shape, and that was a 0.1.0 node | The publisher converts it when it starts |
+| New apps' uploads to one shard got 503, and their retries went to 0.1.0 gateways. Three runs with one upload a node missed it | A 0.1.0 aggregator cannot read the base version, but passes the readiness probe | Heartbeats name their protocol. Upgraded gateways prefer upgraded aggregators and list no outdated node |
 | Catalog changes through 0.1.0 nodes could restart a long migration forever (found by reading) | Its commit expects the head from which it started | It holds the commit lease |
 
 A 0.1.0 node that drives the clock keeps it while it fails to publish, so automatic publication can pause until it is upgraded.

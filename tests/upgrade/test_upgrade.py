@@ -15,6 +15,9 @@ import tomli_w
 
 from fixtures.releases import RELEASED_PYTHON, Machine, Phone, list_values, poll_until, run_process
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
+from splitrank.protocol.tokens import issue_token
+from splitrank.runtime.secrets import load_token_keys
 
 pytestmark = [
     pytest.mark.slow,
@@ -23,6 +26,7 @@ pytestmark = [
 
 LANGUAGES = ("python", "typescript")
 TAPPED_CATEGORY = "Department 7 > Category 7"
+SHARD_COUNT = 4
 COLLECTION_SECONDS = 45  # The previous release collects a blob that has been unreferenced for 30 s.
 CREATE_CLUSTER = """
 import pathlib, sys
@@ -88,13 +92,20 @@ class Shop:
         token = token or run_process(*command).stdout.strip()
         return Phone(self.directory / name, language, token, machines, TAPPED_CATEGORY)
 
+    def issue_shard_token(self, shard):
+        keys = load_token_keys(self.machines[0].node_directory / "secrets/token-keys.json")
+        tokens = (issue_token(keys, f"phone-{number}") for number in self.numbers)
+        return next(
+            each for each in tokens if compute_shard(get_device_id(parse_token(each)), SHARD_COUNT) == shard
+        )
+
     def copy_phone(self, phone):
         copy = self.create_phone(phone.language, phone.settings["token"])
         shutil.copytree(phone.directory, copy.directory, dirs_exist_ok=True)
         return copy
 
-    def upload_from_new_phone(self, language, machines=None, is_upgraded=False):
-        self.phones.append(phone := self.create_phone(language, machines=machines))
+    def upload_from_new_phone(self, language, machines=None, is_upgraded=False, token=None):
+        self.phones.append(phone := self.create_phone(language, token, machines))
         phone.is_upgraded = is_upgraded
         phone.run_app("sync", "browse", "upload")
         return phone
@@ -268,14 +279,16 @@ def test_rolling_upgrade_of_three_nodes(shop):
             if index == 0:
                 migration_time = time.monotonic()
 
-            def upload_through_node(node_index, upgraded_count=index + 1):
-                language = LANGUAGES[(node_index + upgraded_count) % 2]
-                shop.upload_from_new_phone(language, [machines[node_index]], node_index < upgraded_count)
+            def upload_to_shard(shard, index=index):
+                """Each shard has its own order of aggregators. Use an upgraded and an outdated gateway."""
+                for gateway in machines[index : index + 2]:
+                    token, is_upgraded = shop.issue_shard_token(shard), gateway is machines[index]
+                    shop.upload_from_new_phone(LANGUAGES[shard % 2], [gateway], is_upgraded, token)
 
-            run_in_parallel(upload_through_node, range(3))
+            run_in_parallel(upload_to_shard, range(SHARD_COUNT))
             for outdated_machine in machines[index + 1 :]:
                 assert outdated_machine.run_command("publish", check=False).returncode == 1
-            assert machine.read_json("publish", "--json")["counted_upload_count"] >= 3
+            assert machine.read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
             if index == 1:
                 time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
     assert change_statuses[200] >= 30

@@ -79,7 +79,7 @@ class ShardRoute:
         self._shard_count = config.aggregation.shard_count
         self._context = context
         self._config = config
-        self._nodes = list_aggregators(config, shard)
+        self._nodes = self._list_nodes()
         self._connections = [_Connection(node, context) for node in self._nodes]
         self._current = self._connections[0]
         self._failover_task: asyncio.Task[None] | None = None
@@ -88,7 +88,7 @@ class ShardRoute:
 
     async def send_uploads(self, uploads: UploadTable) -> AppendReply:
         """Make one attempt. After a failure, the next one may go to another aggregator."""
-        if (nodes := list_aggregators(self._config, self.shard)) != self._nodes:
+        if (nodes := self._list_nodes()) != self._nodes:
             self._adopt_nodes(nodes)
         # Otherwise each route of each worker would wait for the silence timeout at its own next batch.
         if self._membership.get_loss_time(self._current.node.name) > self._current.checked_at:
@@ -104,6 +104,11 @@ class ShardRoute:
                 self._start_failover(connection)
         self._is_failing = bool(reply.error)
         return reply
+
+    def _list_nodes(self) -> list[NodeAddress]:
+        """During a rolling upgrade, only upgraded nodes accept an upload on a new base version."""
+        nodes = list_aggregators(self._config, self.shard)
+        return sorted(nodes, key=lambda node: self._membership.is_outdated(node.name))
 
     def _adopt_nodes(self, nodes: list[NodeAddress]) -> None:
         """Stay with the current aggregator, even of a removed node, until a preferred one is ready."""

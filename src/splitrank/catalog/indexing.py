@@ -157,7 +157,9 @@ def _create_price_row(offer: CatalogItem | Offer) -> tuple[object, ...]:
 
 
 def _list_prices(item: CatalogItem) -> _RegionalRows:
-    rows = {DEFAULT_REGION: _create_price_row(item.resolve_offer(DEFAULT_REGION) if item.sale_price else item)}
+    rows = {
+        DEFAULT_REGION: _create_price_row(item.resolve_offer(DEFAULT_REGION) if item.sale_price else item)
+    }
     for offer in item.offers:
         if offer.price or offer.sale_price:
             rows[offer.region] = _create_price_row(item.resolve_offer(offer.region))

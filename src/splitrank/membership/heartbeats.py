@@ -24,6 +24,7 @@ _PREFIX = "membership/"
 _CONTROLS_KEY = _PREFIX + "controls"
 _HEARTBEAT_PREFIX = _PREFIX + "heartbeats/"
 _MAX_ENTRY_COUNT = 4096
+_PROTOCOL_VERSION = 2
 
 
 class Controls(msgspec.Struct, frozen=True):
@@ -43,6 +44,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     # Release 0.1.0 neither sends nor reads these.
     address: NodeAddress | None = None  # With the node's current weight.
     load: NodeLoad | None = None
+    protocol_version: int = 1
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -79,7 +81,7 @@ async def send_heartbeat(
     address: NodeAddress | None = None,
     load: NodeLoad | None = None,
 ) -> None:
-    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load))
+    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load, _PROTOCOL_VERSION))
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
@@ -108,6 +110,11 @@ class MembershipFollower:
 
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
+
+    def is_outdated(self, node_name: str) -> bool:
+        """Return whether the node's release can neither serve current devices nor read new versions."""
+        heartbeat = self._heartbeats.get(node_name)
+        return heartbeat is not None and heartbeat.protocol_version < _PROTOCOL_VERSION
 
     def list_nodes(self) -> list[NodeAddress]:
         """Return the store nodes and then the registered gateway nodes, alive or not."""
@@ -144,7 +151,11 @@ class MembershipFollower:
             self._loss_times.pop(name, None)
         for key, value in entries.items():
             self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
-        ready_nodes = {node.name: node for node in self.list_nodes() if self.is_ready(node.name)}
+        ready_nodes = {
+            node.name: node
+            for node in self.list_nodes()
+            if self.is_ready(node.name) and not self.is_outdated(node.name)
+        }
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
         if ready_nodes and (not has_same_names or time.monotonic() >= self._reweighting_time):
             self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
