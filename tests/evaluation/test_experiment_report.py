@@ -64,6 +64,7 @@ def test_order_files_give_the_same_revenues(tmp_path, text):
         ("device,revenue\n", "no order"),
         ("device,revenue\n1,1.200\n", "line 2.*ambiguous"),
         ("device,revenue\n1.2E+11,1\n", "line 2.*spreadsheet"),
+        ("device,revenue\n1,2 EUR\n2,$3\n", "one currency"),
         ("device,revenue,currency\n1,2,EUR\n2,3,USD\n", "one currency"),
         ("device,revenue,date\n1,2,01/02/2028\n", "day or the month"),
         ("device,revenue,date\n1,2,46400\n", "Unix seconds"),

@@ -101,7 +101,13 @@ def _sum_orders(
         column = list(_ORDER_COLUMNS).index(name)
         return {row[column]: line for line, row in reversed(rows.items()) if row[0] and row[column]}
 
-    amounts = parse_prices(find_first_lines("revenue"), options.decimal_separator)
+    prices = parse_prices(find_first_lines("revenue"), options.decimal_separator)
+    amounts = {text: price.number for text, price in prices.items()}
+    examples = {price.currencies: text for text, price in prices.items() if price.currencies}
+    if examples and not frozenset.intersection(*examples):
+        raise TableError(
+            f"the orders include {sorted(examples.values())[:5]}; convert revenue to one currency"
+        )
     times = parse_timestamps(find_first_lines("timestamp"), options.timestamp_format)
     if len(currencies := {normalize_name(code).upper() for code in find_first_lines("currency")}) > 1:
         raise TableError(f"the orders are in {sorted(currencies)[:5]}; convert revenue to one currency")
