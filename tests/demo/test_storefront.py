@@ -1,6 +1,7 @@
 """The storefront in a real browser, against a real node."""
 
 import asyncio
+import re
 import signal
 import sys
 from collections import Counter
@@ -33,6 +34,11 @@ SCROLL_ROWS = """async (rowCount) => {
     await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
   }
 }"""
+FIND_MIDDLE_TITLE = """() => {
+  const getMiddle = (element) => element.getBoundingClientRect().top + element.offsetHeight / 2;
+  const getDistance = (tile) => Math.abs(getMiddle(tile) - getMiddle(feed));
+  return [...tiles.children].sort((first, second) => getDistance(first) - getDistance(second))[0].title;
+}"""
 
 expect.set_options(timeout=120_000)
 
@@ -48,8 +54,8 @@ class Shop:
             headers["Access-Control-Allow-Origin"] = "*"
         return web.Response(text=IMAGE, content_type="image/svg+xml", headers=headers)
 
-    async def open_page(self):
-        page = await self.browser.new_page(viewport={"width": 1160, "height": 880})
+    async def open_page(self, **options):
+        page = await self.browser.new_page(**{"viewport": {"width": 1160, "height": 880}} | options)
         page.set_default_timeout(120_000)
         await page.goto(self.url)
         await page.wait_for_selector(".tile")
@@ -63,8 +69,10 @@ async def shop(tmp_path_factory):
         items = [
             CatalogItem(
                 f"{index}",
-                f"{MARKUP} {index}",
+                f"{MARKUP} Silk camisole {index}",
                 f"Category {index % 12}",
+                price="19.5",
+                currency="EUR",
                 image=str(images.make_url(f"/{index}")),
             )
             for index in range(ITEM_COUNT)
@@ -86,6 +94,11 @@ async def page(shop):
 
 async def list_tiles(page):
     return await page.eval_on_selector_all(".tile", "(tiles) => tiles.map((tile) => ({...tile.dataset}))")
+
+
+async def finish_long_session(page):
+    await expect(page.locator("#upload-state")).to_be_empty()
+    await page.dblclick("#finish-session", delay=300)
 
 
 async def check_reaction(page, attend):
@@ -121,7 +134,7 @@ async def test_feed_reranks_after_a_reload_without_a_network(page):
     await page.evaluate("navigator.serviceWorker.ready")
     await page.context.set_offline(True)
     await page.context.route("**/v2/*", lambda route: route.abort())
-    await page.reload()
+    await page.goto(page.url + "?utm_source=mail")
     await page.wait_for_selector(".tile")
     await check_reaction(page, lambda tile: tile.click())
 
@@ -152,10 +165,12 @@ async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
     )
     await page.check("#consent")
     await page.locator(".tile").first.click()
-    await page.click("#finish-session")
+    await finish_long_session(page)
     await expect(page.locator("#upload-state")).to_contain_text("saved the upload")
     version = (await shop.operator.publish()).model.version
-    await expect(page.locator("#upload-state")).to_have_text(f"The upload was counted in version {version}.")
+    await expect(page.locator("#upload-state")).to_contain_text(
+        f"The upload was counted in version {version}."
+    )
     await expect(page.locator("#model-version")).to_have_text(str(version))
     await page.check("#tunnel")
 
@@ -176,6 +191,69 @@ async def test_second_tab_gets_a_feed_and_shares_consent(shop):
         await expect(pages[1].locator("#consent")).to_be_checked()
         await pages[1].uncheck("#consent")
         await expect(pages[0].locator("#consent")).not_to_be_checked()
+
+
+async def test_stop_on_a_touch_screen_is_a_dwell_and_no_skip(shop):
+    page = await shop.open_page(viewport={"width": 390, "height": 844}, has_touch=True, is_mobile=True)
+    async with page.context:
+        await page.evaluate(SCROLL_ROWS, 2)
+        title = await page.evaluate(FIND_MIDDLE_TITLE)
+        await page.wait_for_timeout(6000)
+        await page.evaluate(SCROLL_ROWS, 6)
+        events = await page.locator("#events li").all_text_contents()
+        assert {event.split()[0] for event in events if event.endswith(title)} == {"Lingered"}
+        assert any(event.startswith("Skipped") for event in events)
+
+
+async def test_first_tiles_have_photos_whole_titles_and_a_currency(page):
+    await expect(page.locator(".tile:not(:has(canvas))")).to_have_count(0)
+    await expect(page.locator(".price").first).to_have_text("€19.50")
+    assert await page.locator(".name").first.evaluate(
+        "(name) => name.scrollWidth <= name.clientWidth && name.scrollHeight <= name.clientHeight + 1"
+    )
+
+
+async def test_symbol_matches_whole_words(shop):
+    async with await shop.browser.new_context() as context:
+        await context.route(re.compile(r"/\d+$"), lambda route: route.abort())
+        page = await context.new_page()
+        await page.goto(shop.url)
+        await expect(page.locator(".picture").first).to_have_text("🛍️")
+
+
+async def test_page_reports_an_unreachable_server_and_its_return(page):
+    await expect(page.locator("#network-state")).to_contain_text("Synced at")
+    await page.context.route("**/v2/*", lambda route: route.abort())
+    await page.reload()
+    await expect(page.locator("#network-state")).to_have_text("Server unreachable")
+    await page.context.unroute("**/v2/*")
+    await expect(page.locator("#network-state")).to_contain_text("Synced at")
+
+
+async def test_short_sessions_spend_no_budget_and_the_text_follows_consent_and_training(shop, page):
+    upload_state = page.locator("#upload-state")
+    await page.check("#tunnel")
+    await page.check("#consent")
+    for _ in range(2):
+        await page.reload()
+        await expect(upload_state).to_have_text("No new upload: this session is not yet 10 s old.")
+    await finish_long_session(page)
+    await expect(upload_state).to_have_text("Randomized uploads queued: 1.")
+    await page.uncheck("#consent")
+    await expect(upload_state).to_have_text("No new upload: training needs your consent.")
+    await page.check("#consent")
+    await page.uncheck("#tunnel")
+
+    async def is_switch_reported():
+        await page.reload()
+        await expect(page.locator("#network-state")).to_contain_text("Synced at")
+        return "No new upload: the shop has switched training off." in await upload_state.text_content()
+
+    await shop.operator.set_controls(is_training_enabled=False)
+    try:
+        await wait_until(is_switch_reported)
+    finally:
+        await shop.operator.set_controls(is_training_enabled=True)
 
 
 async def test_taken_port_is_a_clear_error(shop):

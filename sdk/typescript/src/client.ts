@@ -21,6 +21,7 @@ import {
   type DeviceOptions,
   type Settings,
   checkBoolean,
+  checkCount,
   resolveSettings,
 } from "./options.js";
 import { createPool } from "./pool.js";
@@ -44,10 +45,28 @@ const INSTALL_QUIET_FACTOR = 8;
 const MAX_BACKGROUND_FAILURE_COUNT = 6; // After this many, a request waits for the next sync or opportunity.
 const STORAGE_RETRY_MS = 16_000;
 const MAX_FIRST_SLATE_BACKOFF_MS = 4000;
+const MIN_TAB_SESSION_MS = 10_000; // Each reload of a page is a session.
 const MAX_RECEIPT_BYTES = 128;
 
 const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
   entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
+
+/** Why a session would create no upload. */
+export type UploadBlocker =
+  | "noConsent"
+  | "noModel"
+  | "trainingDisabled"
+  | "privacyLimits"
+  | "budgetSpent"
+  | "queueFull"
+  | "sessionTooShort";
+
+export interface DeviceStatus {
+  isSyncFailing: boolean; // The latest attempt installed nothing.
+  queuedUploadCount: number; // Not yet acknowledged.
+  pendingUploadCount: number; // Acknowledged, and without an outcome.
+  uploadBlocker?: UploadBlocker;
+}
 
 export class ProtocolClient {
   readonly state: DeviceState;
@@ -60,6 +79,7 @@ export class ProtocolClient {
   private readonly syncs = new Schedule();
   private readonly uploads = new Schedule();
   private resumeInstall?: () => void;
+  private sessionStartTime = 0;
   private quietUntil = -Infinity;
   private isSyncRequested = false;
   private mayUpload = false;
@@ -84,6 +104,7 @@ export class ProtocolClient {
   static async open(options: DeviceOptions): Promise<ProtocolClient> {
     const hasConsent = options.hasConsent ?? false;
     checkBoolean("hasConsent", hasConsent);
+    checkCount("minSessionMs", options.minSessionMs ?? 0);
     const store = RecordStore.getInstance(options.storage);
     return store.runExclusive(async () => {
       await store.load();
@@ -95,8 +116,18 @@ export class ProtocolClient {
     });
   }
 
+  getStatus(): DeviceStatus {
+    return {
+      isSyncFailing: this.syncs.failureCount > 0,
+      queuedUploadCount: this.state.queue.queued.length,
+      pendingUploadCount: this.state.queue.receipts.length,
+      uploadBlocker: this.findUploadBlocker() ?? (this.isSessionTooShort ? "sessionTooShort" : undefined),
+    };
+  }
+
   startSession(): void {
     this.isInSession = true;
+    this.sessionStartTime = performance.now();
     this.feed.startSession();
     if (this.syncs.dueTime <= performance.now()) {
       this.syncs.failureCount = 0;
@@ -108,14 +139,15 @@ export class ProtocolClient {
   endSession(): Promise<void> {
     const session = this.feed.endSession();
     const { trainingId } = this.state.account;
+    const { isSessionTooShort } = this;
     this.isInSession = false;
     this.quietUntil = Math.max(this.quietUntil, performance.now() + QUIET_PERIOD_MS);
     this.resumeInstall?.(); // Timers may stop once the app is hidden.
     return this.enqueue(async () => {
       const saving = this.saveHistory();
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
-      if (!this.store.shared) await saving;
-      await this.queueUpload(session, trainingId).finally(() => saving);
+      if (!this.store.shared || isSessionTooShort) await saving;
+      if (!isSessionTooShort) await this.queueUpload(session, trainingId).finally(() => saving);
     });
   }
 
@@ -186,6 +218,23 @@ export class ProtocolClient {
     return this.hasCurrentIdentity && account.hasConsent && cache.cursor.isTrainingEnabled;
   }
 
+  /** It depends on presence alone, which the server sees anyway. */
+  private get isSessionTooShort(): boolean {
+    const minSessionMs = this.options.minSessionMs ?? (this.store.shared ? MIN_TAB_SESSION_MS : 0);
+    return this.isInSession && performance.now() - this.sessionStartTime < minSessionMs;
+  }
+
+  private findUploadBlocker(): UploadBlocker | undefined {
+    const { account, budget, cache, queue } = this.state;
+    const privacy = cache.model?.privacy;
+    if (!this.hasCurrentIdentity || !account.hasConsent) return "noConsent";
+    if (!privacy || !cache.weights) return "noModel";
+    if (!cache.cursor.isTrainingEnabled) return "trainingDisabled";
+    if (!canSpend([], privacy, this.settings.privacyLimits)) return "privacyLimits";
+    if (!canSpend(budget, privacy, this.settings.privacyLimits)) return "budgetSpent";
+    return queue.queued.length + queue.receipts.length < MAX_UNRESOLVED_COUNT ? undefined : "queueFull";
+  }
+
   private adoptIdentity(): void {
     if (this.hasCurrentIdentity) return;
     this.syncs.inFlight?.abort();
@@ -225,11 +274,7 @@ export class ProtocolClient {
     const { state } = this;
     const privacy = state.cache.model?.privacy;
     if (!privacy) return;
-    const isAllowed = () =>
-      this.canUpload &&
-      state.account.trainingId === trainingId &&
-      state.queue.queued.length + state.queue.receipts.length < MAX_UNRESOLVED_COUNT &&
-      canSpend(state.budget, privacy, this.settings.privacyLimits);
+    const isAllowed = () => state.account.trainingId === trainingId && !this.findUploadBlocker();
     if (!isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");

@@ -1,7 +1,7 @@
 /** The app's interface. docs/typescript-sdk.md is the guide. */
 
 import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
-import { ProtocolClient } from "./client.js";
+import { type DeviceStatus, ProtocolClient } from "./client.js";
 import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "./history.js";
 import { createExternalItem } from "./items.js";
@@ -43,6 +43,11 @@ export class Device {
   get libraryFraction(): number {
     const { blockCount, totalBlockCount } = this.client.state.cache.cursor;
     return blockCount / Math.max(totalBlockCount, blockCount, 1);
+  }
+
+  /** The state of syncs and uploads. Read it again after each event and each call that changes it. */
+  getStatus(): DeviceStatus {
+    return this.client.getStatus();
   }
 
   /** Call it when the feed becomes visible. The device syncs on a timer until `endSession`. */

@@ -1,4 +1,6 @@
+export type { DeviceStatus, UploadBlocker } from "./client.js";
 export { Device, type ItemDescription } from "./device.js";
+export { DomTracker } from "./dom-tracker.js";
 export type { Tile } from "./feed.js";
 export { IndexedDbStorage } from "./indexed-db.js";
 export { decodeRequest } from "./messages.js";
@@ -13,3 +15,4 @@ export {
   type SharedStorage,
 } from "./storage.js";
 export type { GatewayAddress } from "./transport.js";
+export { ListTracker, type TileEvent, type VisibilityOptions, VisibilityTracker } from "./visibility.js";

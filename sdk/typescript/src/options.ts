@@ -32,6 +32,7 @@ export interface DeviceOptions {
   gateways: (GatewayAddress | string)[];
   token: string;
   storage: DeviceStorage;
+  minSessionMs?: number; // A shorter session spends no budget. Default: 10 s with IndexedDbStorage, else 0.
   /** The app owns this setting and passes it at every start; without it, queued uploads are deleted. */
   hasConsent?: boolean;
   privacyLimits?: Partial<PrivacyLimits>;

@@ -3,9 +3,10 @@
 const CONCURRENT_LOAD_COUNT = 4;
 const CANVAS_WIDTH = 340;
 const LOAD_TIMEOUT_MS = 20_000;
+const MAX_DRAW_DELAY_MS = 400;
 const UNKNOWN_IMAGE_BYTES = 64_000;
 const CACHE_NAME = "images";
-// Shown for a product without a loaded image. The first matching pattern applies.
+// Shown for a product without a loaded image. The first pattern that matches a whole word applies.
 const SYMBOLS = Object.entries({
   "sneaker|running shoe": "👟",
   "hiking boot": "🥾",
@@ -14,20 +15,20 @@ const SYMBOLS = Object.entries({
   slipper: "🥿",
   heel: "👠",
   "loafer|shoe": "👞",
-  "jacket|coat|parka|fleece|blazer|puffer|windbreaker|poncho": "🧥",
+  "jacket|raincoat|coat|parka|fleece|blazer|puffer|windbreaker|poncho": "🧥",
   vest: "🦺",
   "dress|skirt": "👗",
   "blouse|tunic|cardigan": "👚",
   tank: "🎽",
-  "shirt|hoodie|sweater|polo|top": "👕",
+  "shirt|tshirt|sweatshirt|hoodie|sweater|polo|top": "👕",
   short: "🩳",
   "jean|legging|chino|jogger|pant|trouser|overall|culotte": "👖",
   headphone: "🎧",
   speaker: "🔊",
   charger: "🔌",
-  watch: "⌚",
+  "watch|smartwatch": "⌚",
   keyboard: "⌨️",
-  cam: "📷",
+  "camera|webcam|cam": "📷",
   tablet: "📱",
   "monitor|router": "🖥️",
   skillet: "🍳",
@@ -39,11 +40,11 @@ const SYMBOLS = Object.entries({
   backpack: "🎒",
   umbrella: "☂️",
   wallet: "👛",
-  "\\bhat|\\bcap\\b": "🧢",
+  "hat|cap": "🧢",
   glove: "🧤",
-  scarf: "🧣",
+  "scarf|scarves": "🧣",
   sock: "🧦",
-  "necklace|ring|bracelet": "💍",
+  "necklace|earring|ring|bracelet": "💍",
   lamp: "💡",
   "pillow|blanket|sleeping": "🛏️",
   candle: "🕯️",
@@ -59,8 +60,8 @@ const SYMBOLS = Object.entries({
   serum: "💧",
   soap: "🧼",
   beauty: "🧴",
-  "bag|tote": "👜",
-}).map(([pattern, symbol]) => [new RegExp(pattern, "i"), symbol]);
+  "bag|handbag|tote": "👜",
+}).map(([pattern, symbol]) => [new RegExp(`\\b(${pattern})(e?s)?\\b`, "i"), symbol]);
 
 const findSymbol = (text) => SYMBOLS.find(([pattern]) => pattern.test(text))?.[1];
 
@@ -80,6 +81,7 @@ async function decodeBlob(blob) {
 export class Pictures {
   #images = new Map(); // By URL: a stored Blob, or an Image in memory if its host forbids reading it.
   #isLoading = false;
+  #pendingElements = new Map(); // The URL of each displayed picture whose image has not loaded.
 
   /** `onChange` receives the number of cached images. */
   static async open(device, isOnline, onChange) {
@@ -98,7 +100,7 @@ export class Pictures {
 
   /** Load what the SDK lists, until its budget is spent or a whole list fails. */
   async prefetch() {
-    for (let hasLoaded = true; hasLoaded && !this.#isLoading && this.isOnline(); ) {
+    for (let hasLoaded = true; hasLoaded && !this.#isLoading && this.isOnline();) {
       hasLoaded = false;
       const { type, saveData } = navigator.connection ?? {};
       const urls = this.device.getPrefetchUrls({ isMetered: type === "cellular" || saveData === true });
@@ -112,15 +114,20 @@ export class Pictures {
     }
   }
 
-  /** Fill `element` with the tile's symbol, and with its image if that has already loaded. */
-  async render(element, tile) {
+  /** Fill `element` with the tile's symbol, and with its image once that is prefetched. */
+  render(element, tile) {
     const hue = [...tile.category].reduce(
       (hash, character) => (hash * 31 + character.codePointAt(0)) % 360,
       7,
     );
     element.style.setProperty("--hue", hue);
     element.textContent = findSymbol(tile.category) ?? findSymbol(tile.title) ?? "🛍️";
-    const cached = tile.canShowImage && this.#images.get(tile.image);
+    if (this.#images.has(tile.image)) this.#drawImage(element, tile.image);
+    else this.#pendingElements.set(element, tile.image);
+  }
+
+  async #drawImage(element, url) {
+    const cached = this.#images.get(url);
     const image = cached instanceof Blob ? await decodeBlob(cached).catch(() => null) : cached;
     if (!image?.naturalWidth) return;
     // Inserting an <img>, even the loaded one, can fetch it again and so reveal that the tile appeared.
@@ -134,6 +141,12 @@ export class Pictures {
     const image = /^https?:\/\//.test(url) && (await this.#downloadImage(url).catch(() => null));
     if (!image) return this.device.recordFailedImage(url);
     this.#images.set(url, image);
+    for (const [element, pendingUrl] of this.#pendingElements) {
+      if (pendingUrl === url || !element.isConnected) this.#pendingElements.delete(element);
+      // Drawing at once would delay the next download, which the image host can time.
+      if (pendingUrl === url)
+        setTimeout(() => this.#drawImage(element, url), Math.random() * MAX_DRAW_DELAY_MS);
+    }
     for (const evicted of this.device.recordCachedImage(url, image.size ?? UNKNOWN_IMAGE_BYTES)) {
       this.#images.delete(evicted);
       await this.cache.delete(getCacheKey(evicted));

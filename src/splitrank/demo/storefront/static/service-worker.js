@@ -9,6 +9,7 @@ addEventListener("install", (event) =>
 );
 
 addEventListener("fetch", (event) => {
-  if (URLS.has(event.request.url))
-    event.respondWith(fetch(event.request).catch(() => caches.match(event.request)));
+  const { origin, pathname } = new URL(event.request.url);
+  const url = origin + pathname; // A query, such as a campaign's, names the same file.
+  if (URLS.has(url)) event.respondWith(fetch(event.request).catch(() => caches.match(url)));
 });

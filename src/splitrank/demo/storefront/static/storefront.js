@@ -5,7 +5,18 @@ import { Pictures } from "./pictures.js";
 import { Device, IndexedDbStorage, decodeRequest } from "./splitrank.js";
 
 const MAX_LOG_LENGTH = 50;
+const STATUS_INTERVAL_MS = 1000;
 const OUTCOME_POLL_MS = 4000;
+const DEFAULT_CURRENCY = "USD"; // For a catalog that names none; `splitrank demo --currency` sets another.
+const BLOCKER_TEXTS = {
+  noConsent: "training needs your consent",
+  noModel: "this device has no usable model yet",
+  trainingDisabled: "the shop has switched training off",
+  privacyLimits: "the server's privacy parameters are outside this app's limits",
+  budgetSpent: "today's privacy budget is spent",
+  sessionTooShort: "this session is not yet 10 s old",
+  queueFull: "too many uploads lack an outcome",
+};
 
 const getElement = (id) => document.getElementById(id);
 const setText = (id, text) => (getElement(id).textContent = text);
@@ -56,43 +67,57 @@ async function loadIdentity() {
   return issued;
 }
 
-function showNetworkState() {
-  document.body.classList.toggle("offline", !isOnline());
-  setText("network-state", isOnline() ? "Online" : "No signal");
+function showNetworkState(serverText, isServerDown) {
+  document.body.classList.toggle("offline", !isOnline() || isServerDown);
+  setText("network-state", isOnline() ? serverText : "No signal");
+}
+
+/** `lastResult` describes how the latest upload ended. */
+function describeUploads({ queuedUploadCount, pendingUploadCount, uploadBlocker }, lastResult) {
+  const sentences = [
+    queuedUploadCount > 0 && `Randomized uploads queued: ${queuedUploadCount}.`,
+    pendingUploadCount > 0 && "The server saved the upload. Waiting for the next version.",
+    queuedUploadCount + pendingUploadCount === 0 && lastResult,
+    uploadBlocker && `No new upload: ${BLOCKER_TEXTS[uploadBlocker]}.`,
+  ];
+  return sentences.filter(Boolean).join(" ");
 }
 
 async function openStorefront() {
-  let pictures, view;
-  let isAwaitingOutcome = false;
-  const showCache = () => {
+  let device, pictures, view;
+  let lastResult = "";
+  let syncText = "Connecting";
+  const showStatus = () => {
+    const status = device.getStatus();
+    showNetworkState(status.isSyncFailing ? "Server unreachable" : syncText, status.isSyncFailing);
+    setText("upload-state", describeUploads(status, lastResult));
     setText("model-version", device.modelVersion || "–");
     setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
-    pictures?.prefetch();
-    view?.fill();
   };
   const eventHandlers = {
-    install: showCache,
+    install() {
+      syncText = `Synced at ${new Date().toLocaleTimeString([], { timeStyle: "short" })}`;
+      pictures?.prefetch();
+      view?.fill();
+    },
     consent: ({ hasConsent }) => (getElement("consent").checked = hasConsent),
-    queued: () => setText("upload-state", "Trained on the session. One randomized upload is queued."),
-    acknowledged: () => setText("upload-state", "The server saved the upload. Waiting for the next version."),
-    refused: ({ code }) => setText("upload-state", `The server refused the upload: ${code}.`),
-    outcome: ({ status, version }) =>
-      setText("upload-state", `The upload was ${status} in version ${version}.`),
+    refused: ({ code }) => (lastResult = `The server refused the upload: ${code}.`),
+    outcome: ({ status, version }) => (lastResult = `The upload was ${status} in version ${version}.`),
     error: ({ error }) => console.warn(error),
   };
-  const device = await Device.open({
+  device = await Device.open({
     ...(await loadIdentity()),
     storage: new IndexedDbStorage(),
     hasConsent: getElement("consent").checked,
     fetch: fetchVisibly,
     onEvent(event) {
-      if (event.type === "acknowledged" || event.type === "outcome")
-        isAwaitingOutcome = event.type === "acknowledged";
       eventHandlers[event.type]?.(event);
+      if (device) showStatus();
     },
   });
   pictures = await Pictures.open(device, isOnline, (count) => setText("image-count", count));
   view = new FeedView(device, pictures, {
+    defaultCurrency: DEFAULT_CURRENCY,
     onEvent: (textContent, isInterest) =>
       prependEntry(
         "events",
@@ -101,32 +126,37 @@ async function openStorefront() {
     onOrder: (durationMs) => setText("rerank-time", `${durationMs.toFixed(1)} ms`),
   });
   const handleNetworkChange = () => {
-    showNetworkState();
+    showStatus();
     if (isOnline()) device.notifyOnline();
     pictures.prefetch();
   };
   const startSession = () => {
     device.startSession();
     view.restart();
+    showStatus();
+  };
+  const endSession = () => {
+    view.tracker.endFocus();
+    return device.endSession();
   };
 
   ononline = onoffline = handleNetworkChange;
-  onpagehide = () => device.endSession();
+  onpagehide = () => void endSession();
+  onpageshow = ({ persisted }) => persisted && startSession();
   getElement("tunnel").addEventListener("change", handleNetworkChange);
-  getElement("consent").addEventListener("change", ({ target }) => device.setConsent(target.checked));
+  getElement("consent").addEventListener("change", ({ target }) =>
+    device.setConsent(target.checked).then(showStatus),
+  );
   getElement("finish-session").onclick = async () => {
-    const reason = getElement("consent").checked
-      ? "today's privacy budget is spent"
-      : "training needs your consent";
-    setText("upload-state", `Nothing to upload: ${reason}.`); // Replaced if an upload is queued.
-    await device.endSession();
+    await endSession();
     device.allowBackgroundUpload();
     startSession();
   };
+  setInterval(showStatus, STATUS_INTERVAL_MS);
   // Sooner than the usual timer, so that a visitor sees the outcome. It follows the upload, not behaviour.
-  setInterval(() => isAwaitingOutcome && device.requestSync(), OUTCOME_POLL_MS);
+  setInterval(() => device.getStatus().pendingUploadCount && device.requestSync(), OUTCOME_POLL_MS);
   startSession();
-  showCache();
+  pictures.prefetch();
 }
 
 for (const id of ["tunnel", "consent"]) {
@@ -137,6 +167,6 @@ getElement("reset").onclick = () => {
   localStorage.clear();
   location.reload();
 };
-showNetworkState();
+showNetworkState("Connecting", false);
 navigator.serviceWorker?.register("service-worker.js");
 openStorefront().catch((error) => setText("feed-end", error.message));

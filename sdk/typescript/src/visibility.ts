@@ -1,0 +1,103 @@
+/** Turns what is on the screen into skips and dwells. It uses no timer and causes no request. */
+
+import type { Device } from "./device.js";
+import type { Tile } from "./feed.js";
+
+const DEFAULT_MIN_DWELL_MS = 1500; // A shorter pause is part of ordinary scrolling.
+const MAX_DWELL_MS = 15_000; // A longer one says no more: the shopper may have put the phone down.
+
+export type EventRecorder = Pick<Device, "recordTap" | "recordSkip" | "recordDwell">;
+export type TileEvent = { kind: "tap" | "skip"; tile: Tile } | { kind: "dwell"; tile: Tile; dwellMs: number };
+
+export interface VisibilityOptions {
+  minDwellMs?: number;
+  /** Receives each event after the device has. Never send it anywhere. */
+  onTileEvent?: (event: TileEvent) => void;
+}
+
+/** The rules, for any toolkit. A tile is focused while the feed rests on it or a pointer does. */
+export class VisibilityTracker {
+  private visibleTiles: readonly Tile[] = [];
+  private focus?: { tiles: readonly Tile[]; startTime: number; isExact: boolean };
+  private readonly reportedItemIds = new Set<string>();
+
+  constructor(
+    private readonly device: EventRecorder,
+    private readonly options: VisibilityOptions = {},
+  ) {}
+
+  /** A tile that leaves the screen without any other event is a skip, once. */
+  setVisibleTiles(tiles: readonly Tile[]): void {
+    const itemIds = new Set(tiles.map(({ itemId }) => itemId));
+    if (this.focus?.tiles.some(({ itemId }) => !itemIds.has(itemId))) this.endFocus();
+    for (const tile of this.visibleTiles)
+      if (!itemIds.has(tile.itemId) && !this.reportedItemIds.has(tile.itemId))
+        this.reportEvent({ kind: "skip", tile });
+    this.visibleTiles = tiles;
+  }
+
+  /** Start timing `tiles`. Unless `isExact`, the shopper may be looking at another visible tile. */
+  startFocus(tiles: readonly Tile[], isExact = false): void {
+    this.endFocus();
+    this.focus = { tiles, startTime: performance.now(), isExact };
+  }
+
+  /** Report the dwell in progress. Call it before `endSession`, and whenever the feed is covered. */
+  endFocus(): void {
+    if (!this.focus) return;
+    const { tiles, startTime, isExact } = this.focus;
+    const dwellMs = Math.min(performance.now() - startTime, MAX_DWELL_MS);
+    this.focus = undefined;
+    if (dwellMs < (this.options.minDwellMs ?? DEFAULT_MIN_DWELL_MS)) return;
+    for (const tile of tiles) this.reportEvent({ kind: "dwell", tile, dwellMs });
+    if (!isExact) for (const { itemId } of this.visibleTiles) this.reportedItemIds.add(itemId);
+  }
+
+  recordTap(tile: Tile): void {
+    // The tap shows which tile the shopper was looking at.
+    if (this.focus) this.focus.tiles = this.focus.tiles.filter(({ itemId }) => itemId === tile.itemId);
+    this.endFocus();
+    this.reportEvent({ kind: "tap", tile });
+  }
+
+  /** Discard all tiles without an event. Call it when the feed is emptied. */
+  clear(): void {
+    this.visibleTiles = [];
+    this.focus = undefined;
+    this.reportedItemIds.clear();
+  }
+
+  private reportEvent(event: TileEvent): void {
+    if (event.kind === "dwell") this.device.recordDwell(event.tile, event.dwellMs);
+    else if (event.kind === "tap") this.device.recordTap(event.tile);
+    else this.device.recordSkip(event.tile);
+    this.reportedItemIds.add(event.tile.itemId);
+    this.options.onTileEvent?.(event);
+  }
+}
+
+/** For a React Native list of tiles: `<FlatList data={tiles} {...tracker.listProps} />`. */
+export class ListTracker extends VisibilityTracker {
+  private middleTiles: Tile[] = [];
+  private readonly columnCount: number;
+
+  readonly listProps = {
+    viewabilityConfig: { itemVisiblePercentThreshold: 50 },
+    scrollEventThrottle: 100,
+    onScroll: (): void => this.startFocus(this.middleTiles),
+    onViewableItemsChanged: ({ viewableItems }: { viewableItems: readonly { item: Tile }[] }): void => {
+      const tiles = viewableItems.map(({ item }) => item);
+      const middleRow = (Math.ceil(tiles.length / this.columnCount) - 1) / 2;
+      this.middleTiles = tiles.filter(
+        (_, index) => Math.abs(Math.floor(index / this.columnCount) - middleRow) < 1,
+      );
+      this.startFocus(this.middleTiles);
+      this.setVisibleTiles(tiles);
+    },
+  };
+
+  constructor(device: EventRecorder, options: VisibilityOptions & { columnCount?: number } = {}) {
+    super(device, options);
+    this.columnCount = options.columnCount ?? 1;
+  }
+}
