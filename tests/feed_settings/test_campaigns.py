@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from fixtures.catalog import create_item
 from fixtures.feed_settings import LocalShop, create_experiment
-from fixtures.scripted_gateway import START_TIME
+from fixtures.scripted_gateway import START_TIME, VirtualPhone
 from splitrank.device.behaviour import BEHAVIOUR_KEY, BEHAVIOUR_RECORD_SIZE
 from splitrank.feed_settings.experiments import Arm
 from splitrank.protocol.digests import compute_name_code
 from splitrank.protocol.refusals import RefusalError
+from splitrank.protocol.rules import CampaignRule, FeedRules
 
 
 @pytest.fixture
@@ -144,3 +145,14 @@ def test_impressions_change_no_request_and_fit_the_behaviour_record(shop):
         )
     assert observations[0] == observations[1]
     assert run_session(phone, 40) == {}
+
+
+@pytest.mark.parametrize(
+    ("rule_count", "position_count", "expected_version"), [(32, 64, 1), (33, 1, 0), (1, 65, 0)]
+)
+def test_device_refuses_rules_beyond_the_limits(rule_count, position_count, expected_version):
+    phone = VirtualPhone()
+    rule = CampaignRule(campaign_id=1, action=3, item_numbers=bytes(4), positions=(1,) * position_count)
+    phone.gateway.response_overrides = {"rules": FeedRules(campaigns=(rule,) * rule_count)}
+    phone.open_feed()
+    assert phone.device.model_version == expected_version

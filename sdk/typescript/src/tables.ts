@@ -233,6 +233,7 @@ export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
       listSizes.reduce((sum, size) => sum + size, 0),
       4 * MAX_RULE_ITEM_COUNT,
     ],
+    ["the number of positions", Math.max(...campaigns.map((each) => each.positions.length)), 64],
     ["promoted_item_count", promotedItemCount, MAX_PROMOTED_ITEM_COUNT],
   ])
     check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);

@@ -11,11 +11,12 @@ from splitrank.protocol.versions import Model
 MAX_RULE_COUNT = 32
 MAX_RULE_ITEM_COUNT = 2048  # Of all the rules of a device together.
 MAX_PROMOTED_ITEM_COUNT = 512
+MAX_POSITION_COUNT = 64
 RULES_DIGEST_SIZE = 8
 
 RulesDigest = Annotated[bytes, Meta(max_length=RULES_DIGEST_SIZE)]
 Position = Annotated[int, Meta(ge=1, le=10_000)]
-Positions = Annotated[tuple[Position, ...], Meta(max_length=64)]
+Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_POSITION_COUNT)]
 Label = Annotated[str, Meta(max_length=64)]
 DailyCap = Annotated[int, Meta(ge=0, le=65535)]
 
@@ -31,7 +32,7 @@ class CampaignRule(Message, frozen=True, kw_only=True):
     action: int  # A RuleAction. A client ignores a rule with any other value.
     item_numbers: bytes
     interval: UInt32 = 0
-    positions: Annotated[tuple[UInt32, ...], Meta(max_length=1024)] = ()
+    positions: Annotated[tuple[UInt32, ...], Meta(max_length=MAX_POSITION_COUNT)] = ()
     label: str = ""
     daily_cap: UInt32 = 0
     start_time: UInt32 = 0
