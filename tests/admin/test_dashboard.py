@@ -1,27 +1,213 @@
+"""The dashboard in Chromium. Run with `-s` to see how long the page takes to show each change."""
+
+import asyncio
+import contextlib
+import signal
+import time
+from random import Random
+
+import pytest
 from playwright.async_api import expect
 
+from fixtures.aggregation import create_upload
 from fixtures.browser import launch_chromium
-from fixtures.cluster import run_cluster
-from fixtures.waiting import wait_until
+from fixtures.cluster import create_items, run_cluster
+from splitrank.access.credentials import Scope
+from splitrank.admin.operator import open_operator
+from splitrank.admin.reports import NodeReport, write_report
+from splitrank.aggregation.client import UploadClient
+from splitrank.config.node import NodeAddress
+from splitrank.device import BackgroundRunner, Device, MemoryStorage
+from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
+from splitrank.membership.probes import GatewayHealth, NodeState
+from splitrank.protocol.messages import UploadKind
+from splitrank.simulation.server_faults.injector import ServerFaults
+
+pytestmark = pytest.mark.slow
+
+TIMEOUT_MS = 60_000
 
 
-async def test_dashboard_follows_the_cluster_and_reports_its_loss(tmp_path):
-    async with launch_chromium() as browser, run_cluster(tmp_path) as (cluster, operator):
-        await wait_until(lambda: is_node_ready(operator))
-        credentials = {"username": "", "password": cluster.secret_files.admin_credential.read_text()}
-        page = await browser.new_page(http_credentials=credentials)
+@contextlib.asynccontextmanager
+async def open_dashboard(cluster, secret=None):
+    credentials = {"username": "", "password": secret or cluster.secret_files.admin_credential.read_text()}
+    async with launch_chromium([node.config.address.host for node in cluster.nodes]) as browser:
+        page = await browser.new_page(http_credentials=credentials, ignore_https_errors=True)
         script_errors = []
         page.on("pageerror", script_errors.append)
-        await page.goto(cluster.config.admin_url)
-        await expect(page.locator("#nodes")).to_contain_text("ready", timeout=60_000)
-        await operator.roll_back(1)
-        await operator.set_controls(is_training_enabled=False)
-        await expect(page.locator("#versions")).to_contain_text("rollback to 1", timeout=60_000)
-        await expect(page.locator("#alerts")).to_contain_text("Training is paused", timeout=60_000)
-        await cluster.nodes[0].kill()
-        await expect(page.locator("#alerts")).to_contain_text("out of date", timeout=60_000)
+        while not (await page.goto(cluster.config.admin_url)).ok:  # A new credential takes a moment.
+            await asyncio.sleep(0.2)
+        await expect_states(page, *["ready"] * len(cluster.nodes))
+        yield page
         assert not script_errors
 
 
-async def is_node_ready(operator):
-    return (await operator.get_status()).nodes[0].state == "ready"
+async def expect_text(page, selector, text):
+    start_time = time.monotonic()
+    await expect(page.locator(selector)).to_contain_text(text, timeout=TIMEOUT_MS)
+    print(f"{time.monotonic() - start_time:4.1f} s until {selector} has {text!r}")
+
+
+async def expect_states(page, *states):
+    await asyncio.gather(
+        *(
+            expect_text(page, f"[id='node:node-{number}'] .state", state)
+            for number, state in enumerate(states, 1)
+        )
+    )
+
+
+async def assert_nothing_is_claimed(page):
+    assert await page.locator(".good").count() == 0
+    assert set(await page.locator(".figure").all_inner_texts()) == {"unknown"}
+    assert set(await page.locator("#nodes td:nth-child(n+5)").all_inner_texts()) == {"–"}  # noqa: RUF001
+
+
+async def test_loss_of_the_quorum_and_suspension_of_the_serving_node(tmp_path):
+    async with run_cluster(tmp_path, node_count=3) as (cluster, _), open_dashboard(cluster) as page:
+        await asyncio.gather(*(node.kill() for node in cluster.nodes[1:]))
+        await expect_states(page, "isolated", "unreachable", "unreachable")
+        await expect_text(page, "#alerts", "node-1 gets no answer from the store")
+        await assert_nothing_is_claimed(page)
+        await asyncio.gather(*(node.start() for node in cluster.nodes[1:]))
+        await expect_states(page, "ready", "ready", "ready")
+
+        cluster.nodes[0].send_signal(signal.SIGSTOP)
+        await expect_text(page, "#alerts", "state is unknown: node-1")
+        await assert_nothing_is_claimed(page)
+        await page.locator("#alerts").get_by_role("link", name="node-2").click()
+        await expect_states(page, "down", "ready", "ready")
+
+
+async def test_network_cuts_over_tls(tmp_path):
+    async with ServerFaults(tmp_path, node_count=3, kinds={"partition"}) as faults:
+        cluster, network = faults.cluster, faults._network
+        if network is None:
+            pytest.skip("network namespaces are unavailable")
+        async with open_operator(cluster.config) as operator:
+            await operator.import_catalog(create_items())
+        await cluster.wait_until_ready()
+        async with open_dashboard(cluster) as page:
+            assert page.url.startswith("https://")
+            links = [(0, 1), (1, 0), (0, 2), (2, 0)]
+            await network.change_blocks(links, 1)
+            await expect_states(page, "isolated", "unreachable", "unreachable")
+            await assert_nothing_is_claimed(page)
+            await page.locator("#alerts").get_by_role("link", name="node-2").click()
+            await expect_states(page, "down", "ready", "ready")
+            await expect_text(page, "[id='node:node-1']", "or cut off from node-2")
+            await network.change_blocks(links, -1)
+            await expect_states(page, "ready", "ready", "ready")
+
+            await network._run_on_switch("link set port1 down")
+            await expect_text(page, "#alerts", "state is unknown: node-2")
+            await assert_nothing_is_claimed(page)
+            await network._run_on_switch("link set port1 up")
+            await expect_states(page, "ready", "ready", "ready")
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+async def test_hung_gateway_worker_is_unresponsive(tmp_path, worker_count):
+    settings = {"gateway": {"worker_count": worker_count}}
+    async with (
+        run_cluster(tmp_path, settings=settings) as (cluster, operator),
+        open_dashboard(cluster) as page,
+    ):
+        worker = next(each for each in cluster.nodes[0].list_processes() if "gateway" in each.cmdline())
+        worker.suspend()
+        await expect_states(page, "unresponsive")
+        await expect_text(page, "#alerts", "gateway worker that does not answer: node-1")
+        await asyncio.sleep(10)  # Some probes reach the other workers.
+        for _ in range(4):
+            assert (await operator.get_status()).nodes[0].state != "ready"
+            await asyncio.sleep(1)
+        worker.resume()
+        await expect_states(page, "ready")
+
+
+async def test_traffic_and_quality_across_a_change_of_the_reference(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator), contextlib.AsyncExitStack() as stack:
+        secret = (await operator.create_credential("viewer", [Scope.METRICS])).secret
+        page = await stack.enter_async_context(open_dashboard(cluster, secret))
+        await expect_text(page, "#quality .figure", "unknown")
+        device = Device(
+            gateways=cluster.gateway_urls, token=operator.issue_token("a"), storage=MemoryStorage()
+        )
+        stack.enter_context(BackgroundRunner(device))
+        device.start_session()
+        await asyncio.gather(expect_text(page, "#library", "empty"), expect_text(page, "#egress", "KiB"))
+        assert float((await page.locator("#egress p").inner_text()).split()[0]) > 2
+
+        client = UploadClient(cluster.config, MembershipFollower(cluster.config, operator.stores.control))
+        stack.push_async_callback(client.close)
+        model = (await operator.publish()).model
+        for win_count, direction in [(100, "flat"), (180, "improving"), (0, "worse")]:
+            uploads = [
+                create_upload(model.version, payload=bytes([index < win_count]), kind=UploadKind.COMPARISON)
+                for index in range(200)
+            ]
+            await asyncio.gather(*(client.submit_upload(*upload) for upload in uploads))
+            await operator.publish()
+            model = (await operator.publish()).model
+            assert (model.reference_version == 1) == (direction == "flat")
+            await expect_text(page, "#adoption", f"Version {model.version}")
+            assert await page.locator("#quality .figure").inner_text() == direction
+        assert await page.locator("#quality .interval").count() == 3
+
+        await operator.roll_back(1)
+        await operator.set_controls(is_training_enabled=False)
+        await expect_text(page, "#versions", "rollback to 1")
+        await expect_text(page, "#alerts", "Training is paused")
+        await operator.feed.set_arm("holdout", "plain", fraction=0.1, is_reranking_enabled=False)
+        await expect_text(page, "#experiments", "holdoutcontrol90%plain10%")
+        await operator.revoke_credential("viewer")
+        await expect_text(page, "#alerts", "refuses this credential")
+        await assert_nothing_is_claimed(page)
+
+
+async def announce_gateways(operator, count):
+    """Register gateway nodes that do not exist. The one with the number 41 reports an error."""
+    rng, store = Random(0), operator.stores.control
+    while True:
+        for number in range(1, count + 1):
+            name, rate = f"gateway-{number}", rng.uniform(400, 900)
+            health = GatewayHealth(NodeState.FAILING, "<b>expired</b>") if number == 41 else None
+            address = NodeAddress(
+                name, base_port=operator.config.address.base_port, public_host=f"{name}.example"
+            )
+            report = NodeReport(
+                1, 20_000, utilization=rate / 1000, sync_rates={"personalized": rate}, egress_rate=9000 * rate
+            )
+            await write_report(store, name, report)
+            await send_heartbeat(store, name, is_ready=not health, address=address, health=health)
+        await asyncio.sleep(0.3)
+
+
+async def test_many_gateways_stay_readable_and_refreshes_keep_the_selection(tmp_path):
+    async with (
+        run_cluster(tmp_path) as (cluster, operator),
+        open_dashboard(cluster) as page,
+        asyncio.TaskGroup() as group,
+    ):
+        task = group.create_task(announce_gateways(operator, 64))
+        await expect_text(page, "#nodes p", "1 failing64 ready")
+        await expect_text(page, "#nodes tr:nth-child(2)", "gateway-41failing<b>expired</b>")
+        assert (await page.locator("#nodes").bounding_box())["height"] < 520
+        await page.screenshot(path=tmp_path / "gateways.png", full_page=True)
+
+        await page.locator("[id='version:1'] td:nth-child(2)").select_text()
+        await page.locator("#nodes .table").evaluate("table => table.scrollTop = 900")
+        await operator.publish()
+        await expect_text(page, "#adoption", "Version 2")
+        assert await page.evaluate("getSelection().toString()") == "initial"
+        assert await page.locator("#nodes .table").evaluate("table => table.scrollTop") > 800
+
+        figure = page.locator("#egress .figure")
+        await figure.evaluate(
+            "({ firstChild }) => getSelection().setBaseAndExtent(firstChild, 0, firstChild, 5)"
+        )
+        await expect(figure).not_to_have_text(await figure.inner_text(), timeout=TIMEOUT_MS)
+        assert len(await page.evaluate("getSelection().toString()")) == 5
+        await page.set_viewport_size({"width": 375, "height": 700})
+        assert await page.evaluate("document.documentElement.scrollWidth") == 375
+        task.cancel()

@@ -13,9 +13,9 @@ from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.reports import NodeReport, read_reports, write_report
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.probes import is_gateway_ready
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import send_heartbeat
+from splitrank.membership.probes import is_gateway_ready
 
 
 def read_metric(config, name):

@@ -23,11 +23,11 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import is_node_voting
 from splitrank.cluster.joining import follow_store_nodes, format_join_credential, join_cluster
 from splitrank.cluster.ports import reserve_port_block
-from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import NodeAddress, load_node_config
 from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
+from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.secrets import SecretFiles
 
 pytestmark = pytest.mark.slow
@@ -100,7 +100,7 @@ async def test_node_joins_from_the_environment_and_drains_without_a_failed_reque
         await wait_for_new_acknowledgments(observer)
 
         process.terminate()
-        await wait_for_state("starting")
+        await wait_for_state("draining")
         assert not await is_gateway_ready(config)
         await wait_for_new_acknowledgments(observer)  # These devices know no other gateway at first.
         traffic.cancel()

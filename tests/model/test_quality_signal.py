@@ -7,6 +7,7 @@ from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality, selec
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.versions import BaseTally, VersionKind
 from splitrank.versions.lineage import create_manifest
+from splitrank.versions.quality_trend import compute_quality_trend
 
 
 class Lineage:
@@ -56,3 +57,16 @@ def test_a_new_feature_space_has_no_reference_from_the_old_one():
     assert lineage.publish(VersionKind.FEATURE_SPACE).reference_version == 0
     assert lineage.publish(win_rate=0).reference_version == 3
     assert assess_quality(lineage.manifests).report_count == 0
+
+
+@pytest.mark.parametrize(("win_rate", "direction"), [(0.6, "improving"), (0.5, "flat"), (0.4, "worse")])
+def test_trend_outlasts_changes_of_the_reference_but_not_a_rollback(win_rate, direction):
+    lineage, directions = Lineage(), []
+    for _ in range(60):
+        lineage.publish(win_rate=win_rate)
+        directions.append(compute_quality_trend(lineage.manifests).direction)
+    assert directions[10:].count(direction) >= 47 and "unknown" not in directions[10:]
+    lineage.publish(VersionKind.ROLLBACK, report_count=0)
+    trend = compute_quality_trend(lineage.manifests)
+    assert (trend.direction, trend.recent) == ("unknown", None)
+    assert sum(each.lower_bound < win_rate < each.upper_bound for each in trend.history) >= 18

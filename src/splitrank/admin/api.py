@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from importlib import resources
-from typing import Any
+from typing import Any, Literal
 
 from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler
@@ -18,6 +18,7 @@ from splitrank.admin.feed_settings_api import create_campaign_routes, create_exp
 from splitrank.admin.openapi import describe_routes
 from splitrank.admin.operation_api import create_operation_routes
 from splitrank.admin.operator import Operator
+from splitrank.admin.overview import Overview, OverviewReader
 from splitrank.admin.routes import MAX_BODY_BYTES, ErrorBody, Route, RouteTable, Scope, create_json_response
 from splitrank.admin.status import ClusterStatus
 from splitrank.catalog.item import CatalogBusyError
@@ -45,7 +46,9 @@ def _read_dashboard_file(name: str) -> bytes:
     return (resources.files("splitrank.admin") / "dashboard" / name).read_bytes()
 
 
-def _create_monitoring_routes(operator: Operator, registry: CollectorRegistry) -> RouteTable:
+def _create_monitoring_routes(
+    operator: Operator, registry: CollectorRegistry, overviews: OverviewReader
+) -> RouteTable:
     routes = RouteTable(Scope.METRICS)
 
     @routes.add("GET", "/", content_type="text/html; charset=utf-8")
@@ -53,10 +56,10 @@ def _create_monitoring_routes(operator: Operator, registry: CollectorRegistry) -
         """Get the read-only dashboard."""
         return _read_dashboard_file("index.html")
 
-    @routes.add("GET", "/dashboard.js", content_type="text/javascript; charset=utf-8")
-    async def get_dashboard_script() -> bytes:
-        """Get the dashboard's script."""
-        return _read_dashboard_file("dashboard.js")
+    @routes.add("GET", "/scripts/{name}.js", content_type="text/javascript; charset=utf-8")
+    async def get_dashboard_script(name: Literal["dashboard", "dom", "views"]) -> bytes:
+        """Get a script of the dashboard."""
+        return _read_dashboard_file(f"{name}.js")
 
     @routes.add("GET", "/dashboard.css", content_type="text/css; charset=utf-8")
     async def get_dashboard_styles() -> bytes:
@@ -73,10 +76,15 @@ def _create_monitoring_routes(operator: Operator, registry: CollectorRegistry) -
         """Get the state of the cluster from the store."""
         return await operator.get_status()
 
+    @routes.add("GET", "/v1/overview")
+    async def get_overview() -> Overview:
+        """Get what this node can observe of the cluster. This answers without the store too."""
+        return await overviews.read_overview()
+
     return routes
 
 
-def create_routes(operator: Operator, registry: CollectorRegistry) -> list[Route]:
+def create_routes(operator: Operator, registry: CollectorRegistry, overviews: OverviewReader) -> list[Route]:
     """The arguments are not used until a route is called."""
     description_routes = RouteTable(None)
 
@@ -87,7 +95,7 @@ def create_routes(operator: Operator, registry: CollectorRegistry) -> list[Route
 
     routes = [
         *description_routes,
-        *_create_monitoring_routes(operator, registry),
+        *_create_monitoring_routes(operator, registry, overviews),
         *create_device_routes(operator),
         *create_catalog_routes(operator),
         *create_operation_routes(operator),
@@ -148,7 +156,7 @@ def create_application(routes: list[Route], verifier: CredentialVerifier) -> web
     return application
 
 
-async def run_admin_listener(operator: Operator, registry: CollectorRegistry) -> None:
+async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
     """Serve until cancelled: plain HTTP on loopback, and TLS with the node's certificate elsewhere."""
     config = operator.config
     secret_files = SecretFiles(config.secrets_directory)
@@ -159,7 +167,7 @@ async def run_admin_listener(operator: Operator, registry: CollectorRegistry) ->
     if config.is_admin_tls_enabled:
         tls_context = create_mutual_tls_context(secret_files, is_server=True)
         tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with a credential.
-    application = create_application(create_routes(operator, registry), verifier)
+    application = create_application(routes, verifier)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=2.0)
     await runner.setup()
     try:

@@ -14,6 +14,7 @@ from splitrank.store.interface import Store, get_prefix_range
 _PREFIX = "reports/"
 _MAX_REPORT_COUNT = 4096
 _WINDOW_SAMPLE_COUNT = 6
+_STALL_SECONDS = 5.0
 
 _Samples = defaultdict[str, dict[str, float]]  # Value by sample name and label value.
 
@@ -28,6 +29,9 @@ class NodeReport(msgspec.Struct, frozen=True):
     request_p99_ms: float | None = None  # The upper bound of the histogram bucket that holds it.
     sync_rates: dict[str, float] = {}
     version_lag_rates: dict[str, float] = {}
+    library_rates: dict[str, float] = {}
+    egress_rate: float = 0.0  # Bytes.
+    has_stalled_worker: bool = False
     upload_rates: dict[str, float] = {}
     refusal_rates: dict[str, float] = {}
     outcome_counts: dict[str, float] = {}
@@ -62,6 +66,10 @@ class ReportBuilder:
             request_p99_ms=_compute_p99_ms(self._compute_rates("request_seconds_bucket")),
             sync_rates=self._compute_rates("syncs_total"),
             version_lag_rates=self._compute_rates("sync_lags_total"),
+            library_rates=self._compute_rates("sync_libraries_total"),
+            egress_rate=sum(self._compute_rates("bytes_total").values()),
+            has_stalled_worker=time.monotonic() - (samples["export_time_seconds"].get("") or math.inf)
+            > _STALL_SECONDS,
             upload_rates=self._compute_rates("uploads_total"),
             refusal_rates=self._compute_rates("refusals_total"),
             outcome_counts=samples["outcomes_total"],

@@ -10,19 +10,33 @@ from splitrank.admin.reports import NodeReport, read_reports
 from splitrank.admin.store_format import check_store_format
 from splitrank.aggregation.status import ShardStatus, get_shard_statuses
 from splitrank.aggregation.version_records import read_latest_record
+from splitrank.catalog.item import CatalogError
 from splitrank.catalog.writer import CatalogWriter
-from splitrank.config.node import NodeConfig
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.feed_settings.experiments import ExperimentSummary
+from splitrank.feed_settings.records import read_settings
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
+from splitrank.membership.probes import NodeState
 from splitrank.membership.topology import get_topology
-from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal
+from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
+from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.quota import UPLOAD_QUOTA_SHARE
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_manifests
-from splitrank.versions.quality import read_quality_signal
+from splitrank.versions.quality import read_packed_reports
+from splitrank.versions.quality_trend import QualityTrend, compute_quality_trend
 
 _RECENT_VERSION_COUNT = 12
+_GROUP_TIMEOUT_SECONDS = 2.5
+_MAX_LISTED_NODE_COUNT = 8
+_WARNING_BY_STATE = {
+    NodeState.DOWN: "Down, or cut off from the store",
+    NodeState.ISOLATED: "Serving slates, but sending no heartbeat to the store",
+    NodeState.UNRESPONSIVE: "Running, but with a gateway worker that does not answer",
+    NodeState.FAILING: "Not ready because of an error, which the node's log shows",
+}
 
 
 class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,7 +57,9 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     url: str
     role: str  # "store" or "gateway". Store nodes serve devices too.
     weight: float
-    state: str  # "ready", "starting" (alive, but catching up or draining) or "down".
+    state: NodeState
+    detail: str = ""
+    dashboard_url: str | None  # None if the node's admin listener is on the loopback of another machine.
     report: NodeReport
 
 
@@ -64,6 +80,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     store_usage_fractions: list[float | None]  # Each group's file size over the quota; None if unavailable.
     recent_versions: list[VersionSummary]
     quality: QualitySignal | None
+    quality_trend: QualityTrend | None
+    experiments: list[ExperimentSummary]  # Those that are running.
     warnings: tuple[str, ...] = ()
 
 
@@ -96,7 +114,20 @@ async def read_recent_manifests(store: Store, limit: int) -> list[Manifest]:
     return [] if record is None else await read_manifests(store, max(1, record.version - limit + 1), limit)
 
 
-def _list_warnings(status: ClusterStatus) -> Iterator[str]:
+def describe_silent_node(config: NodeConfig, node: NodeAddress, state: NodeState) -> NodeStatus:
+    has_dashboard = config.is_admin_tls_enabled or node.host == config.address.host
+    return NodeStatus(
+        name=node.name,
+        url=config.get_gateway_address(node).url,
+        role="store" if any(each.name == node.name for each in get_topology(config).nodes) else "gateway",
+        weight=node.weight,
+        state=state,
+        dashboard_url=config.get_admin_url(node) if has_dashboard else None,
+        report=NodeReport(),
+    )
+
+
+def list_warnings(status: ClusterStatus) -> Iterator[str]:
     if status.catalog is None:
         yield "There is no catalog: run `splitrank catalog import FILE`."
     if status.quality is not None and (alert := status.quality.alert):
@@ -104,8 +135,10 @@ def _list_warnings(status: ClusterStatus) -> Iterator[str]:
             f"Quality has fallen since version {alert.first_degraded_version}: "
             f"run `splitrank rollback {alert.rollback_version}`."
         )
-    if down_nodes := [node.name for node in status.nodes if node.state == "down"]:
-        yield f"Down, or cut off from the store: {', '.join(down_nodes)}."
+    for state, warning in _WARNING_BY_STATE.items():
+        if names := [node.name for node in status.nodes if node.state is state]:
+            subject = ", ".join(names) if len(names) <= _MAX_LISTED_NODE_COUNT else f"{len(names)} nodes"
+            yield f"{warning}: {subject}."
     if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
         yield f"Shards {unavailable_shards} are unavailable, so their devices' uploads wait."
     if any(fraction and fraction >= UPLOAD_QUOTA_SHARE for fraction in status.store_usage_fractions):
@@ -118,8 +151,8 @@ def _list_warnings(status: ClusterStatus) -> Iterator[str]:
 
 async def _get_usage_fraction(store: Store) -> float | None:
     try:
-        return await store.get_file_size_fraction()
-    except StoreUnavailableError:
+        return await asyncio.wait_for(store.get_file_size_fraction(), _GROUP_TIMEOUT_SECONDS)
+    except (StoreUnavailableError, TimeoutError):
         return None
 
 
@@ -138,29 +171,38 @@ class StatusReader:
             await membership.poll_store()
         return membership
 
-    async def read_status(self) -> ClusterStatus:
-        config, store = self._config, self._stores.control
-        await check_store_format(config, self._stores)
+    async def _read_nodes(self) -> tuple[list[NodeStatus], Controls]:
         membership = await self._read_membership()
-        reports = await read_reports(store)
-        manifests = await read_recent_manifests(store, QUALITY_WINDOW)
-        shards = await get_shard_statuses(self._stores)
-        summary = await self._catalog.get_summary()
+        reports = await read_reports(self._stores.control)
         nodes = []
-        store_names = {node.name for node in get_topology(config).nodes}
-        for node in membership.list_nodes():
-            is_alive = membership.is_alive(node.name)
-            nodes.append(
-                NodeStatus(
-                    name=node.name,
-                    url=config.get_gateway_address(node).url,
-                    role="store" if node.name in store_names else "gateway",
-                    weight=node.weight,
-                    state="ready" if membership.is_ready(node.name) else "starting" if is_alive else "down",
-                    report=reports.get(node.name, NodeReport()) if is_alive else NodeReport(),
-                )
-            )
-        status = ClusterStatus(
+        for address in membership.list_nodes():
+            node = describe_silent_node(self._config, address, NodeState.DOWN)
+            if membership.is_alive(node.name):
+                health = membership.get_health(node.name)
+                report = reports.get(node.name, node.report)
+                node = msgspec.structs.replace(node, state=health.state, detail=health.detail, report=report)
+            nodes.append(node)
+        return nodes, membership.controls
+
+    async def read_status(self) -> ClusterStatus:
+        try:
+            status = await self._read_records()
+        except (msgspec.DecodeError, ProtocolError, CatalogError):
+            await check_store_format(self._config, self._stores)
+            raise
+        return msgspec.structs.replace(status, warnings=tuple(list_warnings(status)))
+
+    async def _read_records(self) -> ClusterStatus:
+        manifests = await read_recent_manifests(self._stores.control, QUALITY_WINDOW)
+        packed_reports = await read_packed_reports(self._stores.control, manifests)
+        summary = await self._catalog.get_summary()
+        experiments = (await read_settings(self._stores.control)).list_running_experiments()
+        (nodes, controls), shards, usage_fractions = await asyncio.gather(  # Each may wait for a timeout.
+            self._read_nodes(),
+            get_shard_statuses(self._stores, _GROUP_TIMEOUT_SECONDS),
+            asyncio.gather(*map(_get_usage_fraction, self._stores.groups)),
+        )
+        return ClusterStatus(
             latest_version=manifests[-1].model.version if manifests else 0,
             nodes=nodes,
             catalog=None
@@ -170,12 +212,13 @@ class StatusReader:
                 revision=summary.revision,
                 feature_spaces=[feature_space.hex() for feature_space in summary.feature_spaces],
             ),
-            controls=membership.controls,
-            buffer_size=config.aggregation.buffer_size,
+            controls=controls,
+            buffer_size=self._config.aggregation.buffer_size,
             pending_upload_count=sum(shard.pending_upload_count for shard in shards),
             shards=shards,
-            store_usage_fractions=await asyncio.gather(*map(_get_usage_fraction, self._stores.groups)),
+            store_usage_fractions=usage_fractions,
             recent_versions=[summarize_version(manifest) for manifest in manifests[-_RECENT_VERSION_COUNT:]],
-            quality=await read_quality_signal(store, manifests) if manifests else None,
+            experiments=[experiment.get_summary() for experiment in experiments],
+            quality=assess_quality(manifests, packed_reports) if manifests else None,
+            quality_trend=compute_quality_trend(manifests, packed_reports) if manifests else None,
         )
-        return msgspec.structs.replace(status, warnings=tuple(_list_warnings(status)))

@@ -31,13 +31,18 @@ def check_head(head: Head, record: VersionRecord, shard: int) -> None:
         )
 
 
-async def read_heads(stores: Stores, parent: VersionRecord) -> list[Head | None]:
+async def read_heads(
+    stores: Stores, parent: VersionRecord, timeout: float | None = None
+) -> list[Head | None]:
     """Return each shard's head, or None for a shard that is unavailable."""
 
     async def read_head(shard: int) -> Head | None:
         try:
-            head = await ShardLog(stores, shard).read_head()
+            async with asyncio.timeout(timeout):
+                head = await ShardLog(stores, shard).read_head()
             check_head(head, parent, shard)
+        except TimeoutError:
+            return None
         except SplitRankError as error:
             logger.warning("shard %d is unavailable: %s", shard, error)
             return None

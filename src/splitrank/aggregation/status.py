@@ -16,11 +16,11 @@ class ShardStatus(msgspec.Struct, frozen=True, kw_only=True):
     expiry_floor: int
 
 
-async def get_shard_statuses(stores: Stores) -> list[ShardStatus]:
+async def get_shard_statuses(stores: Stores, timeout: float | None = None) -> list[ShardStatus]:
     """Return an empty list until the first version is published."""
     if (record := await read_latest_record(stores.control)) is None:
         return []
-    heads = await read_heads(stores, record)
+    heads = await read_heads(stores, record, timeout)
     return [
         ShardStatus(
             shard=shard,

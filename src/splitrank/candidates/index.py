@@ -117,6 +117,18 @@ class CandidateIndex:
         )
         return region
 
+    def classify_library(self, request: SyncRequest, token_region: bytes) -> str:
+        """Return how much of its library the device held, given the size that it allows."""
+        region = self._current_regions.get(token_region) or self._follow_region(token_region)
+        if not request.block_count or request.library_id != region.library_id:
+            return "empty"
+        if request.block_count < min(request.max_block_count, region.library.encoder.plan.block_count):
+            return "filling"
+        has_vectors = (
+            request.feature_space == self.feature_space and request.vector_block_count >= request.block_count
+        )
+        return "complete" if has_vectors else "old_vectors"
+
     def answer_sync(
         self,
         request: SyncRequest,

@@ -156,4 +156,4 @@ def print_description() -> None:
     from splitrank.admin.openapi import describe_routes
 
     unused: Any = None
-    print_json(describe_routes(create_routes(unused, unused)))
+    print_json(describe_routes(create_routes(unused, unused, unused)))

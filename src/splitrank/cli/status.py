@@ -42,10 +42,11 @@ def _print_status(status: "ClusterStatus") -> None:
         console.print(f"Catalog   {status.catalog.item_count} items, revision {status.catalog.revision}")
         console.print(f"Model     version {status.latest_version}")
         console.print(f"Buffer    {status.pending_upload_count} of {status.buffer_size} uploads")
-    if status.quality is not None and status.quality.report_count:
+    if (trend := status.quality_trend) and (recent := trend.recent):
         console.print(
-            f"Quality   {status.quality.win_count} wins in {status.quality.report_count} randomized "
-            f"comparisons with version {status.quality.reference_version}"
+            f"Quality   {trend.direction}: versions {recent.first_version} to {recent.last_version} won "
+            f"{recent.rate:.0%} ({recent.lower_bound:.0%} to {recent.upper_bound:.0%}) of "
+            f"{recent.report_count} comparisons with earlier ones"
         )
     usages = ("unavailable" if usage is None else f"{usage:.1%}" for usage in status.store_usage_fractions)
     console.print(f"Store     quota used: {', '.join(usages)}")

@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
+import time
 
 from msgspec.structs import replace
 
 from splitrank.admin.reports import NodeReport, get_report_key
-from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import MAX_WEIGHT, MIN_WEIGHT, NodeConfig
 from splitrank.membership.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
@@ -15,11 +15,13 @@ from splitrank.membership.heartbeats import (
     get_heartbeat_key,
     send_heartbeat,
 )
+from splitrank.membership.probes import GatewayHealth, NodeState, probe_gateway
 from splitrank.membership.topology import get_topology
 from splitrank.membership.weights import RAMP_SECONDS, WeightController
 from splitrank.store.interface import Store, StoreUnavailableError
 
 _EXPIRY_MISSED_HEARTBEATS = 60
+_START_TIMEOUT_SECONDS = 12.0  # For the gateway's first answer.
 _DEREGISTRATION_TIMEOUT_SECONDS = 2.0
 
 
@@ -27,29 +29,43 @@ class NodeAnnouncer:
     def __init__(self, config: NodeConfig, store: Store) -> None:
         self._config = config
         self._store = store
-        self._membership = MembershipFollower(config, store)
+        self.membership = MembershipFollower(config, store)
+        self._start_deadline = time.monotonic() + _START_TIMEOUT_SECONDS
+        self._has_stalled_worker = False
         self._load = NodeLoad(config.address.weight)
         ramp_seconds = RAMP_SECONDS / config.time_scale if config.is_gateway_node else 0
         self._controller = WeightController(config.address.weight, ramp_seconds)
 
     def record_report(self, report: NodeReport) -> None:
+        self._has_stalled_worker = report.has_stalled_worker
         self._load = replace(
             self._load, sync_rate=sum(report.sync_rates.values()), utilization=report.utilization
         )
+
+    def _assess_gateway(self, answer: GatewayHealth | None) -> GatewayHealth:
+        if answer is None and time.monotonic() < self._start_deadline:
+            return GatewayHealth(NodeState.STARTING)
+        self._start_deadline = 0.0
+        if answer is None or self._has_stalled_worker:  # A probe reaches only one worker.
+            return GatewayHealth(NodeState.UNRESPONSIVE, "a gateway worker does not answer")
+        return answer
 
     async def announce_node(self) -> None:
         config = self._config
         address = replace(
             config.address, weight=min(max(self._controller.announced_weight, MIN_WEIGHT), MAX_WEIGHT)
         )
-        is_ready = await is_gateway_ready(config)
-        await send_heartbeat(self._store, config.name, is_ready=is_ready, address=address, load=self._load)
-        await self._membership.poll_store()
+        answer = await probe_gateway(config, config.address)
+        is_ready, health = answer == GatewayHealth(NodeState.READY), self._assess_gateway(answer)
+        await send_heartbeat(
+            self._store, config.name, is_ready=is_ready, address=address, load=self._load, health=health
+        )
+        await self.membership.poll_store()
         if is_ready:
-            other_loads = [load for name, load in self._membership.get_loads().items() if name != config.name]
+            other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
             self._controller.update_weight(self._load, other_loads, HEARTBEAT_INTERVAL_SECONDS)
         if not config.is_gateway_node:
-            for name in self._membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
+            for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)
 
     async def _delete_registration(self, name: str) -> None:

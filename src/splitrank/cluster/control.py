@@ -9,8 +9,9 @@ from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.access.records import AccessRecords
-from splitrank.admin.api import run_admin_listener
+from splitrank.admin.api import create_routes, run_admin_listener
 from splitrank.admin.operator import Operator
+from splitrank.admin.overview import OverviewReader
 from splitrank.admin.reports import ReportBuilder, write_report
 from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
@@ -66,6 +67,8 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     report_builder = ReportBuilder()
     announcer = NodeAnnouncer(config, stores.control)
     versions = VersionFollower(stores)
+    operator = Operator(config, stores)
+    overviews = OverviewReader(operator, announcer.membership.list_nodes)
     assessed_version = 0
 
     async def announce_node() -> None:
@@ -130,7 +133,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),
             run_catalog_maintenance(config, stores, lambda: versions.latest),
-            run_admin_listener(Operator(config, stores), registry),
+            run_admin_listener(operator, create_routes(operator, registry, overviews)),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),

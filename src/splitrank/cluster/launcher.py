@@ -25,9 +25,9 @@ from splitrank.cluster.joining import format_join_credential, join_cluster
 from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.cluster.prerequisites import check_prerequisites
-from splitrank.cluster.probes import is_gateway_ready
 from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
+from splitrank.membership.probes import is_gateway_ready
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.runtime.processes import stop_process

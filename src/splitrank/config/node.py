@@ -121,9 +121,12 @@ class NodeConfig(Section, frozen=True):
 
     @property
     def admin_url(self) -> str:
+        return self.get_admin_url(self.address)
+
+    def get_admin_url(self, node: NodeAddress) -> str:
         if self.is_admin_tls_enabled:
-            return f"https://{self.address.host}:{self.address.admin_port}"
-        return f"http://{self.admin_listen_host}:{self.address.admin_port}"
+            return f"https://{node.host}:{node.admin_port}"
+        return f"http://{self.admin_listen_host}:{node.admin_port}"
 
     def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
         origin = f"{self.gateway_scheme}://{node.public_host or node.host}"

@@ -234,6 +234,7 @@ class Connection:
         except BlockingIOError:
             sent_count = 0
         self._unsent = self._unsent[sent_count:]
+        metrics.BYTES.counts["sent"] += sent_count
 
     def _wait_for_next_step(self) -> None:
         if self._unsent:

@@ -1,5 +1,6 @@
 """Gateway metrics. A request increments dictionary entries, which are exported once a second."""
 
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -30,6 +31,7 @@ class BufferedCounter:
 def export_counters() -> None:
     for counter in _BUFFERED_COUNTERS:
         counter.export_counts()
+    EXPORT_TIME.set(time.monotonic())
 
 
 _BUFFERED_COUNTERS: list[BufferedCounter] = []
@@ -41,6 +43,19 @@ SYNC_LAGS = BufferedCounter(
     "splitrank_gateway_sync_lags",
     "Syncs by how many versions the device was behind (at most 5), or none for a device without a model.",
     "lag",
+)
+SYNC_LIBRARIES = BufferedCounter(
+    "splitrank_gateway_sync_libraries",
+    "Syncs by the library that the device held: empty, filling, old_vectors or complete.",
+    "state",
+)
+BYTES = BufferedCounter(
+    "splitrank_gateway_bytes", "Bytes sent to devices, TLS included.", "direction", ["sent"]
+)
+EXPORT_TIME = Gauge(
+    "splitrank_gateway_export_time_seconds",
+    "The monotonic time at which the slowest worker last exported its metrics.",
+    multiprocess_mode="livemin",
 )
 UPLOADS = BufferedCounter(
     "splitrank_gateway_uploads",

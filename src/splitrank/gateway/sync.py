@@ -95,6 +95,7 @@ class SyncService:
         )
         lag = model.version - request.model_version
         metrics.SYNCS.counts["personalized" if is_personalized else "generic"] += 1
+        metrics.SYNC_LIBRARIES.counts[index.classify_library(request, claims.region)] += 1
         metrics.SYNC_LAGS.counts[min(lag, _MAX_REPORTED_LAG) if request.model_version else "none"] += 1
         return body
 

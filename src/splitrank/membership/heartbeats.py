@@ -8,6 +8,7 @@ import time
 import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
@@ -45,6 +46,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     address: NodeAddress | None = None  # With the node's current weight.
     load: NodeLoad | None = None
     protocol_version: int = 1
+    health: GatewayHealth | None = None
 
 
 _HEARTBEAT_DECODER = msgspec.msgpack.Decoder(Heartbeat)
@@ -80,8 +82,9 @@ async def send_heartbeat(
     is_ready: bool,
     address: NodeAddress | None = None,
     load: NodeLoad | None = None,
+    health: GatewayHealth | None = None,
 ) -> None:
-    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load, _PROTOCOL_VERSION))
+    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load, _PROTOCOL_VERSION, health))
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
@@ -115,6 +118,12 @@ class MembershipFollower:
         """Return whether the node's release can neither serve current devices nor read new versions."""
         heartbeat = self._heartbeats.get(node_name)
         return heartbeat is not None and heartbeat.protocol_version < _PROTOCOL_VERSION
+
+    def get_health(self, node_name: str) -> GatewayHealth:
+        heartbeat = self._heartbeats[node_name]
+        return heartbeat.health or GatewayHealth(
+            NodeState.READY if heartbeat.is_ready else NodeState.STARTING
+        )
 
     def list_nodes(self) -> list[NodeAddress]:
         """Return the store nodes and then the registered gateway nodes, alive or not."""

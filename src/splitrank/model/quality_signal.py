@@ -43,9 +43,10 @@ class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
     alert: QualityAlert | None
 
 
-def _count_reports(manifests: Sequence[Manifest], packed_reports: bytes) -> list[tuple[int, int, int]]:
-    """Return (version, report count, win count) of the versions that share the latest one's reference."""
-    reference_version = manifests[-1].model.reference_version
+def count_reports(
+    manifests: Sequence[Manifest], packed_reports: bytes, reference_version: int
+) -> list[tuple[int, int, int]]:
+    """Return (version, report count, win count) of the versions that have `reference_version`."""
     report_counts: Counter[int] = Counter()
     win_counts: Counter[int] = Counter()
     for manifest in manifests:
@@ -66,7 +67,7 @@ def _count_reports(manifests: Sequence[Manifest], packed_reports: bytes) -> list
 def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -> QualitySignal:
     """Return the signal of the last of `manifests`, which are in increasing order and not empty."""
     reference_version = manifests[-1].model.reference_version
-    reports = _count_reports(manifests, packed_reports)
+    reports = count_reports(manifests, packed_reports, reference_version)
     evidence, first_degraded_version = 0.0, 0
     for version, report_count, win_count in reports:
         if evidence == 0:
@@ -99,7 +100,9 @@ def select_reference_version(
     if parent.reference_version == 0:
         return parent.version
     total_report_count = total_win_count = 0
-    for version, report_count, win_count in reversed(_count_reports(manifests, packed_reports)):
+    for version, report_count, win_count in reversed(
+        count_reports(manifests, packed_reports, parent.reference_version)
+    ):
         total_report_count += report_count
         total_win_count += win_count
         z_score = (2 * total_win_count - total_report_count) / math.sqrt(total_report_count)

@@ -78,7 +78,7 @@ async def anonymize_reports(store: Store, device_ids: Collection[bytes]) -> None
             value = await store.get_value(key)
 
 
-async def _read_reports(store: Store, manifests: Sequence[Manifest]) -> bytes:
+async def read_packed_reports(store: Store, manifests: Sequence[Manifest]) -> bytes:
     if not manifests:
         return b""
     start_key = get_reports_key(manifests[0].model.version)
@@ -88,14 +88,16 @@ async def _read_reports(store: Store, manifests: Sequence[Manifest]) -> bytes:
 
 async def read_quality_signal(store: Store, manifests: Sequence[Manifest]) -> QualitySignal:
     """Return the signal of the last of `manifests`, which are the latest QUALITY_WINDOW."""
-    return assess_quality(manifests, await _read_reports(store, manifests))
+    return assess_quality(manifests, await read_packed_reports(store, manifests))
 
 
 async def attach_reference(store: Store, manifest: Manifest) -> Manifest:
     """Return `manifest` with the known-good version that devices compare it with, if it has one."""
     first_version = max(manifest.parent_version - QUALITY_WINDOW + 1, 1)
     window = await read_manifests(store, first_version, QUALITY_WINDOW)
-    reference_version = select_reference_version(manifest.kind, window, await _read_reports(store, window))
+    reference_version = select_reference_version(
+        manifest.kind, window, await read_packed_reports(store, window)
+    )
     if not reference_version:
         return manifest
     model = replace(

@@ -15,8 +15,8 @@ import psutil
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting, override_waiting_members
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.cluster.probes import is_gateway_ready
 from splitrank.membership.placement import get_group_count, get_group_nodes
+from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.server_faults.disks import MachineDisks
 from splitrank.simulation.server_faults.machine import Machine

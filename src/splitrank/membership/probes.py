@@ -1,0 +1,55 @@
+"""The state of a node's gateway, from its readiness endpoint."""
+
+from enum import StrEnum
+
+import aiohttp
+import msgspec
+
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.protocol.refusals import Refusal
+
+_TIMEOUT_SECONDS = 2.0
+
+
+class NodeState(StrEnum):
+    READY = "ready"
+    STARTING = "starting"
+    DRAINING = "draining"
+    FAILING = "failing"  # The gateway reports an error.
+    UNRESPONSIVE = "unresponsive"  # The node sends heartbeats, but a gateway worker does not answer it.
+    ISOLATED = "isolated"  # The gateway serves slates, but no heartbeat of the node can be read.
+    DOWN = "down"  # The store has no recent heartbeat.
+    UNREACHABLE = "unreachable"  # Neither the store nor the gateway answers the observer.
+
+
+class GatewayHealth(msgspec.Struct, frozen=True, array_like=True):
+    state: NodeState
+    detail: str = ""
+
+
+_STATE_BY_PHRASE = {"catching up": NodeState.STARTING, "draining": NodeState.DRAINING}
+
+
+async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth | None:
+    """Ask on the first-slate port, which is the last to shed connections. Return None without an answer.
+
+    The certificate is not verified: the probe sends no secret, and it may name only the shop's public host.
+    """
+    url = f"{config.gateway_scheme}://{node.host}:{node.first_slate_port}/readyz"
+    timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
+    try:
+        async with (
+            aiohttp.ClientSession(timeout=timeout) as session,
+            session.get(url, ssl=False) as response,
+        ):
+            if response.ok:
+                return GatewayHealth(NodeState.READY)
+            message = msgspec.json.decode(await response.read(), type=Refusal).message
+    except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+        return None
+    states = (state for phrase, state in _STATE_BY_PHRASE.items() if phrase in message)
+    return GatewayHealth(next(states, NodeState.FAILING), message)
+
+
+async def is_gateway_ready(config: NodeConfig) -> bool:
+    return await probe_gateway(config, config.address) == GatewayHealth(NodeState.READY)
