@@ -1,9 +1,18 @@
 """Treatments of late deltas that lost to weighting by lag. benchmarks/learning/late_deltas.py runs them."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from splitrank.evaluation.federation import Federation
 from splitrank.model.update_rule import DeltaSum
+
+
+class SquareRootWeighting(Federation):
+    """The rule of release 0.1.0: the weight falls with the square root of the lag."""
+
+    def publish_version(self) -> None:
+        self.rule = replace(self.rule, lag_tolerance=0.0)
+        super().publish_version()
 
 
 class BlindDeltaAveraging(Federation):

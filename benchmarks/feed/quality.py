@@ -30,7 +30,7 @@ def train_weights(shop: Shop, version_count: int) -> Weights:
         experiment = Experiment(shop, weights)
         sessions = (examples for index in user_indexes for examples in experiment.run_user(index, Counter()))
         for examples in itertools.islice(sessions, BUFFER_SIZE):
-            federation.upload_delta(examples.compute_delta(weights, shop.feature_space), version)
+            federation.upload_delta(examples.compute_delta(weights, shop.model), version)
     return federation.weights
 
 

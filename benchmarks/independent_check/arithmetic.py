@@ -67,15 +67,22 @@ def compute_weights(manifest, manifests, deltas):
         return weights.astype("<f4").tobytes(), b""
     if not deltas:
         return parent.model.weights, parent.optimizer_state
-    learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule
+    learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule[:5]
+    lag_tolerance, max_step_size, _ = manifest.update_rule[5:]
     (divisor,) = struct.unpack("<d", parent.optimizer_state) if parent.optimizer_state else (1.0,)
-    total = np.zeros(WEIGHT_COUNT)
+    total, weighted_count = np.zeros(WEIGHT_COUNT), 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         integer_sum = sum(_compute_codeword(delta) for delta in deltas if delta.base_version == base)
-        discount = 1 / math.sqrt(1 + (manifest.parent_version - base) / divisor)
+        discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
+        weighted_count += discount * sum(delta.base_version == base for delta in deltas)
         total += (discount * _compute_scale(manifests[base].model.privacy)) * integer_sum
     count = max(len(deltas), buffer_size)
-    step = learning_rate * total - (weight_decay * len(deltas)) * (weights - _PRIOR)
+    step = learning_rate * total
+    size = math.sqrt(math.fsum((step / (count * divisor)) ** 2) / WEIGHT_COUNT) or math.inf
+    gain = min(
+        max_step_size * weighted_count / len(deltas) / size, weighted_count * divisor / (1000 * max_divisor)
+    )
+    step = step * max(gain, 1) - (weight_decay * len(deltas)) * (weights - _PRIOR)
     weights = np.clip(weights + step / (count * divisor), _LOWER_BOUNDS, _UPPER_BOUNDS)
-    divisor = min(divisor + (annealing_rate * len(deltas)) / count, max_divisor)
+    divisor = min(divisor + (annealing_rate * weighted_count) / count, max_divisor)
     return weights.astype("<f4").tobytes(), struct.pack("<d", divisor)

@@ -13,9 +13,16 @@ def check_versions(evidence):
     history, manifests = evidence.history, evidence.manifests
     reads = [each for each in history.manifest_reads if each.response]
     models = [each.response.model for each in reads] + [each.response.model for each in evidence.syncs]
-    models_by_version = {}
+    models_by_version, references_by_version = {}, {}
     for model in filter(None, models):
-        if models_by_version.setdefault(model.version, model) != model:
+        # Only the devices that are to send comparisons get the reference weights.
+        reference = model.reference_weights
+        is_sent = reference or model.comparison_fraction
+        has_other_reference = (
+            is_sent and references_by_version.setdefault(model.version, reference) != reference
+        )
+        content = model._replace(reference_weights=b"", comparison_fraction=0)
+        if models_by_version.setdefault(model.version, content) != content or has_other_reference:
             yield f"version {model.version} has two contents"
         if hashlib.shake_128(model.weights).digest(16) != model.weights_digest:
             yield f"version {model.version} does not match its digest"

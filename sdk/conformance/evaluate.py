@@ -14,12 +14,16 @@ from splitrank.device.observer import Observer
 from splitrank.device.tiles import read_catalog_fields
 from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.network import Dimensions
+from splitrank.model.personal_weights import PersonalWeights, personalize_weights
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.training import compare_models, train_session
+from splitrank.model.training_log import TrainingLog
 from splitrank.model.weights import decode_weights
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyBudget
 from splitrank.privacy.codebook import compute_codeword_count, sum_codewords
 from splitrank.privacy.gaussian import compute_sigma
+from splitrank.privacy.item_codes import compute_item_alignments
 from splitrank.privacy.sampling import compute_keep_threshold
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
@@ -151,26 +155,46 @@ def create_case_event(pool, row, kind, dwell_ms, position, external=None):
 
 
 def evaluate_session(
-    pool, weights, reference_weights, events, vectorless_count, history_count, displayed_rows, image_rows
+    pool,
+    dimensions,
+    weights,
+    reference_weights,
+    events,
+    vectorless_count,
+    history_count,
+    displayed_rows,
+    image_rows,
 ):
     weights, reference_weights = (
-        decode_weights(bytes.fromhex(each)) for each in (weights, reference_weights)
+        decode_weights(bytes.fromhex(each), len(each) // 8) for each in (weights, reference_weights)
     )
     records = [create_case_event(pool, **event) for event in events]
-    history = History().add_events(join_events(*records[:vectorless_count])).drop_vectors()
-    history = history.add_events(join_events(*records[vectorless_count:history_count]))
+    dimensions, uploaded_events = Dimensions(*dimensions), join_events(*records[:vectorless_count]).copy()
+    uploaded_events["item"]["vector"] = 0
+    log = TrainingLog().add_events(uploaded_events).count_upload()
+    log = log.add_events(join_events(*records[vectorless_count:history_count]))
+    history = History().add_events(log.events)
     session = Session(history=history, events=join_events(*records[history_count:]), pool=pool)
     history, rows = history.add_events(session.events), np.arange(len(pool.is_listed))
     categories = pool.get_items(np.array(displayed_rows, np.intp))["category"].tolist()
     state = DisplayState(tuple(categories)).add_events(session.events)
     is_available = pool.is_listed & ~np.isin(rows, displayed_rows)
-    ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows))
+    ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows), dimensions)
+    delta = train_session(weights, log.extend_session(session), dimensions)
+    offsets = [PersonalWeights().add_delta(delta + each * np.sign(weights), 0).offsets for each in (1, -60)]
+    report = log.add_events(session.events).create_item_report(0.9)
     return {
         "retrieved_rows": ranked.rows.tolist(),
-        "scores": round_values(score_candidates(weights, ranked.candidates, history, pool.library)),
+        "scores": round_values(
+            score_candidates(weights, ranked.candidates, history, pool.library, dimensions)
+        ),
         "selected_rows": ranked.rows[ranked.selected_indexes].tolist(),
-        "delta": round_values(train_session(weights, session)),
-        "comparison": round_values(compare_models(weights, reference_weights, session)),
+        "delta": round_values(delta),
+        "comparison": round_values(compare_models(weights, reference_weights, session, dimensions)),
+        "personal_weights": [
+            round_values(personalize_weights(weights, each)[: len(each)]) for each in offsets
+        ],
+        "item_alignments": round_values(compute_item_alignments(report, [(bytes(16), 0), (bytes(16), 1)], 7)),
     }
 
 

@@ -15,6 +15,7 @@ from fixtures.scripted_gateway import (
     create_token,
     create_vectors,
 )
+from splitrank.model.shapes import get_layout
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
 from splitrank.protocol.compression import deflate
 from splitrank.protocol.displays import DisplayEncoder, DisplayFields
@@ -22,6 +23,7 @@ from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.tables import PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
+from splitrank.protocol.versions import ModelShape
 from splitrank.protocol.wire import encode_message
 
 SPACE_A, SPACE_B = b"A" * 16, b"B" * 16
@@ -147,6 +149,8 @@ def create_sync_sequence():
         "wrong weights digest": {"weights_digest": bytes(16)},
         "unknown feature schema": {"feature_schema": 999},
         "unknown dimensions": {"dimensions": (7,)},
+        "dimensions without a network": {"dimensions": (0, 4, 4, 1)},
+        "dimensions above the limits": {"dimensions": (0, 5, 0, 0)},
         "weights that are not finite": {"weights": np.full(WEIGHT_COUNT, np.inf, "<f4").tobytes()},
         "empty tag": {"feature_space": b""},
     }.items():
@@ -157,10 +161,10 @@ def create_sync_sequence():
 
 def create_session(seed, row_count, event_count, kinds):
     random = Random(seed)
+    dimensions = [(8, 2, 1, 1), (3, 4, 4, 0), (8, 2, 1, 1), (2, 0, 1, 0), (), ()][seed]
+    priors = get_layout(ModelShape(2, dimensions)).priors
     weights, reference_weights = (
-        encode_weights(
-            create_initial_weights() + np.array([random.gauss(0, 0.5) for _ in range(WEIGHT_COUNT)])
-        )
+        encode_weights(np.array([random.gauss(prior, 0.5) for prior in priors]), len(priors))
         for _ in range(2)
     )
     events = [
@@ -181,6 +185,7 @@ def create_session(seed, row_count, event_count, kinds):
                 "price": "9.5",
             }
     return {
+        "dimensions": dimensions,
         "weights": weights.hex(),
         "reference_weights": reference_weights.hex(),
         "events": events,

@@ -13,6 +13,7 @@ from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
+from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.versions.audit import audit_version
 
@@ -25,6 +26,7 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         cluster,
         operator,
     ):
+        await operator.publish_shape(GROWN_SHAPE)
         tls_context = create_tls_context(cluster.secret_files.ca_certificate)
         arguments = {
             "gateways": cluster.gateways,
@@ -37,6 +39,7 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         with BackgroundRunner(device, tls_context, drain_timeout_seconds=120):
             device.start_session()
             assert await asyncio.to_thread(device.wait_for_slate, 120)
+            await wait_until(lambda: device.request_sync() or device.client.cache.dimensions.unit_count)
             device.record_tap(device.get_next_tiles(4)[0])
             device.end_session()
             await wait_until(

@@ -13,7 +13,7 @@ async function fetchLosingFirstAcknowledgment(url, options) {
 }
 
 function onEvent(event) {
-  seenTypes.add(event.type);
+  if (event.type !== "install" || event.modelVersion > 1) seenTypes.add(event.type); // Version 2 has the network.
   console.log(JSON.stringify({ ...event, uploadId: undefined, uploadAttemptCount }));
 }
 
@@ -26,7 +26,7 @@ async function repeatUntil(eventType, action) {
 
 const options = { gateways, token, storage, hasConsent: true, fetch: fetchLosingFirstAcknowledgment, onEvent };
 let device = await Device.open(options);
-await repeatUntil("install", () => device.startSession());
+await repeatUntil("install", () => (device.startSession(), device.requestSync()));
 const tiles = device.getNextTiles(8);
 tiles.forEach((tile, index) => (index === 3 ? device.recordDwell(tile, 6000) : device.recordSkip(tile)));
 onEvent({ type: "tiles", titles: tiles.filter((tile) => tile.isReranked).map((tile) => tile.title) });

@@ -20,17 +20,23 @@ from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
 from splitrank.evaluation.dataset import build_dataset
 from splitrank.evaluation.evaluation import Evaluator
-from splitrank.evaluation.event_log import EventLog, EventLogOptions, read_events
+from splitrank.evaluation.event_log import ACTIVITY_DTYPE, EventLog, EventLogOptions, read_events
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate, compute_ndcg, rank_best_sellers, rank_by_item_knn
+from splitrank.evaluation.sequences import Span, UserSequences
 from splitrank.protocol.items import create_external_item
 
 
 def create_dataset(sessions, items, *, item_count=None, purchases=(), users=None, is_validation=False):
     """`purchases` has the indexes of the events that are purchases; the others are taps."""
+    activity, is_purchase = np.ones(len(items), ACTIVITY_DTYPE), np.isin(np.arange(len(items)), purchases)
+    activity["user"], activity["session"] = sessions if users is None else users, sessions
+    activity["item"], activity["event_count"] = items, range(len(items))
+    activity["time"] = 7 * 3600 * activity["session"]
     log = EventLog(
-        is_purchase=np.isin(np.arange(len(items)), purchases),
-        user_indexes=np.array(sessions if users is None else users),
+        is_purchase=is_purchase,
+        activity=activity[~is_purchase],
+        user_indexes=activity["user"],
         session_indexes=np.array(sessions),
         item_indexes=np.array(items),
         ignored_counts={},
@@ -177,12 +183,41 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     assert (counts["target_count"], counts["scored_target_count"]) == (200, 150)
 
 
+def test_sessions_over_the_daily_budget_join_the_next_upload():
+    dataset = create_dataset(range(10), range(10), users=[0] * 10)  # One session every 7 hours.
+    sequences = UserSequences(dataset, Fleet(Server(dataset.items)), has_history=True)
+    assert sequences.training_uploads[:, 1:].tolist() == [[0, 1], [1, 2], [2, 5], [5, 6]]
+    assert sequences.create_log(Span(0, 5, 6)).ages.tolist() == [3, 2, 1, 1, 1, 0]
+    assert sequences.find_session(9) == Span(0, 9, 10)
+
+
+@pytest.mark.slow
+def test_projection_agrees_with_the_randomizer_on_impressions_that_only_item_reports_explain(tmp_path):
+    generator, rows = np.random.default_rng(0), []
+    (tmp_path / "catalog.csv").write_text("item_id\n" + "".join(f"{index}x{index}\n" for index in range(24)))
+    for session in range(1500):
+        for index in generator.permutation(24)[:6]:
+            events = ["impression", "tap"][: 1 + (generator.random() < (0.7 if index % 3 == 0 else 0.05))]
+            rows += [f"{session % 500},{session},{index}x{index},{event}\n" for event in events]
+    (tmp_path / "events.csv").write_text("user_id,session_id,item_id,event\n" + "".join(rows))
+    options = ["--json", "--max-targets", 200, "--buffer-size", 100, "--dimensions", 2, 1, 1, 1]
+    real, projected = (
+        json.loads(run_evaluate(tmp_path, *options, *each).stdout)
+        for each in (["--user-history"], ["--uploads", 1200])
+    )
+    assert (real["is_projection"], projected["is_projection"]) == (False, True)
+    assert real["tap_auc"]["initial_weights"] < 0.6 < 0.7 < real["tap_auc"]["federated"]
+    assert projected["tap_auc"] == pytest.approx(real["tap_auc"], abs=0.1)  # Seeds differ by as much.
+    assert real["hit_rate_at_10"]["returning_user"] > 0.5
+
+
 @pytest.mark.parametrize(
     ("events", "arguments", "cause"),
     [
         ("1,A\n", [], "at least 2 sessions"),
         ("1,A\n2,A\n2,A\n", [], "taps on two items"),
         ("", ["--epsilon", "0"], "epsilon must be in"),
+        ("", ["--dimensions", "99", "0", "0", "0"], "unit_count up to"),
         ("", ["--event-column", "item"], "FIELD=NAME"),
         ("", ["--report", "missing/report.json"], "existing directory"),
         ("", ["--report", "events.csv"], "overwrite"),
@@ -205,7 +240,7 @@ def test_product_keeps_three_quarters_of_the_cloud_hit_rate_on_real_validation_s
         name: getattr(log, name)[:40_000]
         for name in ("is_purchase", "user_indexes", "session_indexes", "item_indexes")
     }
-    dataset = build_dataset(items, EventLog(**columns, ignored_counts={}))
+    dataset = build_dataset(items, EventLog(**columns, activity=log.activity[:40_000], ignored_counts={}))
     targets = dataset.sample_targets(2000, seed=0)
     hit_rate = Evaluator().evaluate_returning_device(dataset, targets)["hit_rate_at_10"]
     assert hit_rate > 0.75 * compute_hit_rate(list(rank_by_item_knn(dataset, targets)))

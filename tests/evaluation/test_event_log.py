@@ -27,7 +27,21 @@ def test_taps_are_ordered_by_time_then_row_and_other_rows_are_counted(tmp_path):
     log = read_text(tmp_path, HEADER + rows)
     assert log.item_indexes.tolist() == [1, 2, 0, 0]
     assert (log.session_indexes == log.session_indexes[0]).tolist() == [True, True, True, False]
-    assert log.ignored_counts == {"other_event": 1, "no_session_id": 1, "item_not_in_catalog": 1}
+    assert log.ignored_counts == {"no_session_id": 1, "item_not_in_catalog": 1}
+
+
+def test_impressions_keep_their_dwell_and_their_order_among_the_taps(tmp_path):
+    activity = read_text(tmp_path, HEADER + ",s,2,A,tap,x\n,s,1,A,Impression,1500.0\n,s,3,B,skip,\n").activity
+    assert activity[["dwell_ms", "is_tap", "event_count"]].tolist() == [(1500, 0, 0), (0, 1, 0), (0, 0, 1)]
+    with pytest.raises(EventLogError, match="line 2: dwell_ms"):
+        read_text(tmp_path, HEADER + ",s,1,A,impression,-5\n")
+
+
+@pytest.mark.parametrize("timestamp", ["2026-01-01", "1767225600", "1767225600000", "1767225600000000"])
+def test_times_are_in_seconds_whatever_their_unit(tmp_path, timestamp):
+    assert read_text(tmp_path, HEADER + f",s,{timestamp},A,tap,").activity["time"] == pytest.approx(
+        [1767225600]
+    )
 
 
 def test_a_buyer_is_the_user_or_else_the_session_or_else_the_row(tmp_path):

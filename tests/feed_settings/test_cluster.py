@@ -119,6 +119,9 @@ async def test_frozen_arm_keeps_the_order_and_the_content_of_versions(tmp_path):
         assert await call_api("GET", "campaigns") == {}
         for cache in caches[1:]:
             model = (await require_manifest(operator.stores.control, cache.model_version)).model
-            assert cache.model == model and describe_model(cache)[1] == model.weights_digest
+            assert (cache.model.version, cache.model.weights) == (
+                model.version,
+                model.weights,
+            ) and describe_model(cache)[1] == model.weights_digest
     versions = [cache.model_version for cache in caches]
     assert versions == sorted(versions) and not observer.trained

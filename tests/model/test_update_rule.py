@@ -27,8 +27,14 @@ def test_a_late_buffer_takes_a_smaller_step():
 
 def test_the_same_lag_costs_less_after_annealing():
     state = struct.pack("<d", 3.0)
-    ratio = compute_step([create_sum(3, 1000)], state) / compute_step([create_sum(0, 1000)], state)
-    assert ratio == pytest.approx(0.5**0.5)
+    steps = [compute_step([create_sum(lag, 1000)], state) for lag in (0, 3, 11)]
+    assert steps == pytest.approx([steps[0], steps[0], steps[0] / 2])
+
+
+def test_a_large_buffer_lengthens_a_short_step_up_to_the_limit():
+    state = struct.pack("<d", RULE.max_step_divisor)
+    steps = [compute_step([create_sum(0, count, delta=1e-4)], state) for count in (1000, 8000, 10**6)]
+    assert steps[1:] == pytest.approx([8 * steps[0], RULE.max_step_size])
 
 
 def test_step_is_proportional_up_to_a_full_buffer_and_constant_beyond():

@@ -20,7 +20,8 @@ from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import ModelShape, VersionKind
 from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
-from splitrank.versions.publisher import run_publisher
+from splitrank.versions.lineage import read_parent
+from splitrank.versions.publisher import publish_if_due, run_publisher
 from splitrank.versions.releases import publish_feature_space, publish_shape, roll_back
 
 # Every record of a store of release 0.1.0 with one shard: versions 1 to 6 and 11, and 5 unfolded uploads.
@@ -139,6 +140,30 @@ async def test_publishers_and_rollbacks_replace_a_feature_schema_that_devices_la
     assert (await audit_version(harness.stores, rollback.model.version)).is_match
     with pytest.raises(VersionError, match=f"at least {MATRIX_SCHEMA}"):
         await publish_shape(harness.config, harness.stores, retired_shape)
+
+
+async def test_model_grows_only_with_enough_uploads_in_one_day_and_not_against_the_operator(start_harness):
+    harness = await start_harness(growth_upload_count=30)
+    settings, stores = harness.config.aggregation, harness.stores
+
+    async def publish_after_uploads(upload_count, elapsed_seconds=0):
+        await harness.advance_cluster_time(elapsed_seconds)
+        version = (await harness.publish()).model.version
+        await harness.submit_all([create_upload(version) for _ in range(upload_count)])
+        await harness.publish()
+        await publish_if_due(settings, stores, 0)
+        return (await read_parent(settings, stores.control)).manifest
+
+    for _ in range(3):
+        assert (await publish_after_uploads(20, elapsed_seconds=90_000)).shape == shapes.DEFAULT_SHAPE
+    grown = await publish_after_uploads(20)
+    assert (grown.kind, grown.shape) == (VersionKind.SHAPE, shapes.GROWN_SHAPE)
+    for manifest in (grown, await publish_after_uploads(20)):
+        assert (await audit_version(stores, manifest.model.version)).is_match
+    linear = await publish_shape(harness.config, stores, ModelShape(2, (0, 0, 0, 0)))
+    assert (await publish_after_uploads(40)).shape == linear.shape
+    rollback = await roll_back(harness.config, stores, 1)
+    assert (linear.model.reset_version, rollback.model.reset_version) == (1, rollback.model.version)
 
 
 async def test_unknown_shape_is_refused(start_harness):

@@ -7,10 +7,9 @@ import {
   MAX_INTEREST_COUNT,
   MAX_SKIP_COUNT,
   addEvents,
-  createEvent,
   listEvents,
 } from "./history.js";
-import { Item, SCALAR_NAMES, VECTOR_SIZE } from "./items.js";
+import { Item } from "./items.js";
 import { MAX_RULE_COUNT } from "./messages.js";
 import { decodeFormat1History } from "./migration.js";
 import {
@@ -23,21 +22,23 @@ import {
   readOrSkip,
   text,
 } from "./schema.js";
+import { EVENT_LENGTH, MAX_LOG_LENGTH, type TrainingLog, decodeEvent, encodeEvent } from "./training-log.js";
+import { FEATURE_COUNT, NO_PERSONAL_WEIGHTS, type PersonalWeights } from "./weights.js";
 
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
-// Offsets in the record's 32-bit words, which start with the history identifier and the number of events.
-const HIDDEN_OFFSET = 2;
+// Offsets in the record's 32-bit words, which start with three identifiers and two numbers of events.
+const PERSONAL_OFFSET = 5;
+const HIDDEN_OFFSET = PERSONAL_OFFSET + FEATURE_COUNT;
 const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
 const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
 const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
 const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
-const EVENT_LENGTH = 1 + SCALAR_NAMES.length + VECTOR_SIZE;
 const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
-const WORD_COUNT = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
-const STRENGTH_SCALE = 2 ** 31;
+const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
+const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
 
 const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
 
@@ -51,6 +52,9 @@ export interface Behaviour {
   orderedItems: ReadonlySet<number>;
   impressions: ImpressionCount[]; // For the campaigns' daily caps.
   previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
+  log: TrainingLog;
+  trainingId: number; // Of the account under which `log` was recorded.
+  personalWeights: PersonalWeights;
 }
 
 export const NO_BEHAVIOUR: Behaviour = {
@@ -61,6 +65,9 @@ export const NO_BEHAVIOUR: Behaviour = {
   orderedItems: new Set(),
   impressions: [],
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
+  log: [],
+  trainingId: 0,
+  personalWeights: NO_PERSONAL_WEIGHTS,
 };
 
 /** Return a name of fixed length for `tag`, whose own length the server chooses. */
@@ -81,15 +88,15 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
 export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   const events = listEvents(behaviour.history);
   const words = new Uint32Array(WORD_COUNT);
-  words.set([behaviour.historyId, events.length]);
+  const { historyId, trainingId, log, personalWeights } = behaviour;
+  words.set([historyId, trainingId, personalWeights.resetVersion, events.length, log.length]);
+  new Float32Array(words.buffer).set(personalWeights.offsets, PERSONAL_OFFSET);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
   words.set(behaviour.previousTiles, TILES_OFFSET);
-  events.forEach(({ item, strength }, index) => {
-    const scalars = SCALAR_NAMES.map((name) => item[name]);
-    words.set([strength * STRENGTH_SCALE].concat(scalars, item.vector), EVENTS_OFFSET + index * EVENT_LENGTH);
-  });
+  events.forEach((event, index) => words.set(encodeEvent(event), EVENTS_OFFSET + index * EVENT_LENGTH));
+  log.forEach((event, index) => words.set(event, LOG_OFFSET + index * EVENT_LENGTH));
   const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
   return encodeFrame(BehaviourRecord, {
     ...behaviour,
@@ -121,22 +128,23 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     );
   }
   const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
-  const events = Array.from({ length: Math.min(words[1], MAX_EVENT_COUNT) }, (_, index) => {
-    const [strength, ...values] = words
-      .subarray(EVENTS_OFFSET + index * EVENT_LENGTH)
-      .subarray(0, EVENT_LENGTH);
-    const item = { vector: values.slice(SCALAR_NAMES.length) } as Item;
-    SCALAR_NAMES.forEach((name, column) => (item[name] = values[column]));
-    return createEvent(item, "dwell", strength / STRENGTH_SCALE);
-  });
+  const [historyId, trainingId, resetVersion, eventCount, logLength] = words;
+  const readEvents = (offset: number, length: number) =>
+    Array.from({ length }, (_, index) =>
+      words.subarray(offset + index * EVENT_LENGTH, offset + (index + 1) * EVENT_LENGTH),
+    );
+  const offsets = new Float32Array(words.buffer, 4 * PERSONAL_OFFSET, FEATURE_COUNT);
   const impressions = Array.from(
     { length: MAX_RULE_COUNT },
     (_, index) => [...words.subarray(IMPRESSIONS_OFFSET + 3 * index).subarray(0, 3)] as ImpressionCount,
   );
   return {
-    historyId: words[0],
+    historyId,
     featureSpace: record.featureSpace,
-    history: createHistory(events),
+    history: createHistory(readEvents(EVENTS_OFFSET, Math.min(eventCount, MAX_EVENT_COUNT)).map(decodeEvent)),
+    log: readEvents(LOG_OFFSET, Math.min(logLength, MAX_LOG_LENGTH)),
+    trainingId,
+    personalWeights: { resetVersion, offsets: offsets.map((offset) => offset || 0) },
     hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
     orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),

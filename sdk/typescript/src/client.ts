@@ -1,5 +1,6 @@
 /** The protocol state machine: syncs, installs and uploads. Every change is committed before it takes effect. */
 
+import { hashFeatureSpace } from "./behaviour.js";
 import { encodeCacheChanges } from "./cache-records.js";
 import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.js";
 import type { Feed } from "./feed.js";
@@ -33,10 +34,11 @@ import { DeviceState, drawIdentifier } from "./state.js";
 import { RecordStore, type Records } from "./storage.js";
 import { decodeSyncBody } from "./tables.js";
 import { type Steps, getUnixTime, runInSlices } from "./timing.js";
+import { type TrainingLog, countUpload, extendLog } from "./training-log.js";
 import type { Session } from "./training.js";
 import { type GatewayResponse, Transport, listAddresses } from "./transport.js";
 import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
-import { FEATURE_SCHEMA } from "./weights.js";
+import { FEATURE_SCHEMA, addPersonalDelta } from "./weights.js";
 
 // From the start of training or installing to the next request, so that no send time reveals their duration.
 const QUIET_PERIOD_MS = 1000;
@@ -144,10 +146,16 @@ export class ProtocolClient {
     this.quietUntil = Math.max(this.quietUntil, performance.now() + QUIET_PERIOD_MS);
     this.resumeInstall?.(); // Timers may stop once the app is hidden.
     return this.enqueue(async () => {
+      const mayTrain = !isSessionTooShort && this.canTrain(trainingId);
+      const logs = this.logSession(session, trainingId, mayTrain);
+      // The log is stored before the upload, so that no crash leads to training on its events again.
       const saving = this.saveHistory();
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
-      if (!this.store.shared || isSessionTooShort) await saving;
-      if (!isSessionTooShort) await this.queueUpload(session, trainingId).finally(() => saving);
+      if (!this.store.shared || !mayTrain) await saving;
+      if (mayTrain)
+        await this.queueUpload(session, logs, trainingId).finally(() =>
+          saving.then(() => this.saveHistory()),
+        );
     });
   }
 
@@ -270,15 +278,44 @@ export class ProtocolClient {
     if (isReset) void this.enqueue(() => this.saveHistory());
   }
 
-  private async queueUpload(session: Session, trainingId: number): Promise<void> {
+  private canTrain(trainingId: number): boolean {
+    return this.state.account.trainingId === trainingId && !this.findUploadBlocker();
+  }
+
+  /** Return the log before and after `session`. Without an upload, its events wait there for the next one. */
+  private logSession(
+    { events, pool }: Session,
+    trainingId: number,
+    hasUpload: boolean,
+  ): [TrainingLog, TrainingLog] {
+    const { account } = this.state;
+    if (!account.hasConsent || account.trainingId !== trainingId) return [[], []];
+    const featureSpace = hashFeatureSpace(pool.cache.featureSpace);
+    let logs: [TrainingLog, TrainingLog] = [[], []];
+    this.feed.changeBehaviour((behaviour) => {
+      const previous = behaviour.trainingId === trainingId ? behaviour.log : [];
+      logs = [previous, extendLog(previous, behaviour.featureSpace === featureSpace ? events : [])];
+      return { trainingId, log: hasUpload ? countUpload(logs[1]) : logs[1] };
+    });
+    return logs;
+  }
+
+  private async queueUpload(
+    session: Session,
+    logs: [TrainingLog, TrainingLog],
+    trainingId: number,
+  ): Promise<void> {
     const { state } = this;
-    const privacy = state.cache.model?.privacy;
-    if (!privacy) return;
-    const isAllowed = () => state.account.trainingId === trainingId && !this.findUploadBlocker();
-    if (!isAllowed()) return;
+    const { privacy, resetVersion = 0 } = state.cache.model ?? {};
+    const isAllowed = () => this.canTrain(trainingId);
+    if (!privacy || !isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
-    const upload = createUpload(state.cache, session, state.queue.deviceId, random);
+    const upload = createUpload(state.cache, session, logs, state.queue.deviceId, random, (delta) =>
+      this.feed.changeBehaviour(({ personalWeights }) => ({
+        personalWeights: addPersonalDelta(personalWeights, delta, resetVersion),
+      })),
+    );
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     const update = await state.update(() =>

@@ -13,7 +13,7 @@ import {
 } from "./history.js";
 import type { ImagePlanner } from "./images.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem, hashText } from "./items.js";
-import { computeScores } from "./model.js";
+import { scoreCandidates } from "./network.js";
 import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./pool.js";
 import { type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
 import { readOrSkip, text, uint32 } from "./schema.js";
@@ -21,6 +21,7 @@ import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
 import type { DisplayFields } from "./tables.js";
 import { getUnixTime, runSteps } from "./timing.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
+import { type PersonalWeights, personalizeWeights } from "./weights.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
 const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
@@ -59,6 +60,7 @@ export class Feed {
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
+  private personalized?: { shared: number[]; personal: PersonalWeights; weights: number[] };
   private selector = new TileSelector();
   private readonly displayed = new Set<number>();
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
@@ -195,7 +197,7 @@ export class Feed {
   private setFeatureSpace(featureSpace: string): boolean {
     if (featureSpace === this.behaviour.featureSpace) return false;
     const history = addEvents(EMPTY_HISTORY, listEvents(this.behaviour.history).map(dropVector));
-    this.behaviour = { ...this.behaviour, featureSpace, history };
+    this.behaviour = { ...this.behaviour, featureSpace, history, log: [] };
     return true;
   }
 
@@ -303,13 +305,29 @@ export class Feed {
     return rows;
   }
 
+  private getPersonalWeights(shared: number[]): number[] {
+    if (this.pool.cache.cursor.rules?.frozenModel) return shared;
+    const personal = this.behaviour.personalWeights;
+    if (this.personalized?.shared !== shared || this.personalized.personal !== personal) {
+      const weights = personalizeWeights(shared, personal, this.pool.cache.model?.resetVersion ?? 0);
+      this.personalized = { shared, personal, weights };
+    }
+    return this.personalized.weights;
+  }
+
   private rankRows(weights: number[], rows: Int32Array, count: number): number[] {
     const {
       pool,
       behaviour: { history },
     } = this;
     const { columns } = pool;
-    const scores = computeScores(weights, { columns, rows }, history, pool);
+    const scores = scoreCandidates(
+      this.getPersonalWeights(weights),
+      (pool.cache.cursor.rules?.frozenModel ?? pool.cache.model)?.dimensions ?? [],
+      { columns, rows },
+      history,
+      pool,
+    );
     const { preferredHashes } = this.images;
     const hasImages = preferredHashes.size > 0;
     const categories = new Uint16Array(rows.length);

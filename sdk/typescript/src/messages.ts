@@ -59,6 +59,7 @@ export const Model = defineMessage("Model", {
   referenceWeights: [8, BYTES],
   comparisonFraction: [9, DOUBLE],
   dimensions: [10, defineRepeated(UINT32)],
+  resetVersion: [11, UINT32],
 });
 export type Model = Decoded<typeof Model>;
 

@@ -75,7 +75,7 @@ function computeVectorScale(vector: Uint8Array, row: number): number {
  * divided by the position of its level in a 32-bit word, so that a mask reads a level without a shift.
  */
 // prettier-ignore
-function addSimilarities(values: Float64Array, { columns: { vector, vectorScale }, rows }: Candidates, query: Float64Array) {
+export function addSimilarities(values: Float64Array, { columns: { vector, vectorScale }, rows }: Candidates, query: Float64Array) {
   const words = new Int32Array(vector.buffer);
   const offset = LEVEL_OFFSET * query.reduce((sum, value) => sum + value);
   const [a0, a1, a2, a3, a4, a5, a6, a7, b0, b1, b2, b3, b4, b5, b6, b7, c0, c1, c2, c3, c4, c5, c6, c7] =
@@ -136,6 +136,16 @@ function addKernel(
   else for (let index = factors.length - 1; index >= 0; index--) sums[events[index].item[name]] = 0;
 }
 
+/** Return the categories that the feature `repeated_skips` applies to. */
+export function listRepeatedSkips(skips: BehaviourEvent[]): number[] {
+  const categories = skips.slice(-REPEATED_SKIP_WINDOW).map(({ item }) => item.category);
+  const repeated = categories.filter(
+    (category) => category && ++attributeSums[category] === REPEATED_SKIP_COUNT,
+  );
+  for (const category of categories) attributeSums[category] = 0;
+  return repeated;
+}
+
 /** Add the features that depend on the candidate alone, and on whether events had its item or category. */
 function addItemFeatures(
   targets: Target[],
@@ -145,8 +155,8 @@ function addItemFeatures(
   const { 0: popularity, 1: groupScore, 3: revisit, 9: premium, 10: deviation, 34: repeatedSkips } = targets;
   const interestNumbers = new Set(interests.map(({ item }) => item.itemNumber));
   const { itemNumber, category, priceBucket, typicalPriceBucket, serverScore, popularity: priors } = columns;
-  const recentSkips = skips.slice(-REPEATED_SKIP_WINDOW);
-  for (const { item } of recentSkips) if (item.category) attributeSums[item.category]++;
+  const skippedCategories = listRepeatedSkips(skips);
+  for (const skipped of skippedCategories) attributeSums[skipped] = 1;
   for (let index = rows.length - 1; index >= 0; index--) {
     const row = rows[index];
     const prior = priors[row];
@@ -161,10 +171,9 @@ function addItemFeatures(
       deviation.values[index] += deviation.factor * (doublings < 0 ? -doublings : doublings);
     }
     if (interestNumbers.has(itemNumber[row])) revisit.values[index] += 2 * revisit.factor;
-    if (attributeSums[category[row]] >= REPEATED_SKIP_COUNT)
-      repeatedSkips.values[index] += repeatedSkips.factor;
+    if (attributeSums[category[row]]) repeatedSkips.values[index] += repeatedSkips.factor;
   }
-  for (const { item } of recentSkips) attributeSums[item.category] = 0;
+  for (const skipped of skippedCategories) attributeSums[skipped] = 0;
 }
 
 const addValue = ({ values, factor }: Target, index: number, value: number) =>

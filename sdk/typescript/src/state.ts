@@ -72,6 +72,8 @@ export class DeviceState {
     this.storedAccount = { deviceId: this.queue.deviceId, hasConsent: true, historyId: 0, trainingId: 0 };
     if (format < STORAGE_FORMAT) this.unsavedAccount = {};
     this.adoptChanges(records);
+    // After a restore from a backup, the logged events may have been uploaded since.
+    if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
     store.subscribers.add(this.adoptChanges);
   }
 
@@ -91,6 +93,7 @@ export class DeviceState {
   changeAccount(change: Partial<Account>): void {
     this.unsavedAccount = { ...this.unsavedAccount, ...change, trainingId: drawIdentifier() };
     this.feed.takeSession();
+    this.feed.changeBehaviour(() => ({ log: [] }));
     this.applyAccount();
   }
 

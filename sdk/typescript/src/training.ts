@@ -10,6 +10,7 @@ import {
   computeFeatures,
   getBiasIndex,
 } from "./model.js";
+import { NetworkPass } from "./network.js";
 import type { Pool } from "./pool.js";
 import { retrieveRows } from "./retrieval.js";
 import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
@@ -21,7 +22,7 @@ const MAX_RETRIEVAL_LIST_COUNT = 8;
 const DAMPING = 4;
 const POSITION_SCALE = 0.25;
 
-/** The training examples of one session, all from one feature space. They exist only in memory. */
+/** The training examples of one session, all from one feature space. */
 export interface Session {
   history: History; // Before the first event.
   events: BehaviourEvent[];
@@ -33,12 +34,16 @@ interface List {
   features: Float64Array[];
   biasIndexes: number[];
   labels: number[];
+  candidates: Candidates;
+  history: History;
 }
 
 const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
   features: computeFeatures(candidates, history, pool),
   biasIndexes: Array.from(candidates.rows, (row) => getBiasIndex(candidates.columns.category[row])),
   labels,
+  candidates,
+  history,
 });
 
 function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
@@ -87,13 +92,29 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
 
 const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
 
-function computeLogProbabilities(weights: number[], { features, biasIndexes }: List): number[] {
-  const scores = biasIndexes.map((biasIndex, index) =>
-    features.reduce(
-      (sum, values, feature) => sum + weights[feature] * values[index],
-      CATEGORY_BIAS_SCALE * weights[biasIndex],
-    ),
-  );
+function computeLinearScores(weights: number[], { features, biasIndexes }: List): number[] {
+  const scores = biasIndexes.map((biasIndex) => CATEGORY_BIAS_SCALE * weights[biasIndex]);
+  features.forEach((values, feature) => {
+    for (let index = scores.length - 1; index >= 0; index--)
+      scores[index] += weights[feature] * values[index];
+  });
+  return scores;
+}
+
+/** Add the network's adjustments to `scores`, if the model has a network. */
+function runNetwork(
+  weights: number[],
+  dimensions: number[],
+  scores: number[],
+  list: List,
+): NetworkPass | undefined {
+  if (!dimensions[0]) return undefined;
+  const pass = new NetworkPass(weights, dimensions, scores, list.candidates, list.history);
+  pass.shortlist.forEach((index, position) => (scores[index] += pass.adjustments[position]));
+  return pass;
+}
+
+function computeLogProbabilities(scores: number[]): number[] {
   const maxScore = Math.max(...scores);
   const logOddsSum = maxScore + Math.log(computeSum(scores.map((score) => Math.exp(score - maxScore))));
   return scores.map((score) => score - logOddsSum);
@@ -112,19 +133,31 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
   return values.map((value, index) => value / matrix[index][index]);
 }
 
-/** Return the unclipped weight delta: one damped Newton step. Zero without an example. */
-export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
-  const gradient: number[] = Array(WEIGHT_COUNT).fill(0);
+/** Return the unclipped weight delta. It is zero without an example. */
+export function trainSession(
+  weights: number[],
+  dimensions: number[],
+  session: Session,
+  isExpired = () => false,
+): number[] {
+  const gradient: number[] = Array(weights.length).fill(0);
+  let networkCurvature = DAMPING;
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
   for (const list of generateLists(session, isExpired)) {
     const { features, biasIndexes, labels } = list;
-    const probabilities = computeLogProbabilities(weights, list).map(Math.exp);
+    const scores = computeLinearScores(weights, list);
+    const probabilities = computeLogProbabilities(scores).map(Math.exp);
     const labelSum = computeSum(labels);
     const expectedLabels = probabilities.map((probability) => labelSum * probability);
     const residuals = labels.map((label, index) => label - expectedLabels[index]);
+    networkCurvature += labelSum;
+    runNetwork(weights, dimensions, scores, list)?.addSteps(
+      gradient,
+      computeLogProbabilities(scores).map((value, index) => labels[index] - labelSum * Math.exp(value)),
+    );
     biasIndexes.forEach((biasIndex, index) => {
       gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
       biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
@@ -139,22 +172,30 @@ export function trainSession(weights: number[], session: Session, isExpired = ()
     });
   }
   const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
-  return gradient.map((value, index) => featureDelta[index] ?? value / biasCurvature[index]);
+  return gradient.map(
+    (value, index) => featureDelta[index] ?? value / (biasCurvature[index] ?? networkCurvature),
+  );
 }
 
-const computeLogLikelihood = (weights: number[], list: List) =>
-  computeDotProduct(list.labels, computeLogProbabilities(weights, list));
+function computeLogLikelihood(weights: number[], dimensions: number[], list: List): number {
+  const scores = computeLinearScores(weights, list);
+  runNetwork(weights, dimensions, scores, list);
+  return computeDotProduct(list.labels, computeLogProbabilities(scores));
+}
 
 /** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
 export const compareModels = (
   weights: number[],
   referenceWeights: number[],
+  dimensions: number[],
   session: Session,
   isExpired = () => false,
 ) =>
   computeSum(
     Array.from(
       generateLists(session, isExpired),
-      (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
+      (list) =>
+        computeLogLikelihood(weights, dimensions, list) -
+        computeLogLikelihood(referenceWeights, dimensions, list),
     ),
   );

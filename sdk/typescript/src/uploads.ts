@@ -5,6 +5,7 @@ import { COMPARISON_UPLOAD, DELTA_UPLOAD } from "./messages.js";
 import { type RandomSource, randomizeComparison, randomizeDelta } from "./privacy.js";
 import { type Parsed, areBytesEqual, bytes, defineList, defineRecord, readOrSkip, uint32 } from "./schema.js";
 import { runInFixedTime } from "./timing.js";
+import { type TrainingLog, createItemReport, extendSession } from "./training-log.js";
 import { type Session, compareModels, trainSession } from "./training.js";
 import { decodeWeights } from "./weights.js";
 
@@ -22,29 +23,49 @@ export const UploadQueue = defineRecord({
 export type UploadQueue = Parsed<typeof UploadQueue>;
 export type QueuedUpload = UploadQueue["queued"][number];
 
-/** Return the session's upload, if the model is usable. Only its payload depends on `session`. */
+/**
+ * Return the session's upload, if the model is usable. Only its payload depends on `session` and on `logs`, which are
+ * from before and after the session. `onDelta` receives the unclipped delta, if the upload has one.
+ */
 export function createUpload(
   { model, weights }: Cache,
   session: Session,
+  logs: [TrainingLog, TrainingLog],
   deviceId: Uint8Array,
   random: RandomSource,
+  onDelta: (delta: number[]) => void,
 ): QueuedUpload | undefined {
   if (!model?.privacy || !weights) return undefined;
-  const { privacy, version } = model;
-  const examples = areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
-    ? session
-    : { ...session, events: [] };
+  const { privacy, version, dimensions } = model;
+  const getExamples = () =>
+    areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
+      ? extendSession(logs[0], session)
+      : { ...session, events: [] };
   const isComparison = model.referenceVersion > 0 && Math.random() < model.comparisonFraction;
-  const reference = isComparison ? readOrSkip(() => decodeWeights(model.referenceWeights)) : undefined;
+  const reference = isComparison
+    ? readOrSkip(() => decodeWeights(model.referenceWeights, weights.length))
+    : undefined;
   if (isComparison && !reference) return undefined;
   return {
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
     kind: reference ? COMPARISON_UPLOAD : DELTA_UPLOAD,
-    payload: runInFixedTime((isExpired) =>
-      reference
-        ? randomizeComparison(compareModels(weights, reference, examples, isExpired), privacy.epsilon, random)
-        : randomizeDelta(trainSession(weights, examples, isExpired), privacy, deviceId, version, random),
-    ),
+    payload: runInFixedTime((isExpired) => {
+      if (reference) {
+        const difference = compareModels(weights, reference, dimensions, getExamples(), isExpired);
+        return randomizeComparison(difference, privacy.epsilon, random);
+      }
+      const delta = trainSession(weights, dimensions, getExamples(), isExpired);
+      const createReport = (maxNorm: number) => createItemReport(logs[1], maxNorm);
+      onDelta(delta);
+      return randomizeDelta(
+        delta,
+        privacy,
+        deviceId,
+        version,
+        random,
+        dimensions[3] ? createReport : undefined,
+      );
+    }),
   };
 }

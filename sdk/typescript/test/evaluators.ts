@@ -15,10 +15,12 @@ import {
 import { ImagePlanner } from "../src/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
-import { computeScores } from "../src/model.js";
+import { scoreCandidates } from "../src/network.js";
+import { countUpload, createItemReport, extendLog, extendSession } from "../src/training-log.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/pool.js";
 import {
   type Budget,
+  alignItemReport,
   canSpend,
   computeCodewordCount,
   computeKeepThreshold,
@@ -34,7 +36,7 @@ import { CACHED_IMAGE_BONUS, TileSelector } from "../src/selection.js";
 import { decodeSyncBody } from "../src/tables.js";
 import { runSteps } from "../src/timing.js";
 import { compareModels, trainSession } from "../src/training.js";
-import { decodeWeights } from "../src/weights.js";
+import { NO_PERSONAL_WEIGHTS, addPersonalDelta, decodeWeights, personalizeWeights } from "../src/weights.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>
@@ -58,7 +60,10 @@ function listItems(cache: Cache, unixTime: number) {
 
 function evaluateSession(pool: Pool, input: any) {
   const { columns } = pool;
-  const weights = decodeWeights(fromHex(input.weights));
+  const { dimensions } = input;
+  const [weights, referenceWeights] = [input.weights, input.reference_weights].map((hex) =>
+    decodeWeights(fromHex(hex), hex.length / 8),
+  );
   const events: BehaviourEvent[] = input.events.map(
     ({ row, kind, dwell_ms, position, external }: any, index: number) => {
       const { item_id, category = "", brand = "", price = "" } = external ?? {};
@@ -82,18 +87,35 @@ function evaluateSession(pool: Pool, input: any) {
     history.interests,
     (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
   );
-  const scores = computeScores(weights, { columns, rows }, history, pool);
+  const scores = scoreCandidates(weights, dimensions, { columns, rows }, history, pool);
   const values = Float64Array.from(
     rows,
     (row, index) => scores[index] + CACHED_IMAGE_BONUS * input.image_rows.includes(row),
   );
   const categories = rows.map((row) => columns.category[row]);
+  const log = extendLog(
+    countUpload(extendLog([], events.slice(0, input.vectorless_count))),
+    events.slice(input.vectorless_count, input.history_count),
+  );
+  const delta = trainSession(weights, dimensions, extendSession(log, session));
+  const personal = [1, -60].map((factor) =>
+    addPersonalDelta(
+      NO_PERSONAL_WEIGHTS,
+      delta.map((value, index) => value + factor * Math.sign(weights[index])),
+      0,
+    ),
+  );
+  const report = createItemReport(extendLog(log, session.events), 0.9);
   return {
     retrieved_rows: [...rows],
     scores: [...scores],
     selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),
-    delta: trainSession(weights, session),
-    comparison: compareModels(weights, decodeWeights(fromHex(input.reference_weights)), session),
+    delta,
+    comparison: compareModels(weights, referenceWeights, dimensions, session),
+    personal_weights: personal.map((each) =>
+      personalizeWeights(weights, each, 0).slice(0, each.offsets.length),
+    ),
+    item_alignments: [0, 1].map((row) => alignItemReport(report, new Uint8Array(16), 7, row)),
   };
 }
 

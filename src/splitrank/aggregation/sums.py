@@ -13,13 +13,18 @@ from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import BaseTally
 
 
-async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSum]:
-    """Decode `uploads`, which must have been accepted into a log. Erased rows have sums of their own."""
+def group_uploads(uploads: UploadTable) -> defaultdict[tuple[int, int], list[tuple[bytes, bytes]]]:
+    """Return each (device_id, payload), by base version and kind."""
     groups: defaultdict[tuple[int, int], list[tuple[bytes, bytes]]] = defaultdict(list)
     rows = ROW_STRUCT.iter_unpack(uploads.packed_rows)
     for (device_id, _, base_version, kind), payload in zip(rows, uploads.payloads, strict=True):
         groups[base_version, kind].append((device_id, payload))
-    base_sums = []
+    return groups
+
+
+async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSum]:
+    """Decode `uploads`, which must have been accepted into a log. Erased rows have sums of their own."""
+    groups, base_sums = group_uploads(uploads), []
     for base_version in sorted({base_version for base_version, _ in groups}):
         deltas, comparisons = (
             groups[base_version, UploadKind.DELTA],

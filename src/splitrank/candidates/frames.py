@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.view import (
     AVAILABILITIES,
     ITEMS,
+    POPULARITY_OFFSETS,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
@@ -23,7 +24,7 @@ from splitrank.catalog.view import (
 )
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
-from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, PRIOR_DTYPE, ItemTable, encode_table
+from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table
 
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
@@ -112,6 +113,7 @@ class FrameEncoder:
         names = {
             ITEMS,
             PRIORS,
+            POPULARITY_OFFSETS,
             RELATED,
             RELATED + SUPPLIED,
             AVAILABILITIES,
@@ -158,7 +160,7 @@ class FrameEncoder:
         if len(slots := self._select_visible(changed.prices)):
             frames.append(self._encode_rows(slots, **self._get_prices(numbers[slots], has_defaults=False)))
         if len(slots := self._select_visible(changed.priors)):
-            priors = self.view.get_chain(PRIORS).get_rows(numbers[slots], PRIOR_DTYPE)
+            priors = self.view.get_priors(numbers[slots])
             frames.append(self._encode_rows(slots, priors=priors))
         if len(slots := self._select_visible(changed.related)):
             frames.append(self._encode_rows(slots, related_slots=self._get_related_slots(numbers[slots])))
@@ -175,7 +177,7 @@ class FrameEncoder:
         )
 
     def get_popularities(self, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
-        return self.view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)["popularity"]
+        return self.view.get_priors(item_numbers)["popularity"]
 
     @cached_property
     def has_related_items(self) -> bool:
@@ -211,7 +213,7 @@ class FrameEncoder:
         return {
             "attributes": attributes,
             "displays": items.get_contents(item_numbers),
-            "priors": self.view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE),
+            "priors": self.view.get_priors(item_numbers),
             **self._get_vectors(item_numbers),
             **self._get_prices(item_numbers, has_defaults=True),
         }

@@ -6,6 +6,8 @@ from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import LibraryStep, RegionLibrary, compute_step
@@ -56,6 +58,20 @@ def _encode_prefix(field_name: str, length: int) -> bytes:
     return encode_fields(SyncResponse, **{field_name: bytes(length)})[: -length or None]
 
 
+def _encode_models(model: Model) -> list[bytes]:
+    """Return the model's field for each of equally large cohorts of devices.
+
+    The first cohort sends all comparisons, so the others need not download the reference weights.
+    """
+    cohort_count = int(1 / model.comparison_fraction) if 0 < model.comparison_fraction < 1 else 1
+    comparing = replace(model, comparison_fraction=cohort_count * model.comparison_fraction)
+    training = replace(model, reference_weights=b"", comparison_fraction=0.0)
+    return [
+        encode_fields(SyncResponse, model_version=model.version, model=each)
+        for each in (comparing, *[training] * (cohort_count - 1))
+    ]
+
+
 class CandidateIndex:
     """One feature space of the catalog. It keeps its caches from one revision to the next."""
 
@@ -65,7 +81,8 @@ class CandidateIndex:
         self._budget = budget
         self._regions: dict[str, _Region] = {}
         self._model: Model | None = None
-        self._model_fields = b"", b""  # The version alone, and with the model.
+        self._version_field = b""
+        self._model_fields: list[bytes] = []
         self.state = state
         self.adopt_state(state)
 
@@ -146,8 +163,8 @@ class CandidateIndex:
         ) or self._follow_region(claims.region)
         if model is not self._model:
             assert model.feature_space == self.feature_space
-            version_field = encode_fields(SyncResponse, model_version=model.version)
-            self._model_fields = version_field, version_field + encode_fields(SyncResponse, model=model)
+            self._version_field = encode_fields(SyncResponse, model_version=model.version)
+            self._model_fields = _encode_models(model)
             self._model = model
         has_space = request.feature_space == self.feature_space
         contents, cursor = library.list_updates(
@@ -169,8 +186,12 @@ class CandidateIndex:
         )
         group_contents, scores = zip(*groups, strict=True)
         group_scores = b"".join(scores)
+        model_fields = self._version_field
+        if not has_space or request.model_version < model.version:
+            cohort = int.from_bytes(claims.device_id[12:], "little") + model.version
+            model_fields = self._model_fields[cohort % len(self._model_fields)]
         fields = [
-            self._model_fields[not has_space or request.model_version < model.version],
+            model_fields,
             region_fields,
             _encode_cursor(*cursor),
             other_fields,

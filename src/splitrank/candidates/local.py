@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
@@ -20,6 +21,7 @@ from splitrank.catalog.differences import (
 )
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.item_signals import index_item_signals
 from splitrank.catalog.orders import Orders, RelatedItems, index_orders, index_related_items
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
@@ -28,6 +30,7 @@ from splitrank.catalog.revisions import find_merge_start
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
 from splitrank.catalog.source import apply_entries
 from splitrank.catalog.view import AVAILABILITIES, PLANS, CatalogView
+from splitrank.model.shapes import get_layout
 from splitrank.model.weights import decode_weights
 from splitrank.protocol.items import ItemArray
 from splitrank.protocol.messages import SyncRequest, SyncResponse
@@ -162,8 +165,12 @@ class LocalCatalog:
         self._append_segment(vectors | indexing.index_typical_prices(self.view, encoder))
         return self.feature_space
 
+    def apply_item_signals(self, z_scores: NDArray[np.floating], max_row_count: int) -> None:
+        self.revision += 1
+        self._append_segment(index_item_signals(self.view, z_scores, max_row_count))
+
     def apply_model(self, model: Model) -> None:
-        weights = decode_weights(model.weights)
+        weights = decode_weights(model.weights, get_layout(model.shape).weight_count)
         self._append_segment(
             plan_pages(self.view, model.feature_space, weights, self.view.list_suffixes(PLANS))
         )

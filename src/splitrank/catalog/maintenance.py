@@ -6,25 +6,31 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
+import numpy as np
+
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
 from splitrank.catalog.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, REBUILD_LEASE_KEY, hold_lease
-from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRIORS
+from splitrank.catalog.view import AVAILABILITIES, ITEMS, POPULARITY_OFFSETS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, has_item_reports
 from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
+from splitrank.versions.item_reports import ItemReportReader
 
 PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 SWAP_INTERVAL_SECONDS = 3600.0
 SWAPS_PER_INTERVAL = 12  # About 22 KB a day for each device.
+SIGNAL_INTERVAL_SECONDS = 3600.0
+OFFSETS_PER_INTERVAL = 256  # At most about 20 KB a day for each device.
+SIGNAL_HALF_LIFE_SECONDS = 3 * 86400.0
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
@@ -109,9 +115,12 @@ async def run_catalog_maintenance(
     async def lead_maintenance() -> None:
         store = await fence_store(stores.control)
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
-            indexer = _Indexer(store, CatalogWriter(store, get_cache_directory(config)), config.time_scale)
+            writer = CatalogWriter(store, get_cache_directory(config))
+            indexer = _Indexer(store, writer, config.time_scale)
+            signals = ItemSignalUpdater(config, stores, writer)
             steps = (
                 lambda: indexer.follow_model(get_latest_manifest()),
+                lambda: signals.follow_model(get_latest_manifest()),
                 indexer.compact_if_needed,
                 GarbageCollector(store).collect_while_crowded,
             )
@@ -134,6 +143,38 @@ async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:
         except SplitRankError as error:
             logger.warning("catalog maintenance failed and will be retried: %s", error)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+class ItemSignalUpdater:
+    """Keeps the popularity offsets in line with the item reports, and removes them when those end."""
+
+    def __init__(self, config: NodeConfig, stores: Stores, writer: CatalogWriter) -> None:
+        self._config = config
+        self._stores = stores
+        self._writer = writer
+        self._reader: ItemReportReader | None = None
+        self._updated_at = time.monotonic()
+
+    async def follow_model(self, manifest: Manifest | None) -> None:
+        if manifest is None or (head := await read_head(self._stores.control)) is None:
+            return
+        if has_item_reports(manifest.shape, manifest.model.privacy):
+            if self._reader is None or self._reader.epoch != manifest.epoch:
+                self._reader = ItemReportReader(self._stores, manifest, head.next_item_number)
+            await self._reader.read_reports(manifest)
+        else:
+            self._reader = None
+        elapsed_seconds = (time.monotonic() - self._updated_at) * self._config.time_scale
+        if elapsed_seconds < SIGNAL_INTERVAL_SECONDS:
+            return
+        self._updated_at = time.monotonic()
+        if self._reader:
+            decay = 0.5 ** (elapsed_seconds / SIGNAL_HALF_LIFE_SECONDS)
+            z_scores = await asyncio.to_thread(self._reader.compute_z_scores, decay, head.next_item_number)
+            if self._reader.report_count >= self._config.aggregation.growth_upload_count:
+                await self._writer.apply_item_signals(z_scores, OFFSETS_PER_INTERVAL)
+        elif (await self._writer.load_view())[1].get_max_revision(POPULARITY_OFFSETS):
+            await self._writer.apply_item_signals(np.zeros(0), head.next_item_number)
 
 
 class _Indexer:

@@ -19,6 +19,7 @@ DEFAULT_REGION = ""  # Stands for every region that has no row of its own.
 # Tables by item number. A region or a feature space follows a name that ends in a slash.
 ITEMS = "items"  # A row's content is the compressed display fields. It is also rewritten with the vectors.
 PRIORS = "priors"
+POPULARITY_OFFSETS = "priors/offsets"  # Learned from item reports, and added to the popularity in PRIORS.
 PRICES = "prices/"
 AVAILABILITIES = "availabilities/"
 VECTORS = "vectors/"
@@ -40,6 +41,7 @@ DESCRIPTION_DTYPE = _select_fields("category", "department", "brand", "identifie
 KEY_DTYPE = _select_fields("item_number", "category")
 PLAN_DTYPE = _select_fields("item_number")
 VECTOR_DTYPE = _select_fields("vector")
+OFFSET_DTYPE = np.dtype([("popularity_offset", "i1")])
 REVISION_DTYPE = np.dtype([("revision", "<u8")])
 # A regional row without `is_set` records that the default applies again.
 OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
@@ -102,6 +104,8 @@ class CatalogView:
 
     def list_changed_items(self, prefix: str, region: str, since_revision: int) -> ItemNumbers:
         item_numbers = self.get_chain(prefix).list_keys(since_revision)
+        if prefix == PRIORS and (offsets := self._chains.get(POPULARITY_OFFSETS)):
+            return np.concatenate([item_numbers, offsets.list_keys(since_revision)])
         if region and (chain := self._chains.get(prefix + region)):
             is_overridden = chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"]
             return np.concatenate([item_numbers[~is_overridden], chain.list_keys(since_revision)])
@@ -111,6 +115,13 @@ class CatalogView:
         return self.get_regional_rows(AVAILABILITIES, region, item_numbers, AVAILABILITY_DTYPE)[
             "availability"
         ]
+
+    def get_priors(self, item_numbers: ItemNumbers) -> NDArray[np.void]:
+        rows = self.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
+        if chain := self._chains.get(POPULARITY_OFFSETS):
+            offsets = chain.get_rows(item_numbers, OFFSET_DTYPE)["popularity_offset"]
+            rows["popularity"] = (rows["popularity"] + offsets).clip(0, 255)
+        return rows
 
     def get_related_items(self, item_numbers: ItemNumbers) -> NDArray[np.uint32]:
         """Return MAX_RELATED_COUNT item numbers for each item, padded with NO_ITEM_NUMBER."""
@@ -128,7 +139,7 @@ class CatalogView:
         records["item_number"] = item_numbers
         for rows in (
             self.get_chain(ITEMS).get_rows(item_numbers, DESCRIPTION_DTYPE),
-            self.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE),
+            self.get_priors(item_numbers),
             self.get_chain(VECTORS + feature_space.hex()).get_rows(item_numbers, VECTOR_DTYPE),
             self.get_regional_rows(PRICES, region, item_numbers, PRICE_BUCKET_DTYPE)[["price_bucket"]],
         ):

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitrank.catalog import indexing
 from splitrank.catalog.blobs import BlobStore
@@ -37,6 +38,7 @@ from splitrank.catalog.differences import (
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.head import EPOCH_SHIFT, CatalogHead, Space, commit_head, read_head, read_served_space
 from splitrank.catalog.item import CatalogBusyError, CatalogError, CatalogItem
+from splitrank.catalog.item_signals import index_item_signals
 from splitrank.catalog.leases import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, hold_lease
 from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts, index_orders, index_related_items
 from splitrank.catalog.pages import plan_pages
@@ -275,6 +277,14 @@ class CatalogWriter:
 
         await self._append_plans(create_pages)
 
+    async def apply_item_signals(self, z_scores: NDArray[np.floating], max_row_count: int) -> None:
+        """See `index_item_signals`."""
+        await self._append_plans(
+            lambda view, revision: assign_revision(
+                index_item_signals(view, z_scores, max_row_count), revision
+            )
+        )
+
     async def start_new_item_period(self) -> None:
         started_at = (await self.migrate()).new_item_period_start
 
@@ -394,7 +404,9 @@ class CatalogWriter:
             }
             if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
                 return head
-            head = replace(head, revision=head.revision + any(name.startswith(PLANS) for name in segment))
+            head = replace(
+                head, revision=head.revision + any(name.startswith((PLANS, PRIORS)) for name in segment)
+            )
             return await self._builder.append_segment(head, assign_revision(segment, head.revision))
 
         if not segment:

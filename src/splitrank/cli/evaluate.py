@@ -40,6 +40,20 @@ def evaluate_log(
         Literal["codebook", "gaussian"], typer.Option(help="Local randomizer.")
     ] = "codebook",
     buffer_size: Annotated[int, typer.Option(min=1, help="Uploads per version.")] = _DEFAULT_BUFFER_SIZE,
+    projected_upload_count: Annotated[
+        int | None,
+        typer.Option(
+            "--uploads", min=1, max=10**12, help="Project the result of this many uploads in one day."
+        ),
+    ] = None,
+    dimensions: Annotated[
+        tuple[int, int, int, int] | None,
+        typer.Option(help="The model's dimensions, as for `reshape`.  [default: by the number of uploads]"),
+    ] = None,
+    has_user_history: Annotated[
+        bool,
+        typer.Option("--user-history", help="Also score devices that know their user's earlier sessions."),
+    ] = False,
     tap_events: Annotated[
         list[str] | None, typer.Option("--tap-event", help="An event value that means a tap. Repeatable.")
     ] = None,
@@ -70,8 +84,9 @@ def evaluate_log(
     from splitrank.evaluation.dataset import build_dataset
     from splitrank.evaluation.evaluation import Evaluator
     from splitrank.evaluation.event_log import EventLogOptions, read_events
+    from splitrank.model.shapes import DEFAULT_SHAPE, GROWN_SHAPE, get_layout
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
-    from splitrank.protocol.versions import Mechanism
+    from splitrank.protocol.versions import Mechanism, ModelShape
 
     privacy = msgspec.structs.replace(
         DEFAULT_PRIVACY,
@@ -79,6 +94,10 @@ def evaluate_log(
         epsilon=DEFAULT_PRIVACY.epsilon if epsilon is None else epsilon,
     )
     validate_privacy(privacy)
+    is_grown = (projected_upload_count or 0) >= AggregationConfig().growth_upload_count
+    shape = GROWN_SHAPE if is_grown else DEFAULT_SHAPE
+    shape = ModelShape(shape.feature_schema, dimensions or shape.dimensions)
+    get_layout(shape)  # Validates the dimensions.
     if report_path and (report_path.is_dir() or not report_path.parent.is_dir()):
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
@@ -95,7 +114,13 @@ def evaluate_log(
         items = read_catalog_file(catalog_path, catalog_options).items
         log = read_events(events_path, [item.item_id for item in items], log_options)
         evaluator = Evaluator(
-            seed=seed, privacy=privacy, buffer_size=buffer_size, report_progress=report_progress
+            seed=seed,
+            privacy=privacy,
+            buffer_size=buffer_size,
+            shape=shape,
+            has_user_history=has_user_history,
+            projected_upload_count=projected_upload_count,
+            report_progress=report_progress,
         )
         dataset = build_dataset(items, log, is_validation=is_validation)
         evaluation = evaluator.evaluate_dataset(dataset, max_target_count)
@@ -103,10 +128,13 @@ def evaluate_log(
         "mechanism": mechanism,
         "epsilon": privacy.epsilon,
         "buffer_size": buffer_size,
+        "dimensions": shape.dimensions,
+        "user_history": has_user_history,
         "seed": seed,
         "validation": is_validation,
     }
     report: dict[str, Any] = msgspec.structs.asdict(evaluation) | {
+        "is_projection": projected_upload_count is not None,
         "ignored_row_counts": log.ignored_counts,
         "settings": settings,
     }
@@ -115,6 +143,8 @@ def evaluate_log(
     if as_json:
         print_json(report)
         return
+    if projected_upload_count:
+        console.print(f"Projection to {projected_upload_count:,} uploads, resampled from this log.\n")
     rows = [
         (name, hit_rate, evaluation.ndcg_at_10[name]) for name, hit_rate in evaluation.hit_rate_at_10.items()
     ]
@@ -134,6 +164,9 @@ def evaluate_log(
         ],
     )
     console.print()
+    if evaluation.tap_auc:
+        print_table(["ranker", "tap_auc"], [(name, f"{auc:.4f}") for name, auc in evaluation.tap_auc.items()])
+        console.print()
     for name, count in evaluation.counts.items():
         console.print(f"{name}: {count}")
     for reason, count in log.ignored_counts.items():

@@ -23,6 +23,8 @@ class AggregationConfig(Section, frozen=True):
     # so select it only for a comparison or where a policy requires it.
     mechanism: Literal["codebook", "gaussian"] = "codebook"
     epsilon: Annotated[float, msgspec.Meta(ge=0.1, le=16)] = 4.0  # Devices send none above their own limit.
+    # With this many uploads within `staleness_limit_seconds`, the model gains its network and item signals.
+    growth_upload_count: PositiveInt = 5_000_000
 
     def __post_init__(self) -> None:
         if self.min_publish_interval_seconds > self.max_publish_interval_seconds:

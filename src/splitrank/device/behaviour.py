@@ -13,12 +13,17 @@ from typing import NamedTuple
 import numpy as np
 
 from splitrank.device.records import RecordStore, read_record
+from splitrank.device.storage import BUDGET_KEY
+from splitrank.device.trainers import LearningState
 from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
-from splitrank.model.history import History, decode_history, encode_history
+from splitrank.model.history import EVENT_DTYPE, History, decode_history, encode_history
+from splitrank.model.personal_weights import PersonalWeights
+from splitrank.model.training_log import TrainingLog
+from splitrank.model.weights import FEATURE_COUNT, decode_weights, encode_weights
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, decode_frame, encode_frame, read_frame
 
 BEHAVIOUR_KEY = "history"
-BEHAVIOUR_RECORD_SIZE = 16384
+BEHAVIOUR_RECORD_SIZE = 26624
 DISPLAY_BITMAP_SIZE = 8192
 
 _NONCE_SIZE = 16
@@ -47,6 +52,14 @@ class Behaviour(NamedTuple):
     impressions: tuple[ImpressionCount, ...] = ()  # For the campaigns' daily caps.
 
 
+class _LearningRecord(Message, frozen=True):
+    feature_space: bytes
+    events: bytes
+    ages: bytes
+    reset_version: UInt32
+    offsets: bytes
+
+
 class _BehaviourRecord(Message, frozen=True):
     feature_space: bytes
     history: bytes
@@ -55,6 +68,29 @@ class _BehaviourRecord(Message, frozen=True):
     hidden_items: tuple[ExcludedItem, ...] = ()
     ordered_items: tuple[ExcludedItem, ...] = ()
     impressions: tuple[ImpressionCount, ...] = ()
+    learning: _LearningRecord | None = None
+
+
+def _limit_tag(feature_space: bytes) -> bytes:
+    return feature_space if len(feature_space) <= _MAX_TAG_SIZE else b""
+
+
+def _encode_learning(state: LearningState) -> _LearningRecord:
+    feature_space, (events, ages), (reset_version, offsets) = state
+    encoded_offsets = encode_weights(offsets, FEATURE_COUNT)
+    return _LearningRecord(
+        _limit_tag(feature_space), events.tobytes(), ages.tobytes(), reset_version, encoded_offsets
+    )
+
+
+def _decode_learning(record: _LearningRecord) -> LearningState:
+    if len(record.events) != len(record.ages) * EVENT_DTYPE.itemsize:
+        raise ProtocolError(f"the training log has {len(record.events)} bytes for {len(record.ages)} events")
+    return LearningState(
+        record.feature_space,
+        TrainingLog(np.frombuffer(record.events, EVENT_DTYPE), np.frombuffer(record.ages, np.uint8)),
+        PersonalWeights(record.reset_version, decode_weights(record.offsets, FEATURE_COUNT)),
+    )
 
 
 def _apply_mask(nonce: bytes, content: bytes) -> bytes:
@@ -63,7 +99,9 @@ def _apply_mask(nonce: bytes, content: bytes) -> bytes:
     return (np.frombuffer(content, np.uint8) ^ np.frombuffer(mask, np.uint8)).tobytes()
 
 
-def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behaviour | None:
+def _decode_behaviour(
+    records: Mapping[str, bytes], device_id: bytes
+) -> tuple[Behaviour, LearningState] | None:
     stored = records[BEHAVIOUR_KEY]
     if len(stored) == BEHAVIOUR_RECORD_SIZE:
         padded = _apply_mask(stored[:_NONCE_SIZE], stored[_NONCE_SIZE:])
@@ -78,7 +116,10 @@ def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behavio
         raise ProtocolError("an event's strength exceeds 1")
     if stored_device_id != device_id:
         return None
-    return Behaviour(
+    learning = _decode_learning(record.learning) if record.learning else LearningState()
+    if BUDGET_KEY not in records:  # Restored from a backup, so the events may have been uploaded since.
+        learning = learning._replace(log=TrainingLog())
+    behaviour = Behaviour(
         history,
         record.feature_space,
         record.display_bitmap,
@@ -86,26 +127,31 @@ def _decode_behaviour(records: Mapping[str, bytes], device_id: bytes) -> Behavio
         record.ordered_items,
         record.impressions,
     )
+    return behaviour, learning
 
 
-def load_behaviour(store: RecordStore, records: Mapping[str, bytes], device_id: bytes) -> Behaviour:
+def load_behaviour(
+    store: RecordStore, records: Mapping[str, bytes], device_id: bytes
+) -> tuple[Behaviour, LearningState]:
     """Return the stored behaviour of `device_id`, and replace any other content by a preallocated record."""
     try:
-        behaviour = _decode_behaviour(records, device_id) if BEHAVIOUR_KEY in records else None
+        content = _decode_behaviour(records, device_id) if BEHAVIOUR_KEY in records else None
     except ProtocolError as error:
         _logger.warning("ignoring the stored history: %s", error)
-        behaviour = None
-    if behaviour is None or len(records[BEHAVIOUR_KEY]) != BEHAVIOUR_RECORD_SIZE:
-        behaviour = behaviour or Behaviour()
-        save_behaviour(store, behaviour, device_id, must_replace=True)
-    return behaviour
+        content = None
+    if content is None or len(records[BEHAVIOUR_KEY]) != BEHAVIOUR_RECORD_SIZE or BUDGET_KEY not in records:
+        content = content or (Behaviour(), LearningState())
+        save_behaviour(store, *content, device_id, must_replace=True)
+    return content
 
 
-def save_behaviour(store: RecordStore, behaviour: Behaviour, device_id: bytes, *, must_replace: bool) -> None:
+def save_behaviour(
+    store: RecordStore, behaviour: Behaviour, learning: LearningState, device_id: bytes, *, must_replace: bool
+) -> None:
     """Call it at times that do not depend on behaviour. With `must_replace`, a failure deletes the record."""
-    feature_space = behaviour.feature_space if len(behaviour.feature_space) <= _MAX_TAG_SIZE else b""
+    feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
-        _BehaviourRecord(feature_space, encode_history(behaviour.history), device_id, *behaviour[2:])
+        _BehaviourRecord(feature_space, history, device_id, *behaviour[2:], _encode_learning(learning))
     )
     nonce = os.urandom(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))

@@ -7,6 +7,7 @@ import msgspec
 
 from splitrank.device.library import Library, create_library
 from splitrank.device.slate import Slate, create_slate
+from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions
 from splitrank.model.shapes import ShapeError, convert_weights, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
@@ -61,6 +62,17 @@ class Cache:
         return self.state.feature_space
 
     @property
+    def dimensions(self) -> Dimensions:
+        """Those of `weights`."""
+        model = self.state.rules.frozen_model or self.model
+        return LINEAR_DIMENSIONS if self.weights is None or not model else Dimensions(*model.dimensions)
+
+    @property
+    def reset_version(self) -> int:
+        """Identifies the personal weights that apply. None apply to a frozen model."""
+        return self.model.reset_version if self.model and not self.state.rules.frozen_model else -1
+
+    @property
     def reported_feature_space(self) -> bytes:
         """The tag for a sync request. An empty one asks for both a model and a slate."""
         is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
@@ -92,7 +104,7 @@ def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_sc
     try:
         shape = ModelShape(model.feature_schema, model.dimensions)
         weights = decode_weights(model.weights, get_layout(shape).weight_count)
-        return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA))
+        return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA, model.dimensions))
     except (ProtocolError, ShapeError) as error:
         _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
         return None

@@ -4,6 +4,9 @@ import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
 from splitrank.device.client import ProtocolClient, validate_consent
@@ -14,7 +17,9 @@ from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import Storage
 from splitrank.device.tiles import Tile
-from splitrank.model.history import EventKind
+from splitrank.device.trainers import LearningState, SessionExamples
+from splitrank.model.history import EventKind, join_events
+from splitrank.model.training_log import TrainingLog
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.items import create_external_item, normalize_category
@@ -52,7 +57,7 @@ class Device:
         self._device_id = get_device_id(parse_token(token))
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
-            behaviour = load_behaviour(store, records, self._device_id)
+            behaviour, self._learning = load_behaviour(store, records, self._device_id)
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending
             self._images = ImagePlanner(options.image_policy, spending, options.clock)
@@ -72,6 +77,10 @@ class Device:
         self._has_slate = threading.Event()
         self._install_cache(self.client.cache)
         self.client.on_install = self._handle_install
+        self.client.on_delta = self._train_personal_weights
+        self._set_learning(self._learning)
+        if not has_consent:
+            self._learning = self._learning._replace(log=TrainingLog())
 
     @property
     def model_version(self) -> int:
@@ -95,7 +104,8 @@ class Device:
         if self._is_in_session:
             self._is_in_session = False
             examples = self._feed.take_examples()
-            self.dispatch(lambda: self.client.end_session(examples))
+            examples.events = [join_events(*examples.events)]  # The client's thread must not take that time.
+            self.dispatch(lambda: self._finish_session(examples))
         self.dispatch(self._save_behaviour)
 
     def wait_for_slate(self, timeout_seconds: float) -> bool:
@@ -175,6 +185,7 @@ class Device:
             if not has_consent:
                 self.client.has_consent = False  # Stops sends even while the client's thread is busy.
             self.dispatch(lambda: self.client.set_consent(has_consent))
+            self.dispatch(lambda: self._replace_learning(self._learning._replace(log=TrainingLog())))
 
     def set_token(self, token: str) -> None:
         """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
@@ -187,7 +198,7 @@ class Device:
         """Erase the shopper's behaviour and queued uploads, at logout. The privacy budget stays spent."""
         self._feed.reset_behaviour()
         self.dispatch(self.client.discard_uploads)
-        self.dispatch(lambda: self._save_behaviour(must_replace=True))
+        self.dispatch(lambda: self._replace_learning(LearningState(), must_replace=True))
 
     def allow_background_upload(self) -> None:
         """Call it whenever the app enters the background. It saves the history, and sends queued uploads."""
@@ -202,6 +213,30 @@ class Device:
         """Call it when the operating system reports that the network is back."""
         self.dispatch(self.client.notify_online)
 
+    def _finish_session(self, examples: SessionExamples) -> None:
+        """Without an upload, the session's events wait in the log for the next one."""
+        if self.client.has_consent:
+            if examples.feature_space == self._learning.feature_space:
+                examples.log = self._learning.log
+            self._learning = self._learning._replace(
+                feature_space=examples.feature_space, log=examples.extend_log()
+            )
+        if self.client.can_train():
+            # Stored before the upload, so that no crash leads to training on these events again.
+            self._replace_learning(self._learning._replace(log=self._learning.log.count_upload()))
+        self.client.end_session(examples)
+
+    def _train_personal_weights(self, delta: NDArray[np.float64]) -> None:
+        personal_weights = self._learning.personal_weights.add_delta(delta, self.client.cache.reset_version)
+        self._set_learning(self._learning._replace(personal_weights=personal_weights))
+
+    def _set_learning(self, learning: LearningState) -> None:
+        self._learning, self._feed.personal_weights = learning, learning.personal_weights
+
+    def _replace_learning(self, learning: LearningState, *, must_replace: bool = False) -> None:
+        self._set_learning(learning)
+        self._save_behaviour(must_replace=must_replace)
+
     def _install_cache(self, cache: Cache) -> None:
         self._feed.install_cache(cache)
         if cache.slate:
@@ -213,7 +248,9 @@ class Device:
 
     def _save_behaviour(self, *, must_replace: bool = False) -> None:
         device_id = self.client.uploader.queue.device_id
-        save_behaviour(self.client.store, self._feed.behaviour, device_id, must_replace=must_replace)
+        save_behaviour(
+            self.client.store, self._feed.behaviour, self._learning, device_id, must_replace=must_replace
+        )
 
     def _save_image_spending(self) -> None:
         spending = self._images.spending

@@ -18,6 +18,7 @@ from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
+from splitrank.model.personal_weights import PersonalWeights, personalize_weights
 from splitrank.model.ranking import DisplayState, RankedPool, rank_pool
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
@@ -37,6 +38,7 @@ class Feed:
     def __init__(self, behaviour: Behaviour, images: ImagePlanner, observer: Observer, clock: Clock) -> None:
         self.behaviour = behaviour
         self.candidates = self._adopted = NO_CANDIDATES
+        self.personal_weights = PersonalWeights()
         self._lock = threading.Lock()
         self._images = images
         self._observer = observer
@@ -60,6 +62,7 @@ class Feed:
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
+            self.personal_weights = PersonalWeights()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
 
@@ -247,6 +250,7 @@ class Feed:
         )
         weights = cache.weights if is_compatible and cache.state.is_reranking_enabled else None
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
+        offsets = self.personal_weights.get_offsets(cache.reset_version)
         if weights is None:
             rows = pool.slate_rows[is_available[pool.slate_rows]][:count]
             if len(rows) < count:
@@ -254,7 +258,10 @@ class Feed:
                 rows = np.concatenate([rows, library_rows])[:count]
             result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
         else:
-            result = rank_pool(weights, pool, behaviour.history, is_available, state, count, has_image)
+            weights = personalize_weights(weights, offsets)
+            result = rank_pool(
+                weights, pool, behaviour.history, is_available, state, count, has_image, cache.dimensions
+            )
         return Ranking(
             cache=cache,
             pool=pool,
@@ -264,6 +271,7 @@ class Feed:
             is_available=is_available,
             has_image=has_image,
             display_state=state,
+            personal_offsets=offsets,
             result=result,
         )
 

@@ -7,6 +7,7 @@ from random import Random
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitrank.device.behaviour import BEHAVIOUR_KEY
 from splitrank.device.cache import Cache
@@ -17,9 +18,15 @@ from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
 from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
-from splitrank.model.weights import FEATURE_SCHEMA, WEIGHT_COUNT, decode_weights
+from splitrank.model.shapes import has_item_reports
+from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
-from splitrank.privacy.randomizer import clip_delta, randomize_comparison, randomize_delta, validate_privacy
+from splitrank.privacy.randomizer import (
+    clip_with_report,
+    randomize_comparison,
+    randomize_delta,
+    validate_privacy,
+)
 from splitrank.protocol.framing import ProtocolError, encode_frame
 from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, UploadKind
 
@@ -90,33 +97,45 @@ class Uploader:
             return False
         return self.budget.can_spend(model.privacy.epsilon, self._limits)
 
-    def queue_session(self, trainer: Trainer, cache: Cache) -> None:
-        """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
+    def queue_session(self, trainer: Trainer, cache: Cache) -> NDArray[np.float64] | None:
+        """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`.
+
+        Return the unclipped delta, if the upload has one.
+        """
         model, weights = cache.model, cache.weights
         assert model is not None and weights is not None
         is_comparison = self._random.random() < model.comparison_fraction and model.reference_version > 0
         try:
             validate_privacy(model.privacy)
-            reference_weights = decode_weights(model.reference_weights) if is_comparison else None
+            reference_weights = (
+                decode_weights(model.reference_weights, len(weights)) if is_comparison else None
+            )
         except ProtocolError:
-            return
+            return None
         if reference_weights is None:
             kind = UploadKind.DELTA
             unclipped = _train_or_default(
-                lambda: trainer.compute_delta(weights, model.feature_space), np.zeros(WEIGHT_COUNT)
+                lambda: trainer.compute_delta(weights, model), np.zeros(len(weights))
             )
-            delta = clip_delta(unclipped, model.privacy.clip_norm)
-            payload = randomize_delta(delta, model.privacy, self.queue.device_id, model.version)
+            create_report = (
+                trainer.create_item_report if has_item_reports(model.shape, model.privacy) else None
+            )
+            delta, report = clip_with_report(unclipped, model.privacy.clip_norm, create_report)
+            payload = randomize_delta(
+                delta, model.privacy, self.queue.device_id, model.version, item_report=report
+            )
         else:
-            kind, delta = UploadKind.COMPARISON, None
+            kind, unclipped, delta, report = UploadKind.COMPARISON, None, None, {}
             difference = _train_or_default(
-                lambda: trainer.compare_weights(weights, reference_weights, model.feature_space), 0.0
+                lambda: trainer.compare_weights(weights, reference_weights, model), 0.0
             )
             payload = randomize_comparison(difference, model.privacy)
         upload = QueuedUpload(os.urandom(UPLOAD_ID_SIZE), model.version, kind, payload)
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
         self.save(self.queue.add_upload(upload), budget)
+        self._observer.on_item_report(report)
         self._observer.on_train(upload, cache, delta)
+        return unclipped
 
     def apply_sync(
         self,

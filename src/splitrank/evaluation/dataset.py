@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.evaluation.event_log import EventLog, EventLogError
@@ -32,6 +33,9 @@ class Dataset:
     training_session_count: int
     training_purchases: list[tuple[int, int]]  # Buyer and item, in time order.
     recent_orders: dict[int, tuple[int, ...]]  # By test session.
+    activity: NDArray[np.void]  # See EventLog.
+    training_row_count: int  # Of `activity`.
+    first_rows: dict[int, int]  # By test session: its first tap in `activity`.
 
     def get_session(self, session_index: int) -> IndexArray:
         return self.tapped_items[self.session_starts[session_index] : self.session_starts[session_index + 1]]
@@ -91,20 +95,28 @@ def _list_recent_orders(log: EventLog, session_starts: IndexArray) -> list[tuple
     return recent_orders
 
 
+def _find_rows(log: EventLog, taps: IndexArray) -> IndexArray:
+    return np.asarray(log.activity["event_count"].searchsorted(taps, "right") - 1)
+
+
 def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation: bool = False) -> Dataset:
     """Split `log` so that no training event is later than the first test tap.
 
     With `is_validation`, the test sessions are discarded and the training sessions are split in the same way.
     """
     taps, first_taps = _find_first_taps(log, len(log.item_indexes))
+    activity = log.activity
     if is_validation:
-        taps, first_taps = _find_first_taps(log, _find_test_starts(first_taps)[0])
+        event_count = _find_test_starts(first_taps)[0]
+        taps, first_taps = _find_first_taps(log, event_count)
+        activity = activity[: _find_rows(log, event_count)]
     test_starts = _find_test_starts(first_taps)
     kept = np.flatnonzero((taps < test_starts[0]) | (first_taps >= test_starts[0]))
     kept = kept[first_taps[kept].argsort(kind="stable")]
     session_starts = np.flatnonzero(np.diff(first_taps[kept], prepend=-1, append=-1))
     training_session_count = len(session_starts) - 1 - len(test_starts)
     purchases = np.flatnonzero(log.is_purchase[: test_starts[0]])
+    first_rows = _find_rows(log, test_starts).tolist()
     return Dataset(
         items=items,
         tapped_items=log.item_indexes[taps[kept]],
@@ -114,4 +126,7 @@ def build_dataset(items: Sequence[CatalogItem], log: EventLog, *, is_validation:
             zip(log.user_indexes[purchases].tolist(), log.item_indexes[purchases].tolist(), strict=True)
         ),
         recent_orders=dict(enumerate(_list_recent_orders(log, test_starts), training_session_count)),
+        activity=activity,
+        training_row_count=first_rows[0],
+        first_rows=dict(enumerate(first_rows, training_session_count)),
     )

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import groupby, islice
 from random import Random
 from typing import TypeVar
 
@@ -11,6 +12,8 @@ import numpy as np
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
+from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
+from splitrank.evaluation.projection import plan_buffers, project_item_scores, sample_examples
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
 from splitrank.evaluation.scoring import (
     Ranks,
@@ -19,17 +22,23 @@ from splitrank.evaluation.scoring import (
     rank_best_sellers,
     rank_by_item_knn,
 )
-from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT, Session
-from splitrank.model.history import History
-from splitrank.model.training import train_session
-from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
+from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
+from splitrank.model.history import EventKind
+from splitrank.model.network import Dimensions
+from splitrank.model.personal_weights import personalize_weights
+from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
+from splitrank.model.training import score_batch, train_session
+from splitrank.model.weights import FEATURE_INDEXES, Weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.versions import PrivacyParameters
+from splitrank.protocol.versions import ModelShape, PrivacyParameters
 
 # The latest training sessions upload, up to about this many taps. The learning curve is nearly flat by then.
 MAX_TRAINING_TAP_COUNT = 150_000
+_IMPRESSION_COST = 0.25  # In taps.
 MAX_CURVE_TARGET_COUNT = 4000
 _MAX_CURVE_POINT_COUNT = 7
+_SIGNAL_UPDATE_COUNT = 4
 
 ElementT = TypeVar("ElementT")
 
@@ -48,6 +57,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     initial_weights: dict[str, float]  # This and the next two are results of `returning_device`.
     shuffled_identifiers: dict[str, float]
     learning_curve: list[CurvePoint]
+    tap_auc: dict[str, float]  # Empty for a log without impressions.
     federated_weights: dict[str, float]
     counts: dict[str, int]
 
@@ -67,6 +77,9 @@ class Evaluator:
     seed: int = 0
     privacy: PrivacyParameters = DEFAULT_PRIVACY
     buffer_size: int = AggregationConfig().buffer_size
+    shape: ModelShape = DEFAULT_SHAPE
+    projected_upload_count: int | None = None
+    has_user_history: bool = False
     report_progress: Callable[[str, float], None] = lambda *_: None
 
     def _track_progress(self, stage: str, elements: Sequence[ElementT]) -> Iterator[ElementT]:
@@ -75,20 +88,78 @@ class Evaluator:
                 self.report_progress(stage, index / len(elements))
             yield element
 
+    def create_server(self, dataset: Dataset) -> Server:
+        return Server(dataset.items, dataset.training_purchases, shape=self.shape)
+
+    def create_sequences(self, dataset: Dataset, fleet: Fleet) -> UserSequences:
+        """Training sees earlier sessions if scoring does."""
+        has_impressions = not dataset.activity["is_tap"].all()
+        return UserSequences(dataset, fleet, has_history=self.has_user_history or has_impressions)
+
     def train_model(self, dataset: Dataset, server: Server) -> Federation:
-        """Upload one randomized delta for each session, in time order, and publish the last version."""
-        federation, fleet = Federation(self.privacy, self.buffer_size, Random(self.seed)), Fleet(server)
-        session_indexes = range(dataset.training_session_count)
-        tap_counts = np.diff(dataset.session_starts)[session_indexes].clip(max=1 + MAX_RETRIEVAL_LIST_COUNT)
-        upload_count = tap_counts[::-1].cumsum().searchsorted(MAX_TRAINING_TAP_COUNT, "right")
-        for session_index in self._track_progress("Training", session_indexes[-upload_count:]):
-            device = fleet.get_device(session_index)
-            events = device.create_events(dataset.get_session(session_index)[:MAX_SESSION_EVENT_COUNT])
-            session = Session(history=History(), events=events, pool=device.candidates.pool)
-            federation.upload_delta(train_session(federation.weights, session), federation.version)
-        federation.publish_version()
+        """Train on the uploads of the training sessions, and publish the last version."""
+        federation = Federation(
+            self.privacy, self.buffer_size, Random(self.seed), self.shape, len(dataset.items)
+        )
+        if self.projected_upload_count:
+            self._project_uploads(dataset, server, federation, self.projected_upload_count)
+        else:
+            self._replay_uploads(dataset, server, federation)
         server.publish_weights(federation.weights)
         return federation
+
+    def _replay_uploads(self, dataset: Dataset, server: Server, federation: Federation) -> None:
+        sequences = self.create_sequences(dataset, Fleet(server))
+        uploads = sequences.training_uploads
+        event_costs = np.where(sequences.events["kind"] == EventKind.VIEW, 1, _IMPRESSION_COST)
+        costs = np.diff(np.concatenate([[0], event_costs.cumsum()])[uploads[:, 1:]]).ravel()
+        upload_count = (
+            costs.clip(max=1 + MAX_RETRIEVAL_LIST_COUNT)[::-1]
+            .cumsum()
+            .searchsorted(MAX_TRAINING_TAP_COUNT, "right")
+        )
+        spans = map(Span._make, self._track_progress("Training", uploads[-upload_count:].tolist()))
+        for _ in range(_SIGNAL_UPDATE_COUNT):
+            for upload in islice(spans, 1 + int(upload_count) // _SIGNAL_UPDATE_COUNT):
+                delta = train_session(
+                    federation.weights, sequences.create_session(upload), federation.dimensions
+                )
+                federation.upload_delta(
+                    delta, federation.version, sequences.create_log(upload).create_item_report
+                )
+            if variance := federation.item_sketch.variance:
+                server.apply_item_signals(federation.item_sketch.compute_sums() / variance**0.5)
+                sequences = self.create_sequences(dataset, Fleet(server))
+        federation.publish_version()
+
+    def _project_uploads(self, dataset: Dataset, server: Server, federation: Federation, count: int) -> None:
+        sequences = self.create_sequences(dataset, Fleet(server))
+        if federation.has_item_reports:
+            self.report_progress("Summing item reports", 0)
+            server.apply_item_signals(project_item_scores(federation, sequences, len(dataset.items), count))
+            sequences = self.create_sequences(dataset, Fleet(server))
+        self.report_progress("Sampling sessions", 0)
+        sample = sample_examples(sequences, federation.dimensions, federation.random)
+        for size in self._track_progress("Training", plan_buffers(count, self.buffer_size)):
+            mean_delta = sample.estimate_mean_delta(federation, federation.version)
+            federation.project_uploads(mean_delta, size, federation.version)
+            federation.publish_version()
+
+    def score_impressions(
+        self, dataset: Dataset, fleet: Fleet, max_count: int, name: str, weights: Weights
+    ) -> dict[str, float]:
+        if dataset.activity["is_tap"].all():
+            return {}
+        self.report_progress("Scoring impressions", 0)
+        sequences = self.create_sequences(dataset, fleet)
+        lists = ImpressionLists(sequences, Dimensions(*self.shape.dimensions), max_count, self.seed)
+        if not lists.pair_count:
+            return {}
+        tap_rates = compute_tap_rates(sequences, dataset.training_row_count, len(dataset.items))
+        return {
+            "cloud_tap_rates": lists.compute_auc(tap_rates[lists.batch.items["item_number"]]),
+            name: lists.compute_auc(score_batch(weights, lists.batch)),
+        }
 
     def rank_targets(
         self, fleet: Fleet, targets: Sequence[Target], models: Sequence[Weights | None]
@@ -101,16 +172,39 @@ class Evaluator:
             ranks.append([device.rank_target(target, weights) for weights in models])
         return list(zip(*ranks, strict=True)), held_count / len(targets)
 
+    def rank_for_users(
+        self, dataset: Dataset, fleet: Fleet, targets: Sequence[Target], weights: Weights
+    ) -> dict[str, Sequence[Ranks]]:
+        """Return the ranks on devices that have also recorded their user's earlier sessions."""
+        sequences, shared_ranks, personal_ranks = self.create_sequences(dataset, fleet), [], []
+        for index, group in groupby(
+            self._track_progress("Scoring", targets), lambda each: each.session_index
+        ):
+            session, device = (
+                sequences.find_session(index),
+                fleet.get_device(index, dataset.recent_orders[index]),
+            )
+            history = sequences.create_history(session)
+            personal = personalize_weights(
+                weights, sequences.train_personal_weights(session, weights).offsets
+            )
+            for target in group:
+                shared_ranks.append(device.rank_target(target, weights, history=history))
+                personal_ranks.append(device.rank_target(target, personal, history=history))
+        return {"returning_user_shared_weights": shared_ranks, "returning_user": personal_ranks}
+
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
-        server = Server(dataset.items, dataset.training_purchases)
+        server = self.create_server(dataset)
         weights = self.train_model(dataset, server).weights
         return compute_metrics(self.rank_targets(Fleet(server), targets, [weights])[0][0])
 
     def evaluate_dataset(self, dataset: Dataset, max_target_count: int) -> Evaluation:
         targets = dataset.sample_targets(max_target_count, self.seed)
         shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
-        server = Server(dataset.items, dataset.training_purchases)
-        (initial_ranks,), _ = self.rank_targets(Fleet(server), targets, [create_initial_weights()])
+        server = self.create_server(dataset)
+        fleet, weights = Fleet(server), get_layout(self.shape).priors
+        (initial_ranks,), _ = self.rank_targets(fleet, targets, [weights])
+        tap_auc = self.score_impressions(dataset, fleet, max_target_count, "initial_weights", weights)
         federation = self.train_model(dataset, server)
         weights, new_fleet, fleet = federation.weights, Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
         (server_ranks, new_ranks), new_held_fraction = self.rank_targets(new_fleet, targets, [None, weights])
@@ -120,6 +214,7 @@ class Evaluator:
             "server_order": server_ranks,
             "new_device": new_ranks,
             "returning_device": ranks,
+            **(self.rank_for_users(dataset, fleet, targets, weights) if self.has_user_history else {}),
             "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
         }
         versions = sorted(set(map(round, np.geomspace(1, federation.version, _MAX_CURVE_POINT_COUNT))))
@@ -137,6 +232,7 @@ class Evaluator:
                 CurvePoint(version, federation.upload_counts[version], **compute_metrics(each))
                 for version, each in zip(versions, curve_ranks, strict=True)
             ],
+            tap_auc=tap_auc | self.score_impressions(dataset, fleet, max_target_count, "federated", weights),
             federated_weights={
                 name: round(float(weights[index]), 4) for name, index in FEATURE_INDEXES.items()
             },

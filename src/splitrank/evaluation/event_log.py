@@ -1,10 +1,11 @@
-"""Reading the taps and purchases of an event log."""
+"""Reading the taps, impressions and purchases of an event log."""
 
 from array import array
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
-from enum import Enum, auto
+from enum import IntEnum, auto
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +21,7 @@ from splitrank.catalog.readers.delimited import (
 )
 from splitrank.catalog.readers.values import parse_item_id
 from splitrank.errors import SplitRankError
-from splitrank.evaluation.timestamps import parse_timestamps
+from splitrank.evaluation.timestamps import convert_to_seconds, parse_timestamps
 
 COLUMN_NAMES = {
     "session_id": ("session_id", "session", "visit_id", "user_session"),
@@ -28,11 +29,20 @@ COLUMN_NAMES = {
     "timestamp": ("timestamp", "event_time", "event_timestamp", "datetime", "time", "date", "ts"),
     "event": ("event", "event_type", "event_name", "action", "type"),
     "user_id": ("user_id", "user", "customer_id", "visitor_id", "user_pseudo_id"),
+    "dwell_ms": ("dwell_ms",),
 }
 _TAP_EVENTS = ("tap", "click")
 _PURCHASE_EVENTS = ("purchase", "order", "transaction")
-_OTHER_EVENTS = {"impression", "cart", "addtocart", "skip", "dwell", ""}
+_OTHER_EVENTS = {"cart", "addtocart", ""}
+_IMPRESSION_EVENTS = {"impression", "skip", "dwell"}
 _MISSING_VALUES = {"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-"}
+ACTIVITY_DTYPE = np.dtype(
+    [
+        *[("user", "<i4"), ("session", "<i4"), ("item", "<i4"), ("dwell_ms", "<i4"), ("is_tap", "?")],
+        ("time", "<f8"),  # Seconds; NaN if unknown.
+        ("event_count", "<i4"),  # The taps and purchases before it.
+    ]
+)
 
 
 class EventLogError(SplitRankError):
@@ -56,6 +66,7 @@ class EventLog:
     user_indexes: NDArray[np.intp]  # Each session without a `user_id` is a user of its own.
     session_indexes: NDArray[np.intp]
     item_indexes: NDArray[np.intp]
+    activity: NDArray[np.void]  # The taps and impressions in the same order, as ACTIVITY_DTYPE.
     ignored_counts: dict[str, int]  # Rows that are not in the log, by reason.
 
 
@@ -83,9 +94,10 @@ def read_events(path: Path, item_ids: Sequence[str], options: EventLogOptions) -
         raise EventLogError(f"{path}: {error}") from error
 
 
-class _RowKind(Enum):
+class _RowKind(IntEnum):
     TAP = auto()
     PURCHASE = auto()
+    IMPRESSION = auto()
     OTHER = auto()
 
 
@@ -95,6 +107,8 @@ def _classify_event(event: str, options: EventLogOptions) -> _RowKind:
         return _RowKind.TAP
     if name in map(normalize_name, (*options.purchase_events, *_PURCHASE_EVENTS)):
         return _RowKind.PURCHASE
+    if name in _IMPRESSION_EVENTS:
+        return _RowKind.IMPRESSION
     if options.tap_events or name in _OTHER_EVENTS or event.strip().lower() in _MISSING_VALUES:
         return _RowKind.OTHER
     raise TableError(
@@ -110,17 +124,28 @@ def parse_identifier(text: str, field_name: str) -> str:
     return "" if text.lower() in _MISSING_VALUES else text
 
 
+def _parse_dwell(text: str) -> int:
+    if text.strip().lower() in _MISSING_VALUES:
+        return 0
+    with suppress(ValueError):
+        if (dwell_ms := float(text)) >= 0:
+            return round(min(dwell_ms, 2**31 - 1))
+    raise TableError(f"dwell_ms must be a number of milliseconds such as 1500, got {text[:40]!r}")
+
+
 def _read_rows(
     table: Table, columns: list[int], item_ids: Sequence[str], options: EventLogOptions
 ) -> EventLog:
-    session_column, item_column, timestamp_column, event_column, user_column = columns  # -1 if absent.
+    session_column, item_column, timestamp_column, event_column, user_column, dwell_column = (
+        columns  # -1 if absent.
+    )
     index_by_item = {item_id: index for index, item_id in enumerate(item_ids)}
     first_session_lines: dict[str, int] = {}
     first_user_lines: dict[str, int] = {}
     first_timestamp_lines: dict[str, int] = {}
     kinds_by_event = {"": _RowKind.TAP if event_column < 0 else _RowKind.OTHER}
     ignored_counts: Counter[str] = Counter()
-    values, timestamps = array("q"), []
+    values, timestamps = array("i"), []
     timestamp = ""  # A row without one follows the preceding event.
     for line_number, cells in table:
         cells.append("")
@@ -136,11 +161,12 @@ def _read_rows(
                     item_id = item_id.removesuffix(".0")
             session_id = parse_identifier(cells[session_column], "session_id")
             user_id = parse_identifier(cells[user_column], "user_id")
+            dwell_ms = _parse_dwell(cells[dwell_column]) if kind is _RowKind.IMPRESSION else 0
         except (TableError, CatalogError) as error:
             raise TableError(f"line {line_number}: {error}") from error
         if kind is _RowKind.OTHER:
             ignored_counts["other_event"] += 1
-        elif kind is _RowKind.TAP and not session_id:
+        elif kind is not _RowKind.PURCHASE and not session_id:
             ignored_counts["no_session_id"] += 1
         elif item_id not in index_by_item:
             ignored_counts["item_not_in_catalog"] += 1
@@ -150,19 +176,33 @@ def _read_rows(
                 first_timestamp_lines.setdefault(text, line_number)
             session = first_session_lines.setdefault(session_id, line_number) if session_id else line_number
             user = first_user_lines.setdefault(user_id, line_number) if user_id else -session
-            values.extend((kind is _RowKind.PURCHASE, user, session, index_by_item[item_id]))
+            values.extend((kind, user, session, index_by_item[item_id], dwell_ms))
             timestamps.append(timestamp)
     times = parse_timestamps(first_timestamp_lines, options.timestamp_format)
-    order = np.argsort([times.get(text, -np.inf) for text in timestamps], kind="stable")
-    is_purchase, users, sessions, items = np.array(values, np.intp).reshape(-1, 4)[order].T
-    if is_purchase.all():
+    row_times = np.array([times.get(text, -np.inf) for text in timestamps])
+    order = row_times.argsort(kind="stable")
+    kinds, users, sessions, items, dwells = np.array(values).reshape(-1, 5)[order].T
+    is_tap, is_event = kinds == _RowKind.TAP, kinds != _RowKind.IMPRESSION
+    if not is_tap.any():
         raise TableError(
             f"no tap has a session_id and an item of the catalog; ignored rows: {dict(ignored_counts)}"
         )
+    fields = [
+        users,
+        sessions,
+        items,
+        dwells,
+        is_tap,
+        convert_to_seconds(row_times[order]),
+        is_event.cumsum() - is_event,
+    ]
     return EventLog(
-        is_purchase=is_purchase.astype(np.bool_),
-        user_indexes=users,
-        session_indexes=sessions,
-        item_indexes=items,
+        is_purchase=~is_tap[is_event],
+        user_indexes=users[is_event].astype(np.intp),
+        session_indexes=sessions[is_event].astype(np.intp),
+        item_indexes=items[is_event].astype(np.intp),
+        activity=np.asarray(np.rec.fromarrays(fields, ACTIVITY_DTYPE), ACTIVITY_DTYPE)[
+            kinds != _RowKind.PURCHASE
+        ],
         ignored_counts=dict(ignored_counts),
     )

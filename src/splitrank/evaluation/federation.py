@@ -1,29 +1,54 @@
 """Federated training in one process: the product's randomizer and update rule, without the network."""
 
 from collections import defaultdict
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.model.network import Dimensions
+from splitrank.model.shapes import DEFAULT_SHAPE, get_layout, has_item_reports
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
-from splitrank.model.weights import WEIGHT_COUNT, Weights, create_initial_weights
-from splitrank.privacy.randomizer import compute_delta_scale, randomize_delta, sum_payloads
+from splitrank.model.weights import Weights
+from splitrank.privacy.codebook import compute_codebook_scale
+from splitrank.privacy.item_codes import ItemReport, ItemSketch
+from splitrank.privacy.randomizer import (
+    clip_with_report,
+    compute_delta_scale,
+    compute_noise_variance,
+    randomize_delta,
+    sum_payloads,
+)
 from splitrank.protocol.digests import DIGEST_SIZE
-from splitrank.protocol.versions import PrivacyParameters
+from splitrank.protocol.versions import ModelShape, PrivacyParameters
+
+CreateReport = Callable[[float], ItemReport]
 
 
 class Federation:
     """Publishes a version whenever `buffer_size` uploads have arrived. Each upload is from a new device."""
 
-    def __init__(self, privacy: PrivacyParameters, buffer_size: int, random: Random) -> None:
+    def __init__(
+        self,
+        privacy: PrivacyParameters,
+        buffer_size: int,
+        random: Random,
+        shape: ModelShape = DEFAULT_SHAPE,
+        item_count: int = 0,
+    ) -> None:
         self.privacy = privacy
         self.rule = create_update_rule(buffer_size)
         self.random = random
-        self.weights_by_version = {1: create_initial_weights()}
+        self.shape = shape
+        self.weights_by_version = {1: get_layout(shape).priors}
+        self.dimensions = Dimensions(*shape.dimensions)
+        self.has_item_reports = has_item_reports(shape, privacy)
         self.upload_counts = {1: 0}  # By version: the uploads folded into it and its ancestors.
+        self.item_sketch = ItemSketch(item_count)
         self._optimizer_state = INITIAL_OPTIMIZER_STATE
         self._buffer: defaultdict[int, list[tuple[bytes, bytes]]] = defaultdict(list)
+        self._projected_sums: list[DeltaSum] = []
         self._upload_count = 0
 
     @property
@@ -34,9 +59,19 @@ class Federation:
     def weights(self) -> Weights:
         return self.weights_by_version[self.version]
 
-    def upload_delta(self, delta: NDArray[np.floating], base_version: int) -> None:
+    def clip_upload(
+        self, delta: NDArray[np.floating], create_report: CreateReport = lambda _: {}
+    ) -> tuple[NDArray[np.float64], ItemReport]:
+        return clip_with_report(
+            delta, self.privacy.clip_norm, create_report if self.has_item_reports else None
+        )
+
+    def upload_delta(
+        self, delta: NDArray[np.floating], base_version: int, create_report: CreateReport = lambda _: {}
+    ) -> None:
         device_id = self.random.randbytes(DIGEST_SIZE)
-        payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random)
+        delta, report = self.clip_upload(delta, create_report)
+        payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random, report)
         self.upload_payload(device_id, payload, base_version)
 
     def upload_payload(self, device_id: bytes, payload: bytes, base_version: int) -> None:
@@ -45,12 +80,24 @@ class Federation:
         if self._upload_count % self.rule.buffer_size == 0:
             self.publish_version()
 
+    def average_deltas(self, deltas: Sequence[NDArray[np.floating]]) -> NDArray[np.float64]:
+        return np.asarray(np.mean([self.clip_upload(delta)[0] for delta in deltas], axis=0))
+
+    def project_uploads(self, mean_delta: NDArray[np.floating], count: int, base_version: int) -> None:
+        """Buffer the normal approximation of the sum of `count` uploads with that mean clipped delta."""
+        deviation = self.privacy.clip_norm * (count * compute_noise_variance(self.privacy)) ** 0.5
+        total = np.random.default_rng(self.random.getrandbits(64)).normal(count * mean_delta, deviation)
+        scale = compute_delta_scale(self.privacy)
+        integer_sum = np.rint(total / scale).astype(np.int64)
+        self._projected_sums.append(DeltaSum(self.version - base_version, count, integer_sum, scale))
+        self._upload_count += count
+
     def sum_buffer(self) -> list[DeltaSum]:
-        return [
+        return self._projected_sums + [
             DeltaSum(
                 lag=self.version - base_version,
                 delta_count=len(uploads),
-                integer_sum=sum_payloads(uploads, self.privacy, base_version, WEIGHT_COUNT),
+                integer_sum=sum_payloads(uploads, self.privacy, base_version, len(self.weights)),
                 scale=compute_delta_scale(self.privacy),
             )
             for base_version, uploads in self._buffer.items()
@@ -58,11 +105,14 @@ class Federation:
 
     def publish_version(self) -> None:
         """Fold the buffer into a new version, unless it is empty."""
-        if not self._buffer:
+        if not self._buffer and not self._projected_sums:
             return
         weights, self._optimizer_state = fold_deltas(
-            self.weights, self._optimizer_state, self.sum_buffer(), self.rule
+            self.weights, self._optimizer_state, self.sum_buffer(), self.rule, self.shape
         )
+        for base_version, uploads in self._buffer.items() if self.has_item_reports else ():
+            self.item_sketch.add_uploads(uploads, base_version, compute_codebook_scale(self.privacy.epsilon))
         self._buffer.clear()
+        self._projected_sums = []
         self.weights_by_version[self.version + 1] = weights
         self.upload_counts[self.version] = self._upload_count

@@ -6,6 +6,7 @@ from functools import lru_cache
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
@@ -22,17 +23,20 @@ from splitrank.model.history import (
     create_event,
     join_events,
 )
+from splitrank.model.network import Dimensions
 from splitrank.model.ranking import DisplayState, rank_pool
-from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_initial_weights, encode_weights
+from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
+from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
-from splitrank.protocol.items import create_external_item
+from splitrank.protocol.items import ItemArray, create_external_item
 from splitrank.protocol.messages import MAX_BLOCK_COUNT, MIN_BLOCK_COUNT, SyncRequest
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tokens import TokenClaims
-from splitrank.protocol.versions import Model
+from splitrank.protocol.versions import Model, ModelShape
 
 NEW_DEVICE_SYNC_COUNT = 3
+_EMPTY_HISTORY = History()
 _ANONYMOUS_DEVICE_COUNT = 64  # Sessions of users without orders take turns on this many devices.
 
 
@@ -50,21 +54,40 @@ class Server:
         items: Sequence[CatalogItem],
         purchases: Sequence[tuple[int, int]] = (),
         slot_count: int | None = None,
+        shape: ModelShape = DEFAULT_SHAPE,
     ) -> None:
         self.items = items
+        self.shape = shape
         orders = [(str(buyer), items[item].item_id) for buyer, item in purchases]
         self._catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
-        self.item_numbers = self._catalog.get_records([item.item_id for item in items])["item_number"].copy()
-        self._model = self._create_model(1, create_initial_weights())
+        self.item_numbers = self.get_records()["item_number"].copy()
+        self._model = self._create_model(1, get_layout(shape).priors)
+
+    def get_records(self) -> ItemArray:
+        return self._catalog.get_records(item.item_id for item in self.items)
+
+    def apply_item_signals(self, z_scores: NDArray[np.floating]) -> None:
+        """Make at once the changes that a cluster spreads over hours or days to limit downloads."""
+        self._catalog.apply_item_signals(z_scores, len(self.items))
+        self._catalog.plan_libraries(len(self.items))
 
     def publish_weights(self, weights: Weights) -> None:
         self._model = self._create_model(self._model.version + 1, weights)
         self._catalog.apply_model(self._model)
 
     def _create_model(self, version: int, weights: Weights) -> Model:
-        encoded, tag = encode_weights(weights), self._catalog.feature_space
+        encoded, tag = encode_weights(weights, len(weights)), self._catalog.feature_space
         return Model(
-            version, tag, FEATURE_SCHEMA, encoded, compute_digest(encoded), DEFAULT_PRIVACY, 0, b"", 0.0
+            version,
+            tag,
+            FEATURE_SCHEMA,
+            encoded,
+            compute_digest(encoded),
+            DEFAULT_PRIVACY,
+            0,
+            b"",
+            0.0,
+            self.shape.dimensions,
         )
 
     def sync_cache(self, cache: Cache, claims: TokenClaims, max_block_count: int) -> Cache:
@@ -94,7 +117,7 @@ class Fleet:
     def __init__(
         self, server: Server, sync_count: int | None = None, max_block_count: int = MAX_BLOCK_COUNT
     ) -> None:
-        self._server = server
+        self.server = server
         cache = Cache()
         while cache.state.slate_counter < (sync_count or NEW_DEVICE_SYNC_COUNT) or (
             sync_count is None
@@ -117,9 +140,9 @@ class Fleet:
         return self._get_anonymous_device(session_index % _ANONYMOUS_DEVICE_COUNT, ())
 
     def _create_device(self, device_index: int, recent_orders: tuple[int, ...]) -> "ReplayDevice":
-        claims = _create_claims(device_index, [self._server.items[item].item_id for item in recent_orders])
-        cache = self._server.sync_cache(self._cache, claims, self._cache.state.block_count)
-        return ReplayDevice(self._server, build_candidate_set(cache, 0.0))
+        claims = _create_claims(device_index, [self.server.items[item].item_id for item in recent_orders])
+        cache = self.server.sync_cache(self._cache, claims, self._cache.state.block_count)
+        return ReplayDevice(self.server, build_candidate_set(cache, 0.0))
 
 
 class ReplayDevice:
@@ -127,25 +150,29 @@ class ReplayDevice:
 
     def __init__(self, server: Server, candidates: CandidateSet) -> None:
         self.candidates = candidates
-        self._server = server
+        self.server = server
 
     def find_rows(self, item_indexes: IndexArray | list[int]) -> IndexArray:
-        return self.candidates.find_rows(self._server.item_numbers[item_indexes]).astype(np.intp)
+        return self.candidates.find_rows(self.server.item_numbers[item_indexes]).astype(np.intp)
 
     def create_events(self, item_indexes: IndexArray) -> EventArray:
         """Of an item that it does not hold, the device learns only what an app can tell it."""
         held_items = self.candidates.pool.get_items(self.find_rows(item_indexes))
         records = dict(zip(held_items["item_number"].tolist(), held_items, strict=True))
         events = []
-        for index, number in zip(item_indexes, self._server.item_numbers[item_indexes].tolist(), strict=True):
+        for index, number in zip(item_indexes, self.server.item_numbers[item_indexes].tolist(), strict=True):
             if (record := records.get(number)) is None:
-                item = self._server.items[index]
+                item = self.server.items[index]
                 record = create_external_item(item.item_id, item.category, item.brand, item.price)
             events.append(create_event(record, EventKind.VIEW, server_score=int(record["popularity"])))
         return join_events(*events)
 
     def select_rows(
-        self, target: Target, weights: Weights | None, has_image: MaskArray | None = None
+        self,
+        target: Target,
+        weights: Weights | None,
+        has_image: MaskArray | None = None,
+        history: History = _EMPTY_HISTORY,
     ) -> IndexArray:
         """Return the next tiles. Without `weights`, they are those of the slate in server order."""
         pool = self.candidates.pool
@@ -154,14 +181,19 @@ class ReplayDevice:
         if weights is None:
             return np.asarray(pool.slate_rows[is_available[pool.slate_rows]][:TILE_COUNT])
         events = self.create_events(target.earlier_taps[-MAX_INTEREST_COUNT:])
-        history, state = History().add_events(events), DisplayState().add_events(events)
-        ranked = rank_pool(weights, pool, history, is_available, state, TILE_COUNT, has_image)
+        history, state = history.add_events(events), DisplayState().add_events(events)
+        dimensions = Dimensions(*self.server.shape.dimensions)
+        ranked = rank_pool(weights, pool, history, is_available, state, TILE_COUNT, has_image, dimensions)
         return ranked.rows[ranked.selected_indexes]
 
     def rank_target(
-        self, target: Target, weights: Weights | None, has_image: MaskArray | None = None
+        self,
+        target: Target,
+        weights: Weights | None,
+        has_image: MaskArray | None = None,
+        history: History = _EMPTY_HISTORY,
     ) -> Ranks:
         for row in self.find_rows([target.item_index]):
-            for rank in np.flatnonzero(self.select_rows(target, weights, has_image) == row).tolist():
+            for rank in np.flatnonzero(self.select_rows(target, weights, has_image, history) == row).tolist():
                 return range(rank, rank + 1)
         return MISS

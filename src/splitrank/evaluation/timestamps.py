@@ -1,4 +1,4 @@
-"""Reading the timestamp column of an event log. Only the order of the values matters."""
+"""Reading the timestamp column of an event log."""
 
 import math
 import re
@@ -6,6 +6,8 @@ from collections.abc import Mapping
 from datetime import UTC, datetime
 
 import dateutil.parser
+import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.catalog.readers.delimited import TableError
 
@@ -13,6 +15,8 @@ _NUMBER = re.compile(r"[0-9]+(?:[.,][0-9]+)?")
 _DAY_AND_MONTH = re.compile(r"([0-9]{1,2})([-./])([0-9]{1,2})\2[0-9]{2}")
 _YEAR = re.compile(r"\b[0-9]{4}\b|[A-Za-z]-[0-9]{2}\b")  # The second as in 03-Jan-26.
 _MONTH_COUNT = 12
+# The range of plausible values for each unit in seconds: spreadsheet days, and Unix time down to nanoseconds.
+_RANGES_BY_UNIT = {86400.0: (36_000, 70_000)} | {1e-3**n: (1e9 * 1e3**n, 4e9 * 1e3**n) for n in range(4)}
 
 
 def parse_timestamps(first_lines: Mapping[str, int], timestamp_format: str | None) -> dict[str, float]:
@@ -39,6 +43,15 @@ def parse_timestamps(first_lines: Mapping[str, int], timestamp_format: str | Non
                 " use ISO 8601 or Unix time throughout, or pass --timestamp-format"
             ) from error
     return times
+
+
+def convert_to_seconds(times: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return ascending `times` in seconds, with NaN if they give only an order."""
+    known_times = times[np.isfinite(times)]
+    for unit, (low, high) in _RANGES_BY_UNIT.items():
+        if ((low <= known_times) & (known_times <= high)).all():
+            return np.where(np.isfinite(times), unit * times, np.nan)
+    return np.full(len(times), np.nan)
 
 
 def _parse_date(text: str, timestamp_format: str | None, is_day_first: bool) -> datetime:

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from splitrank.model.arrays import FloatArray, IndexArray
 from splitrank.model.features import (
     POSITION_SCALE,
-    Candidates,
     compute_bias_indexes,
     compute_features,
     prepare_candidates,
@@ -19,9 +18,10 @@ from splitrank.model.history import (
     EventKind,
     History,
 )
+from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, select_context
 from splitrank.model.retrieval import Pool, retrieve_rows
 from splitrank.model.weights import FEATURE_INDEXES
-from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 
 MAX_SESSION_EVENT_COUNT = 512  # A device keeps, and training uses, at most the first this many.
 TILES_PER_LIST = 8
@@ -44,6 +44,8 @@ class ExampleBatch(NamedTuple):
     bias_indexes: IndexArray
     labels: FloatArray
     is_present: NDArray[np.bool_]  # False for padding.
+    items: ItemArray
+    contexts: EventArray  # By list and event: what the network attends to.
 
 
 Examples = list[ExampleBatch]
@@ -54,26 +56,25 @@ def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
     return indexes[np.sort(np.unique(events["item"]["item_number"][indexes], return_index=True)[1])]
 
 
-def build_examples(session: Session) -> Examples:
+def build_examples(session: Session, dimensions: Dimensions = LINEAR_DIMENSIONS) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
     is_view = events["kind"] == EventKind.VIEW
     first_indexes = _find_first_events(
         events, np.flatnonzero(events["item"]["item_number"] != NO_ITEM_NUMBER)
     )
     if (is_view | (events["kind"] == EventKind.TAP)).all():
-        return _build_retrieval_lists(session, events, first_indexes)
+        return _build_retrieval_lists(session, dimensions, events, first_indexes)
     return [
-        _build_impression_lists(session, events, _find_first_events(events, np.flatnonzero(~is_view))),
-        *_build_retrieval_lists(session, events, first_indexes[is_view[first_indexes]]),
+        _build_impression_lists(
+            session, dimensions, events, _find_first_events(events, np.flatnonzero(~is_view))
+        ),
+        *_build_retrieval_lists(session, dimensions, events, first_indexes[is_view[first_indexes]]),
     ]
 
 
-def _compute_list_features(session: Session, candidates: Candidates, event_count: int) -> FloatArray:
-    history = session.history.add_events(session.events[:event_count])
-    return compute_features(candidates, history.interests, history.skips, session.pool.library)
-
-
-def _build_impression_lists(session: Session, events: EventArray, tile_indexes: IndexArray) -> ExampleBatch:
+def _build_impression_lists(
+    session: Session, dimensions: Dimensions, events: EventArray, tile_indexes: IndexArray
+) -> ExampleBatch:
     """Compare consecutive displayed tiles with each other, given the history before the first of them."""
     indexes = np.pad(tile_indexes, (0, -len(tile_indexes) % TILES_PER_LIST), constant_values=-1)
     indexes = indexes.reshape(-1, TILES_PER_LIST)
@@ -81,15 +82,29 @@ def _build_impression_lists(session: Session, events: EventArray, tile_indexes: 
     is_same_item = tiles["item"]["item_number"][..., None] == events["item"]["item_number"]
     labels = (is_same_item * events["strength"]).max(axis=-1) * (indexes >= 0)
     lists = [prepare_candidates(each["item"], each["server_score"]) for each in tiles]
+    histories = [session.history.add_events(events[:index]) for index in indexes[:, 0]]
     features = np.array(
-        [_compute_list_features(session, *each) for each in zip(lists, indexes[:, 0], strict=True)]
+        [
+            compute_features(candidates, history.interests, history.skips, session.pool.library)
+            for candidates, history in zip(lists, histories, strict=True)
+        ]
     )
+    contexts = np.array([select_context(history, dimensions) for history in histories])
     # Zero when ranking; here it absorbs position bias.
     features[:, FEATURE_INDEXES["position"]] = -POSITION_SCALE * np.log1p(tiles["position"].astype(float))
-    return ExampleBatch(features, np.array(list(map(compute_bias_indexes, lists))), labels, indexes >= 0)
+    return ExampleBatch(
+        features,
+        np.array(list(map(compute_bias_indexes, lists))),
+        labels,
+        indexes >= 0,
+        tiles["item"],
+        contexts,
+    )
 
 
-def _build_retrieval_lists(session: Session, events: EventArray, target_indexes: IndexArray) -> Examples:
+def _build_retrieval_lists(
+    session: Session, dimensions: Dimensions, events: EventArray, target_indexes: IndexArray
+) -> Examples:
     """Compare each target with what retrieval would have offered just before it.
 
     A target that retrieval misses forms no list. Adding it would teach that whatever causes an item to
@@ -105,7 +120,8 @@ def _build_retrieval_lists(session: Session, events: EventArray, target_indexes:
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)
             is_present = (item_numbers[:index, None] != candidates.item_numbers).all(axis=0)
+            labels, context = is_target.astype(np.float32), select_context(history, dimensions)
             lists.append(
-                (features, compute_bias_indexes(candidates), is_target.astype(np.float32), is_present)
+                (features, compute_bias_indexes(candidates), labels, is_present, candidates.items, context)
             )
     return [ExampleBatch(*map(np.array, zip(*lists, strict=True)))] if lists else []

@@ -15,8 +15,9 @@ from splitrank.model.features import (
 )
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
+from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, run_network, select_context
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import Weights
+from splitrank.model.weights import FEATURE_INDEXES, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -57,10 +58,27 @@ class RankedPool(NamedTuple):
 
 
 def score_candidates(
-    weights: Weights, candidates: Candidates, history: History, library: LibraryIndex = EMPTY_LIBRARY
+    weights: Weights,
+    candidates: Candidates,
+    history: History,
+    library: LibraryIndex = EMPTY_LIBRARY,
+    dimensions: Dimensions = LINEAR_DIMENSIONS,
 ) -> FloatArray:
     features = compute_features(candidates, history.interests, history.skips, library)
-    return compute_scores(weights, features, compute_bias_indexes(candidates))
+    return score_features(weights, dimensions, features, candidates, history)
+
+
+def score_features(
+    weights: Weights, dimensions: Dimensions, features: FloatArray, candidates: Candidates, history: History
+) -> FloatArray:
+    scores = compute_scores(weights, features, compute_bias_indexes(candidates))
+    if dimensions.unit_count and len(scores):
+        context = select_context(history, dimensions)
+        adjustments = run_network(weights, scores, candidates.items, context).adjustments
+        # Whatever the network has learned, it cannot lift a category that was skipped three times.
+        adjustments[features[FEATURE_INDEXES["repeated_skips"]] > 0] = adjustments.min()
+        scores += adjustments
+    return scores
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
@@ -116,11 +134,12 @@ def rank_pool(
     state: DisplayState,
     count: int,
     has_image: MaskArray | None = None,
+    dimensions: Dimensions = LINEAR_DIMENSIONS,
 ) -> RankedPool:
     """Retrieve, score and select the next `count` tiles. Both masks have one element for each row."""
     rows = retrieve_rows(pool, history.interests, is_available, max(count, CANDIDATE_COUNT))
     candidates = pool.get_candidates(rows)
-    scores = score_candidates(weights, candidates, history, pool.library)
+    scores = score_candidates(weights, candidates, history, pool.library, dimensions)
     if has_image is not None:
         scores += np.float32(CACHED_IMAGE_BONUS) * has_image.take(rows)
     return RankedPool(rows, candidates, *select_tiles(scores, candidates, state, count))

@@ -1,13 +1,14 @@
 """Model shapes: the weights that each one has, and how values move from one shape to another."""
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.errors import SplitRankError
+from splitrank.model.network import MAX_DIMENSIONS, Dimensions, list_network_specs
 from splitrank.model.weights import (
     FEATURE_COUNT,
     FEATURE_INDEXES,
@@ -19,9 +20,10 @@ from splitrank.model.weights import (
     create_initial_weights,
     decode_weights,
 )
-from splitrank.protocol.versions import Manifest, ModelShape
+from splitrank.protocol.versions import Manifest, Mechanism, ModelShape, PrivacyParameters
 
 DEFAULT_SHAPE = ModelShape(FEATURE_SCHEMA)  # Of a new cluster. Devices run no earlier feature schema.
+GROWN_SHAPE = ModelShape(FEATURE_SCHEMA, (8, 2, 1, 1))  # Replaces it once there are enough uploads.
 
 _Scalar = TypeVar("_Scalar", bound=np.generic)
 
@@ -54,17 +56,25 @@ _SCHEMA_1_SPECS = (
 )
 
 
-def _list_fixed_specs(specs: Sequence[WeightSpec], dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
+def _list_schema_1_specs(dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
     if dimensions:
-        raise ShapeError(f"this feature schema has no dimensions, got {list(dimensions)}")
-    return specs
+        raise ShapeError(f"feature schema 1 has no dimensions, got {list(dimensions)}")
+    return _SCHEMA_1_SPECS
+
+
+def _list_schema_2_specs(dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
+    is_in_range = all(0 <= size <= limit for size, limit in zip(dimensions, MAX_DIMENSIONS, strict=False))
+    if len(dimensions) not in (0, len(MAX_DIMENSIONS)) or not is_in_range:
+        limits = ", ".join(f"{name} up to {limit}" for name, limit in MAX_DIMENSIONS._asdict().items())
+        raise ShapeError(f"feature schema 2 has no dimensions or four ({limits}), got {list(dimensions[:8])}")
+    return (*WEIGHT_SPECS, *list_network_specs(Dimensions(*dimensions)))
 
 
 # Stored versions are audited with these, so an entry never changes: other features, priors or bounds take a
 # new number. A weight keeps its name in every shape in which it has the same meaning.
 SCHEMAS: dict[int, Callable[[tuple[int, ...]], Sequence[WeightSpec]]] = {
-    1: partial(_list_fixed_specs, _SCHEMA_1_SPECS),
-    2: partial(_list_fixed_specs, WEIGHT_SPECS),
+    1: _list_schema_1_specs,
+    2: _list_schema_2_specs,
 }
 
 
@@ -88,6 +98,12 @@ def get_layout(shape: ModelShape) -> WeightLayout:
 def upgrade_shape(shape: ModelShape) -> ModelShape:
     """Return `shape`, or its replacement if devices no longer run its feature schema."""
     return DEFAULT_SHAPE if shape.feature_schema < DEFAULT_SHAPE.feature_schema else shape
+
+
+def has_item_reports(shape: ModelShape, privacy: PrivacyParameters) -> bool:
+    """Return whether the deltas on a version also carry an item report."""
+    is_supported = shape.feature_schema == FEATURE_SCHEMA and privacy.mechanism == Mechanism.CODEBOOK
+    return is_supported and bool(Dimensions(*shape.dimensions).reports_items)
 
 
 def decode_manifest_weights(manifest: Manifest) -> Weights:

@@ -12,9 +12,11 @@ from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
     compute_scores,
 )
+from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, compute_network_gradients, run_network
 from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 
 DAMPING = 4.0
+_HIDDEN_RATE, _OUTPUT_RATE = 4.0, 2.0
 
 
 class Derivatives(NamedTuple):
@@ -25,14 +27,25 @@ class Derivatives(NamedTuple):
     bias_curvature: NDArray[np.floating]  # The diagonal of that of the category biases.
 
 
-def _compute_log_probabilities(weights: Weights, batch: ExampleBatch) -> FloatArray:
-    scores = np.where(batch.is_present, compute_scores(weights, batch.features, batch.bias_indexes), -np.inf)
-    scores -= scores.max(axis=-1, keepdims=True, initial=-np.inf)
+def _compute_linear_scores(weights: Weights, batch: ExampleBatch) -> FloatArray:
+    return np.where(batch.is_present, compute_scores(weights, batch.features, batch.bias_indexes), -np.inf)
+
+
+def score_batch(weights: Weights, batch: ExampleBatch) -> FloatArray:
+    scores = _compute_linear_scores(weights, batch)
+    if len(weights) > WEIGHT_COUNT:
+        scores += run_network(weights, scores, batch.items, batch.contexts).adjustments
+    return scores
+
+
+def _compute_log_probabilities(scores: FloatArray) -> FloatArray:
+    scores = scores - scores.max(axis=-1, keepdims=True, initial=-np.inf)
     return np.asarray(scores - np.log(np.exp(scores).sum(axis=-1, keepdims=True)))
 
 
 def compute_derivatives(weights: Weights, batch: ExampleBatch) -> Derivatives:
-    probabilities = np.exp(_compute_log_probabilities(weights, batch))
+    """The linear weights are trained without the network, so they stay a good model by themselves."""
+    probabilities = np.exp(_compute_log_probabilities(_compute_linear_scores(weights, batch)))
     expected_labels = probabilities * batch.labels.sum(axis=-1, keepdims=True)
     residuals = batch.labels - expected_labels
     centred = batch.features - batch.features @ probabilities[..., None]
@@ -44,33 +57,52 @@ def compute_derivatives(weights: Weights, batch: ExampleBatch) -> Derivatives:
     return Derivatives(gradient, curvature.sum(axis=0, dtype=np.float64), bias_curvature[FEATURE_COUNT:])
 
 
+def compute_network_step(weights: Weights, batch: ExampleBatch) -> NDArray[np.floating]:
+    """Return the gradient of the log likelihood with the network, times each layer's rate."""
+    scores = _compute_linear_scores(weights, batch)
+    network_pass = run_network(weights, scores, batch.items, batch.contexts)
+    probabilities = np.exp(_compute_log_probabilities(scores + network_pass.adjustments))
+    residuals = batch.labels - probabilities * batch.labels.sum(axis=-1, keepdims=True)
+    hidden_gradient, output_gradient = compute_network_gradients(weights, network_pass, residuals)
+    return np.concatenate([_HIDDEN_RATE * hidden_gradient, _OUTPUT_RATE * output_gradient])
+
+
 def train_examples(weights: Weights, examples: Examples) -> NDArray[np.float64]:
     if not examples:
-        return np.zeros(WEIGHT_COUNT)
+        return np.zeros(len(weights))
     terms = zip(*(compute_derivatives(weights, batch) for batch in examples), strict=True)
     gradient, feature_curvature, bias_curvature = (np.sum(each, axis=0) for each in terms)
     feature_step = np.linalg.solve(
         feature_curvature + DAMPING * np.eye(FEATURE_COUNT), gradient[:FEATURE_COUNT]
     )
-    return np.concatenate([feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + DAMPING)])
+    steps = [feature_step, gradient[FEATURE_COUNT:] / (bias_curvature + DAMPING)]
+    if len(weights) > WEIGHT_COUNT:
+        label_sum = sum(batch.labels.sum() for batch in examples)
+        steps.append(sum(compute_network_step(weights, batch) for batch in examples) / (label_sum + DAMPING))
+    return np.concatenate(steps)
 
 
-def train_session(weights: Weights, session: Session) -> NDArray[np.float64]:
-    """Return the unclipped weight delta for `session`: one damped Newton step. Zero without an example."""
-    return train_examples(weights, build_examples(session))
+def train_session(
+    weights: Weights, session: Session, dimensions: Dimensions = LINEAR_DIMENSIONS
+) -> NDArray[np.float64]:
+    """Return the unclipped weight delta for `session`. It is zero without an example."""
+    return train_examples(weights, build_examples(session, dimensions))
 
 
 def compute_log_likelihood(weights: Weights, examples: Examples) -> float:
     return math.fsum(
-        batch.labels[batch.is_present] @ _compute_log_probabilities(weights, batch)[batch.is_present]
+        batch.labels[batch.is_present]
+        @ _compute_log_probabilities(score_batch(weights, batch))[batch.is_present]
         for batch in examples
     )
 
 
-def compare_models(weights: Weights, reference_weights: Weights, session: Session) -> float:
+def compare_models(
+    weights: Weights, reference_weights: Weights, session: Session, dimensions: Dimensions = LINEAR_DIMENSIONS
+) -> float:
     """Return the log likelihood of `session` under `weights` minus that under `reference_weights`.
 
     A rank metric would favour the version that chose the tiles, whose first tile gets the most attention.
     """
-    examples = build_examples(session)
+    examples = build_examples(session, dimensions)
     return compute_log_likelihood(weights, examples) - compute_log_likelihood(reference_weights, examples)

@@ -12,11 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
-from splitrank.model.weights import Weights
+from splitrank.model.weights import WEIGHT_COUNT, Weights
 from splitrank.protocol.versions import ModelShape, UpdateRule
 
 INITIAL_OPTIMIZER_STATE = b""  # For every version that is not a fold.
 _STEP_DIVISOR = struct.Struct("<d")
+_FULL_STEP_UPLOAD_COUNT = 1000
 
 
 class DeltaSum(NamedTuple):
@@ -35,19 +36,30 @@ class FoldResult(NamedTuple):
 
 def create_update_rule(buffer_size: int) -> UpdateRule:
     """Return the default rule. An upload has the same effect in any buffer of up to 1,000 uploads."""
-    size_factor = min(buffer_size / 1000, 1.0)
+    size_factor = min(buffer_size / _FULL_STEP_UPLOAD_COUNT, 1.0)
     return UpdateRule(
         learning_rate=3.0 * size_factor,
         weight_decay=0.006 * size_factor,
         buffer_size=buffer_size,
         annealing_rate=0.05 * size_factor,
         max_step_divisor=5.0,
+        lag_tolerance=2.0,
+        max_step_size=0.0035,  # What the noise of 1,000 uploads causes after annealing.
+        max_network_step_size=0.014,
     )
 
 
-def compute_staleness_weight(lag: int, step_divisor: float) -> float:
-    """The lag counts in full-size steps: after annealing, the model moves less while a delta is late."""
-    return 1 / math.sqrt(1 + lag / step_divisor)
+def compute_staleness_weight(lag: int, step_divisor: float, rule: UpdateRule) -> float:
+    """A late delta causes oscillation once its lag times its step is large, so that product is bounded."""
+    if not rule.lag_tolerance:
+        return 1 / math.sqrt(1 + lag / step_divisor)
+    return min(rule.lag_tolerance * step_divisor / (1 + lag), 1.0)
+
+
+def _compute_gain(step: NDArray[np.float64], max_size: float, max_gain: float) -> float:
+    """A large buffer has little noise, so its step can be longer. See journal/sequence-model.md."""
+    size = math.sqrt(math.fsum((step * step).tolist()) / len(step)) if step.any() else math.inf
+    return max(min(max_size / size, max_gain), 1.0)
 
 
 def fold_deltas(
@@ -60,20 +72,29 @@ def fold_deltas(
     """Return the successor of the parent's `weights`. `delta_sums` has one entry per base version."""
     (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
     total = np.zeros(len(weights))
-    delta_count = 0
+    delta_count, weighted_count = 0, 0.0
     for delta_sum in sorted(delta_sums, key=lambda delta_sum: delta_sum.lag):
-        staleness_weight = compute_staleness_weight(delta_sum.lag, step_divisor)
+        staleness_weight = compute_staleness_weight(delta_sum.lag, step_divisor, rule)
         total += staleness_weight * delta_sum.scale * delta_sum.integer_sum
         delta_count += delta_sum.delta_count
+        weighted_count += (staleness_weight if rule.lag_tolerance else 1) * delta_sum.delta_count
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
     upload_divisor = max(delta_count, rule.buffer_size)
     parent, layout = weights.astype(np.float64), get_layout(shape)
-    step = rule.learning_rate * total - rule.weight_decay * delta_count * (parent - layout.priors)
+    step = rule.learning_rate * total
+    max_gain = weighted_count * step_divisor / (_FULL_STEP_UPLOAD_COUNT * rule.max_step_divisor)
+    for part, max_size in (
+        (step[:WEIGHT_COUNT], rule.max_step_size),
+        (step[WEIGHT_COUNT:], rule.max_network_step_size),
+    ):
+        max_size = max_size * weighted_count / delta_count
+        part *= _compute_gain(part / (upload_divisor * step_divisor), max_size, max_gain)
+    step -= rule.weight_decay * delta_count * (parent - layout.priors)
     updated = np.clip(
         parent + step / (upload_divisor * step_divisor), layout.lower_bounds, layout.upper_bounds
     )
     step_divisor = min(
-        step_divisor + rule.annealing_rate * delta_count / upload_divisor, rule.max_step_divisor
+        step_divisor + rule.annealing_rate * weighted_count / upload_divisor, rule.max_step_divisor
     )
     return FoldResult(updated.astype(np.float32), _STEP_DIVISOR.pack(step_divisor))

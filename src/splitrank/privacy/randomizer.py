@@ -1,13 +1,14 @@
 """Both ends of an upload's payload: randomizing on the device, validating and summing on the server."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.privacy import codebook, gaussian
+from splitrank.privacy.item_codes import ItemReport
 from splitrank.privacy.sampling import OS_RANDOM, randomize_response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -20,6 +21,7 @@ MAX_EPSILON = 16.0
 MIN_CLIP_NORM = 1e-6
 MAX_CLIP_NORM = 1e6
 COMPARISON_MARGIN = 0.25
+_SHARED_DELTA_NORM = 0.75  # Of `clip_norm`, beside an item report.
 
 
 def validate_privacy(privacy: PrivacyParameters) -> None:
@@ -39,19 +41,30 @@ def clip_delta(delta: NDArray[np.floating], clip_norm: float) -> NDArray[np.floa
     return delta.astype(np.float64) * (clip_norm / max(norm, clip_norm))
 
 
+def clip_with_report(
+    delta: NDArray[np.floating], clip_norm: float, create_report: Callable[[float], ItemReport] | None
+) -> tuple[NDArray[np.float64], ItemReport]:
+    """Return the clipped delta, and an item report that gets the norm which the delta leaves unused."""
+    if create_report is None:
+        return clip_delta(delta, clip_norm), {}
+    clipped = clip_delta(delta, _SHARED_DELTA_NORM * clip_norm)
+    return clipped, create_report(math.sqrt(1 - clipped @ clipped / clip_norm**2))
+
+
 def randomize_delta(
     delta: NDArray[np.floating],
     privacy: PrivacyParameters,
     device_id: bytes,
     base_version: int,
     random: Random = OS_RANDOM,
+    item_report: ItemReport | None = None,
 ) -> bytes:
     """Clip `delta` and return its payload. Only tests and offline replay pass `random`."""
     validate_privacy(privacy)
     unit_delta = clip_delta(delta, privacy.clip_norm) / privacy.clip_norm
     if privacy.mechanism == Mechanism.GAUSSIAN:
         return gaussian.add_gaussian_noise(unit_delta, privacy.epsilon, random)
-    return codebook.encode_codeword(unit_delta, privacy.epsilon, device_id, base_version, random)
+    return codebook.encode_codeword(unit_delta, privacy.epsilon, device_id, base_version, random, item_report)
 
 
 def randomize_comparison(difference: float, privacy: PrivacyParameters, random: Random = OS_RANDOM) -> bytes:
@@ -96,3 +109,10 @@ def compute_delta_scale(privacy: PrivacyParameters) -> float:
     if privacy.mechanism == Mechanism.GAUSSIAN:
         return privacy.clip_norm * gaussian.compute_gaussian_scale(privacy.epsilon)
     return privacy.clip_norm * codebook.compute_codebook_scale(privacy.epsilon)
+
+
+def compute_noise_variance(privacy: PrivacyParameters) -> float:
+    """Return the variance of each coordinate of one decoded upload, for a `clip_norm` of 1."""
+    if privacy.mechanism == Mechanism.GAUSSIAN:
+        return gaussian.compute_sigma(privacy.epsilon) ** 2
+    return float(codebook.GAUSSIAN_QUANTILES.var()) * codebook.compute_codebook_scale(privacy.epsilon) ** 2

@@ -39,7 +39,9 @@ class Model(Message, frozen=True):
     reference_version: UInt32  # The known-good version for comparison reports; 0 if there is none.
     reference_weights: bytes
     comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
-    dimensions: tuple[UInt32, ...] = ()  # Absent from the manifests of release 0.1.0.
+    # The manifests of release 0.1.0 lack these fields.
+    dimensions: tuple[UInt32, ...] = ()
+    reset_version: UInt32 = 0  # The manifest's `min_base_version`. A change drops personal weights.
 
     @property
     def shape(self) -> ModelShape:
@@ -64,6 +66,10 @@ class UpdateRule(Message, frozen=True):
     buffer_size: int
     annealing_rate: float  # Growth of the step divisor, which starts at 1, for each full buffer.
     max_step_divisor: float
+    # Release 0.1.0 lacks these fields. 0 selects its rule.
+    lag_tolerance: float = 0.0  # A delta has full weight while 1 + lag is at most this many step divisors.
+    max_step_size: float = 0.0  # Root mean square up to which a large buffer lengthens the linear step.
+    max_network_step_size: float = 0.0
 
 
 class BaseTally(Message, frozen=True):

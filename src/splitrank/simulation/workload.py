@@ -229,6 +229,7 @@ class ConnectivityConfig(Section, frozen=True):
 
 class ReleaseConfig(Section, frozen=True):
     interval_sim_s: PositiveFloat | None = None  # Default: the server's own publication policy.
+    growth_upload_count: PositiveInt | None = None  # Default: the server's own setting.
 
 
 class MisbehaviourConfig(Section, frozen=True):

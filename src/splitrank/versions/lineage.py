@@ -72,6 +72,7 @@ def create_manifest(
     shape = shape or (parent.shape if parent else DEFAULT_SHAPE)
     encoded_weights = encode_weights(weights, get_layout(shape).weight_count)
     raises_floor = kind in (VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
+    min_base_version = version if parent is None or raises_floor else parent.min_base_version
     model = Model(
         version=version,
         feature_space=feature_space,
@@ -85,6 +86,7 @@ def create_manifest(
         reference_version=0,
         reference_weights=b"",
         comparison_fraction=0.0,
+        reset_version=min_base_version,
     )
     return Manifest(
         model=model,
@@ -92,7 +94,7 @@ def create_manifest(
         parent_version=version - 1,
         source_version=0,
         epoch=0 if parent is None else parent.epoch,
-        min_base_version=version if parent is None or raises_floor else parent.min_base_version,
+        min_base_version=min_base_version,
         log_ends=(0,) * settings.shard_count if parent is None else parent.log_ends,
         tallies=(),
         update_rule=create_update_rule(settings.buffer_size),

@@ -6,10 +6,14 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.versions import BaseTally, Manifest, VersionKind
 from splitrank.simulation.checker.findings import Check
-from splitrank.simulation.checker.reference_learning import read_step_divisor, read_weights, recompute_fold
+from splitrank.simulation.checker.reference_learning import (
+    has_valid_weights,
+    read_step_divisor,
+    read_weights,
+    recompute_fold,
+)
 from splitrank.simulation.checker.summary import Contribution, PartSummary
 
 # A few single-precision roundings. One upload moves the weights by about learning_rate / buffer size.
@@ -100,10 +104,16 @@ def _is_recomputable(
 ) -> bool:
     """A false result follows from a violation that another check reports."""
     parent = manifests.get(manifest.parent_version)
-    if parent is None or {len(parent.model.weights), len(manifest.model.weights)} != {4 * WEIGHT_COUNT}:
+    if (
+        parent is None
+        or not has_valid_weights(parent.model)
+        or len(parent.model.weights) != len(manifest.model.weights)
+    ):
         return False
     return all(
-        base_version <= manifest.parent_version and len(contribution.integer_sum) == WEIGHT_COUNT
+        base_version <= manifest.parent_version
+        and len(contribution.integer_sum) > 0
+        and has_valid_weights(manifests[base_version].model)
         for base_version, contribution in contributions.items()
         if contribution.delta_count
     )

@@ -19,7 +19,6 @@ from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker import records
 from splitrank.simulation.checker.devices import Delivery
 from splitrank.simulation.checker.findings import Check
-from splitrank.simulation.checker.reference_learning import read_weights
 from splitrank.simulation.checker.reference_library import ReferenceLibrary, ReferencePool
 from splitrank.simulation.checker.reference_ranking import is_order_reproduced
 from splitrank.simulation.checker.summary import PartSummary
@@ -279,9 +278,7 @@ class LibraryChecker:
                 rank.device,
                 rank.model_feature_space,
             )
-            is_reproduced = is_order_reproduced(
-                read_weights(manifest.model.weights), sample, pool, items, is_available, rows
-            )
+            is_reproduced = is_order_reproduced(manifest.model, sample, pool, items, is_available, rows)
             expect(
                 Check.D1,
                 is_reproduced,

@@ -6,13 +6,12 @@ import struct
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-import numpy as np
-
-from splitrank.model.weights import WEIGHT_COUNT
+from splitrank.model.shapes import get_layout
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.simulation.checker.findings import Check, Findings
+from splitrank.simulation.checker.reference_learning import convert_values, has_valid_weights, read_weights
 
 _RECEIPT_POSITION = struct.Struct("<IHQI")
 _RESETTING_KINDS = (VersionKind.INITIAL, VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
@@ -81,9 +80,7 @@ def check_manifests(manifests: Mapping[int, Manifest], findings: Findings) -> No
         model = manifest.model
         is_intact = compute_digest(model.weights) == model.weights_digest
         findings.expect(Check.V2, is_intact, "version %d: the weights do not match their digest", version)
-        is_finite = (
-            len(model.weights) == 4 * WEIGHT_COUNT and np.isfinite(np.frombuffer(model.weights, "<f4")).all()
-        )
+        is_finite = has_valid_weights(model)
         findings.expect(Check.L3, is_finite, "version %d has a missing or non-finite weight", version)
         if previous is None:
             findings.expect(
@@ -121,6 +118,20 @@ def _check_succession(parent: Manifest, manifest: Manifest, findings: Findings) 
             "version %d changes min_base_version without a rollback or a new feature space",
             version,
         )
+    if (
+        manifest.kind == VersionKind.SHAPE
+        and has_valid_weights(parent.model)
+        and has_valid_weights(manifest.model)
+    ):
+        layout = get_layout(manifest.shape)
+        kept = convert_values(read_weights(parent.model.weights), parent.model, manifest.model, layout.priors)
+        is_kept = (
+            kept.clip(layout.lower_bounds, layout.upper_bounds) == read_weights(manifest.model.weights)
+        ).all()
+        findings.expect(Check.U5, is_kept, "version %d loses weights in a change of shape", version)
+    elif manifest.shape != parent.shape:
+        is_rollback = manifest.kind == VersionKind.ROLLBACK
+        findings.expect(Check.U5, is_rollback, "the %s version %d changes the shape", manifest.kind, version)
     if manifest.model.feature_space != parent.model.feature_space:
         findings.expect(
             Check.D1,

@@ -20,6 +20,7 @@ def add_noise_sample(
     statistics: NoiseStatistics, train: Train, privacy: PrivacyParameters, device_id: bytes
 ) -> None:
     unit_delta = reference.read_weights(train.clipped_delta) / privacy.clip_norm
+    norm = math.hypot(*unit_delta, *(value for _, value in train.item_report))
     if privacy.mechanism == Mechanism.GAUSSIAN:
         estimate = (
             np.frombuffer(train.payload, np.int8) * reference.compute_scale(privacy) / privacy.clip_norm
@@ -30,10 +31,15 @@ def add_noise_sample(
         statistics.residual_square_sums = tuple(
             (residuals**2 + (statistics.residual_square_sums or 0)).tolist()
         )
-    elif unit_delta.any():  # The index of a zero delta is uniform, and says nothing about the noise.
+    elif norm:  # The index of a zero delta is uniform, and says nothing about the noise.
         codeword_count = reference.get_codeword_count(privacy.epsilon)
-        rows = reference.generate_rows(device_id, train.base_version, range(codeword_count // 2))
-        alignments = rows @ unit_delta
+        rows = reference.generate_rows(
+            device_id, train.base_version, range(codeword_count // 2), len(unit_delta)
+        )
+        alignments = rows @ unit_delta + [
+            reference.align_item_report(train.item_report, device_id, train.base_version, index)
+            for index in range(len(rows))
+        ]
         best_row = int(np.argmax(np.abs(alignments)))
         statistics.upload_count += 1
         if train.payload[0] // 2 != best_row:
@@ -42,7 +48,7 @@ def add_noise_sample(
             return
         keep_probability = reference.compute_keep_probability(privacy.epsilon)
         kept_share = keep_probability / _compute_best_row_probability(privacy.epsilon)
-        agreement_probability = (1 + kept_share * min(float(np.linalg.norm(unit_delta)), 1.0)) / 2
+        agreement_probability = (1 + kept_share * min(norm, 1.0)) / 2
         is_agreeing = bool(train.payload[0] % 2) == bool(alignments[best_row] < 0)
         statistics.best_row_count += 1
         statistics.sign_residual += is_agreeing - agreement_probability

@@ -126,7 +126,7 @@ class OutcomeResolver:
             is_valid = model is not None and payload in (b"\0", b"\1")
         else:
             contribution.delta_count += 1
-            levels = model and reference.decode_payload(payload, model.privacy, device_id, base_version)
+            levels = model and reference.decode_payload(payload, model, device_id)
             is_valid = levels is not None
             if isinstance(levels, np.ndarray) and outcome.status == OutcomeStatus.COUNTED:
                 key = (outcome.version, base_version)
@@ -183,11 +183,15 @@ class OutcomeResolver:
             findings.expect(
                 Check.D1, is_compatible, "upload %s was trained across feature spaces", train.upload_id
             )
+        if train.item_report:
+            unit_delta = reference.read_weights(train.clipped_delta) / model.privacy.clip_norm
+            norm = math.hypot(*unit_delta, *(value for _, value in train.item_report))
+            findings.expect(
+                Check.P3, norm <= _NORM_TOLERANCE, "a delta and its item report have norm %g", norm
+            )
         if train.clipped_delta and upload.content is not None:
             device_id = upload.content.device_id
-            is_valid = (
-                reference.decode_payload(train.payload, model.privacy, device_id, model.version) is not None
-            )
+            is_valid = reference.decode_payload(train.payload, model, device_id) is not None
             if findings.expect(
                 Check.P3, is_valid, "upload %s is not an output of the randomizer", train.upload_id
             ):

@@ -6,15 +6,15 @@ Only the table of priors and bounds is shared with the product.
 import hashlib
 import math
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import integrate, optimize, special
 
-from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, WEIGHT_COUNT, WEIGHT_SPECS
-from splitrank.protocol.versions import Manifest, Mechanism, PrivacyParameters
+from splitrank.model.shapes import ShapeError, get_layout
+from splitrank.protocol.versions import Manifest, Mechanism, Model, PrivacyParameters
 from splitrank.simulation.checker.summary import Contribution
 
 Vector = NDArray[np.float64]
@@ -22,7 +22,6 @@ Vector = NDArray[np.float64]
 GAUSSIAN_DELTA = 1e-8
 _CODEWORD_UNITS = 32
 _CODEWORD_LEVELS = np.rint(_CODEWORD_UNITS * special.ndtri((np.arange(256) + 0.5) / 256)).astype(np.int64)
-_PRIOR = np.array([spec.prior for spec in WEIGHT_SPECS], np.float32)
 
 
 def get_codeword_count(epsilon: float) -> int:
@@ -34,25 +33,40 @@ def compute_keep_probability(epsilon: float) -> float:
     return (math.exp(epsilon) - 1) / (math.exp(epsilon) - 1 + get_codeword_count(epsilon))
 
 
-def generate_rows(device_id: bytes, base_version: int, row_indexes: range) -> NDArray[np.int64]:
+def generate_rows(
+    device_id: bytes, base_version: int, row_indexes: range, weight_count: int
+) -> NDArray[np.int64]:
     seed = b"splitrank codebook 1" + base_version.to_bytes(4, "little") + device_id
-    stream = b"".join(hashlib.shake_128(seed + bytes([index])).digest(WEIGHT_COUNT) for index in row_indexes)
-    return np.asarray(_CODEWORD_LEVELS[np.frombuffer(stream, np.uint8)].reshape(-1, WEIGHT_COUNT))
+    stream = b"".join(hashlib.shake_128(seed + bytes([index])).digest(weight_count) for index in row_indexes)
+    return np.asarray(_CODEWORD_LEVELS[np.frombuffer(stream, np.uint8)].reshape(-1, weight_count))
 
 
-def decode_payload(
-    payload: bytes, privacy: PrivacyParameters, device_id: bytes, base_version: int
-) -> NDArray[np.int64] | None:
+def align_item_report(
+    report: Iterable[tuple[int, float]], device_id: bytes, base_version: int, row_index: int
+) -> float:
+    seed = b"splitrank items 1" + base_version.to_bytes(4, "little") + device_id + bytes([row_index])
+    masks = struct.unpack("<4I", hashlib.shake_128(seed).digest(16))
+    return math.fsum(
+        16 * value * (-1) ** (mask & (number % 2**24 + 2**24)).bit_count()
+        for number, value in report
+        for mask in masks
+    )
+
+
+def decode_payload(payload: bytes, base: Model, device_id: bytes) -> NDArray[np.int64] | None:
     """Return the integer vector of a delta's payload, or None if the randomizer cannot produce it."""
+    privacy, weight_count = base.privacy, len(base.weights) // 4
     if privacy.mechanism == Mechanism.GAUSSIAN:
         levels = np.frombuffer(payload, np.int8).astype(np.int64)
-        max_noise_norm = compute_gaussian_sigma(privacy.epsilon) * (math.sqrt(WEIGHT_COUNT) + 7)
-        max_norm = (1 + max_noise_norm) / _compute_unit_scale(privacy) + math.sqrt(WEIGHT_COUNT) / 2
-        return levels if len(levels) == WEIGHT_COUNT and np.linalg.norm(levels) <= max_norm else None
+        max_noise_norm = compute_gaussian_sigma(privacy.epsilon) * (math.sqrt(weight_count) + 7)
+        max_norm = (1 + max_noise_norm) / _compute_unit_scale(privacy) + math.sqrt(weight_count) / 2
+        return levels if len(levels) == weight_count and np.linalg.norm(levels) <= max_norm else None
     if len(payload) != 1 or payload[0] >= get_codeword_count(privacy.epsilon):
         return None
     row_index, is_negated = divmod(payload[0], 2)
-    row: NDArray[np.int64] = generate_rows(device_id, base_version, range(row_index, row_index + 1))[0]
+    row: NDArray[np.int64] = generate_rows(
+        device_id, base.version, range(row_index, row_index + 1), weight_count
+    )[0]
     return -row if is_negated else row
 
 
@@ -83,8 +97,25 @@ def compute_scale(privacy: PrivacyParameters) -> float:
     return privacy.clip_norm * _compute_unit_scale(privacy)
 
 
-def compute_lag_weight(lag: float) -> float:
-    return 1 / math.sqrt(1 + lag)
+def compute_lag_weight(lag: float, divisor: float = 1.0, tolerance: float = 2.0) -> float:
+    return min(tolerance * divisor / (1 + lag), 1.0) if tolerance else 1 / math.sqrt(1 + lag / divisor)
+
+
+def convert_values(
+    values: Iterable[float], source: Model, target: Model, defaults: Iterable[float]
+) -> Vector:
+    """Return `values` in the order of `target`, with `defaults` for the weights that `source` lacks."""
+    by_name = dict(zip((spec.name for spec in get_layout(source.shape).specs), values, strict=True))
+    specs = get_layout(target.shape).specs
+    return np.array([by_name.get(spec.name, each) for spec, each in zip(specs, defaults, strict=True)], float)
+
+
+def has_valid_weights(model: Model) -> bool:
+    try:
+        is_complete = len(model.weights) == 4 * get_layout(model.shape).weight_count
+    except ShapeError:
+        return False
+    return is_complete and bool(np.isfinite(read_weights(model.weights)).all())
 
 
 def read_weights(encoded: bytes) -> Vector:
@@ -106,15 +137,24 @@ def recompute_fold(
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
     if delta_count == 0:
         return parent_weights, divisor
-    weighted_sum = np.zeros(WEIGHT_COUNT)
+    layout, zeros = get_layout(parent.shape), np.zeros(len(parent_weights))
+    weighted_sum, weighted_count = zeros.copy(), 0.0
     for base_version, contribution in contributions.items():
         if contribution.delta_count:
-            scale = compute_scale(manifests[base_version].model.privacy)
-            lag_weight = compute_lag_weight((manifest.parent_version - base_version) / divisor)
-            weighted_sum += lag_weight * scale * np.array(contribution.integer_sum)
-    fill_fraction = min(delta_count / rule.buffer_size, 1.0)
-    mean_step = rule.learning_rate * weighted_sum / delta_count - rule.weight_decay * (
-        parent_weights - _PRIOR
-    )
-    weights = np.clip(parent_weights + fill_fraction * mean_step / divisor, LOWER_BOUNDS, UPPER_BOUNDS)
-    return weights, min(divisor + rule.annealing_rate * fill_fraction, rule.max_step_divisor)
+            base = manifests[base_version].model
+            lag_weight = compute_lag_weight(
+                manifest.parent_version - base_version, divisor, rule.lag_tolerance
+            )
+            integer_sum = convert_values(contribution.integer_sum, base, parent.model, zeros)
+            weighted_sum += lag_weight * compute_scale(base.privacy) * integer_sum
+            weighted_count += (lag_weight if rule.lag_tolerance else 1) * contribution.delta_count
+    fill_fraction, freshness = min(delta_count / rule.buffer_size, 1.0), weighted_count / delta_count
+    step = rule.learning_rate * weighted_sum / delta_count * fill_fraction / divisor
+    is_network = np.array(["unit_" in spec.name for spec in layout.specs])
+    for mask, max_size in ((~is_network, rule.max_step_size), (is_network, rule.max_network_step_size)):
+        if step[mask].any():
+            gain = freshness * max_size / math.sqrt(np.mean(step[mask] ** 2))
+            step[mask] *= max(min(gain, weighted_count / 1000 * divisor / rule.max_step_divisor), 1)
+    decay = rule.weight_decay * (parent_weights - layout.priors) * fill_fraction / divisor
+    weights = np.clip(parent_weights + step - decay, layout.lower_bounds, layout.upper_bounds)
+    return weights, min(divisor + rule.annealing_rate * fill_fraction * freshness, rule.max_step_divisor)

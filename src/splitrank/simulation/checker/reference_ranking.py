@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 from splitrank.model.history import EventArray, History, decode_history
 from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT
 from splitrank.protocol.items import ItemArray
+from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.records import RankSample
-from splitrank.simulation.checker.reference_learning import Vector
+from splitrank.simulation.checker.reference_learning import Vector, has_valid_weights, read_weights
 from splitrank.simulation.checker.reference_library import ReferencePool
 from splitrank.simulation.checker.reference_retrieval import (
     compute_closeness,
@@ -104,12 +105,49 @@ def _compute_anchor_features(
     return features
 
 
+def _compute_adjustments(
+    weights: Vector, dimensions: tuple[int, ...], scores: Vector, items: ItemArray, history: History
+) -> Vector:
+    unit_count, anchor_count, skip_count, _ = dimensions
+    hidden, output = (
+        weights[: 12 * unit_count].reshape(-1, 12),
+        weights[12 * unit_count :].reshape(-1, unit_count),
+    )
+    outputs = np.zeros(len(items))
+    for event, output_weights in (
+        *zip(list_anchors(history.interests), output[:anchor_count], strict=False),
+        *zip(history.skips[::-1][:skip_count], output[anchor_count:], strict=False),
+    ):
+        item, kernels = event["item"], _compute_kernels(items, _unpack_vectors(items), event)
+        prices, popularity = items["price_bucket"].astype(int), int(item["popularity"])
+        price_gaps = np.clip((prices - item["price_bucket"]) / 16, -1.5, 1.5) * (
+            prices * item["price_bucket"] > 0
+        )
+        popularity_gaps = (items["popularity"].astype(int) - popularity) / 32
+        inputs = np.broadcast_arrays(
+            *(
+                kernels["category"],
+                kernels["department"],
+                kernels["brand"],
+                compute_closeness(items, item) / 8,
+            ),
+            *(price_gaps, popularity_gaps, abs(price_gaps), abs(popularity_gaps), kernels["similarity"]),
+            *((popularity - 160) / 48, item["category"] == 0, 1),
+        )
+        outputs += (
+            (float(event["strength"]) or 1.0) * output_weights @ np.maximum(hidden @ np.array(inputs), 0)
+        )
+    ramps = np.clip(8 * (scores - np.sort(scores)[-33]), 0, 1) if len(scores) > 32 else np.ones(len(scores))
+    return np.asarray(ramps * (outputs - np.average(outputs, weights=ramps)) if ramps.any() else ramps)
+
+
 def compute_scores(
     weights: Vector,
     items: ItemArray,
     server_scores: NDArray[np.integer],
     history: History,
     pool: ReferencePool,
+    dimensions: tuple[int, ...] = (),
 ) -> Vector:
     skipped_categories = history.skips["item"]["category"][-12:]
     popularity = items["popularity"].astype(np.float64)
@@ -135,13 +173,27 @@ def compute_scores(
         features[f"{rate}_department"] = features[f"{rate}_department"] - features[f"{rate}_category"]
     for name in ("revisit", "recent_category", "lasting_category"):
         features[name] = 2.0 * features[name]
-    feature_weights, biases = np.split(weights, [len(FEATURE_SPECS)])
+    feature_weights, biases, network_weights = np.split(weights, [len(FEATURE_SPECS), WEIGHT_COUNT])
     feature_scores = feature_weights @ np.array([features[spec.name] for spec in FEATURE_SPECS])
-    return np.asarray(feature_scores + biases[items["category"] % len(biases)] / 2)
+    scores: Vector = feature_scores + biases[items["category"] % len(biases)] / 2
+    if len(network_weights) and len(items):
+        adjustments = _compute_adjustments(network_weights, dimensions, scores, items, history)
+        scores += np.where(features["repeated_skips"], adjustments.min(), adjustments)
+    return scores
+
+
+def _personalize_weights(model: Model, offsets: Vector) -> Vector:
+    weights = read_weights(model.weights)
+    for index, (offset, spec) in enumerate(zip(offsets, FEATURE_SPECS, strict=False)):
+        shared = weights[index]
+        weights[index] = np.clip(
+            shared + offset, min(spec.lower_bound, shared), max(spec.upper_bound, shared)
+        )
+    return weights
 
 
 def is_order_reproduced(
-    weights: Vector,
+    model: Model,
     sample: RankSample,
     pool: ReferencePool,
     items: ItemArray,
@@ -153,10 +205,14 @@ def is_order_reproduced(
     rows = retrieve_rows(pool, items, history.interests, is_available, len(selected_rows))
     items = items.take(rows)
     is_retrieved = tuple(items["item_number"].tolist()) == sample.retrieved_item_numbers
-    if len(weights) != WEIGHT_COUNT or not is_retrieved or not set(selected_rows) <= set(rows):
+    if not has_valid_weights(model) or not is_retrieved or not set(selected_rows) <= set(rows):
         return False
     server_scores = np.array(list(map(pool.slate_scores.get, rows, items["popularity"].tolist())))
-    scores, categories = compute_scores(weights, items, server_scores, history, pool), items["category"]
+    weights, categories = (
+        _personalize_weights(model, read_weights(sample.personal_offsets)),
+        items["category"],
+    )
+    scores = compute_scores(weights, items, server_scores, history, pool, model.dimensions)
     displayed_categories, reserved_count = list(sample.displayed_categories), sample.reserved_count
     for index in map(rows.index, selected_rows):
         repeat_counts = np.zeros(len(scores))

@@ -17,10 +17,12 @@ from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, StorageError
 from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
-from splitrank.model.weights import FEATURE_SCHEMA, WEIGHT_COUNT, Weights
+from splitrank.model.weights import FEATURE_SCHEMA, Weights
 from splitrank.privacy.budget import PrivacyBudget
+from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
@@ -69,16 +71,21 @@ class SampledTrainer:
         self._context = context
         self._is_inverted = is_inverted
 
-    def compute_delta(self, weights: Weights, feature_space: bytes) -> NDArray[np.float64]:
+    def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         deltas = self._context.recent_deltas
-        delta = self._context.rng.choice(deltas) if deltas else np.zeros(WEIGHT_COUNT)
+        delta = self._context.rng.choice(deltas) if deltas else np.zeros(0)
+        if len(delta) != len(weights):
+            return np.zeros(len(weights))
         if self._is_inverted and delta.any():
             self._context.usage_counts["inverted_delta_fraction"] += 1
             return -delta
         return delta
 
-    def compare_weights(self, weights: Weights, reference_weights: Weights, feature_space: bytes) -> float:
+    def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return 0.0
+
+    def create_item_report(self, max_norm: float) -> ItemReport:
+        return {}
 
 
 class _CountingTransport(SimulatedTransport):

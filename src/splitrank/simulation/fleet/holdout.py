@@ -10,10 +10,12 @@ import numpy as np
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.library import Library
-from splitrank.model.features import compute_bias_indexes, compute_features, compute_scores
+from splitrank.model.features import compute_features
 from splitrank.model.history import History, join_events
-from splitrank.model.ranking import DisplayState, RankedPool, rank_pool
-from splitrank.model.weights import Weights
+from splitrank.model.network import Dimensions
+from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_features
+from splitrank.model.shapes import decode_manifest_weights
+from splitrank.protocol.versions import Manifest
 from splitrank.simulation.fleet.catalog_view import CatalogView
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.reaction import create_reaction_event
@@ -27,12 +29,15 @@ _MIN_SITUATION_STRIDE = 5
 
 
 def _scroll_session(
-    shopper: ShopperSession, weights: Weights, candidates: CandidateSet, catalog: CatalogView
+    shopper: ShopperSession, manifest: Manifest, candidates: CandidateSet, catalog: CatalogView
 ) -> Iterator[tuple[float, History, RankedPool]]:
     """Yield each viewport's summed tap probability, and the history and the ranking after it."""
     pool, history = candidates.pool, History()
+    weights, dimensions = decode_manifest_weights(manifest), Dimensions(*manifest.shape.dimensions)
     is_available = pool.is_listed.copy()
-    ranked = rank_pool(weights, pool, history, is_available, DisplayState(), VIEWPORT_TILE_COUNT)
+    ranked = rank_pool(
+        weights, pool, history, is_available, DisplayState(), VIEWPORT_TILE_COUNT, None, dimensions
+    )
     # A session that displays its whole pool collects the same taps in any order.
     tile_limit = _MAX_DISPLAYED_FRACTION * np.count_nonzero(is_available)
     for _ in range(min(_VIEWPORT_COUNT, math.ceil(tile_limit / VIEWPORT_TILE_COUNT))):
@@ -50,7 +55,7 @@ def _scroll_session(
             )
         )
         history, state = history.add_events(events), ranked.display_state.add_events(events)
-        ranked = rank_pool(weights, pool, history, is_available, state, VIEWPORT_TILE_COUNT)
+        ranked = rank_pool(weights, pool, history, is_available, state, VIEWPORT_TILE_COUNT, None, dimensions)
         yield sum(reaction.tap_probability for reaction in reactions), history, ranked
 
 
@@ -79,7 +84,7 @@ async def fetch_held_out_caches(context: PartContext, *, is_late_cohort: bool) -
 def evaluate_versions(
     context: PartContext,
     caches: Mapping[int, Cache],
-    weights: Mapping[int, Weights],
+    manifests: Sequence[Manifest],
     session_versions: Sequence[int],
     *,
     is_late_cohort: bool,
@@ -89,16 +94,17 @@ def evaluate_versions(
     Each of `session_versions` ranks whole sessions. That is unbiased, but two similar versions diverge by
     chance, so every version also ranks the same situations, sampled from the first's and the last's.
     """
-    statistics = context.statistics
+    statistics, versions = context.statistics, {each.model.version: each for each in manifests}
+    models = [(decode_manifest_weights(each), Dimensions(*each.shape.dimensions)) for each in manifests]
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
-    stride = min(max(_MIN_SITUATION_STRIDE, len(weights) // 10), _VIEWPORT_COUNT // 2)
+    stride = min(max(_MIN_SITUATION_STRIDE, len(versions) // 10), _VIEWPORT_COUNT // 2)
     for number, cache in caches.items():
         user_index = FIRST_HELD_OUT_USER + number
         candidates = build_candidate_set(cache, time.time())
         for version in session_versions:
             shopper = ShopperSession(context.preferences, user_index, 0, is_late_cohort=is_late_cohort)
             is_sampled = not is_late_cohort and version in (session_versions[0], session_versions[-1])
-            viewports = _scroll_session(shopper, weights[version], candidates, context.catalog)
+            viewports = _scroll_session(shopper, versions[version], candidates, context.catalog)
             for viewport_index, (quality, history, ranked) in enumerate(viewports):
                 session_qualities[version] = session_qualities.get(version, 0.0) + quality
                 if not is_sampled or (viewport_index + number) % stride or not len(ranked.rows):
@@ -106,12 +112,13 @@ def evaluate_versions(
                 features = compute_features(
                     ranked.candidates, history.interests, history.skips, candidates.pool.library
                 )
-                bias_indexes = compute_bias_indexes(ranked.candidates)
-                scores = np.stack([compute_scores(each, features, bias_indexes) for each in weights.values()])
+                scores = np.stack(
+                    [score_features(*each, features, ranked.candidates, history) for each in models]
+                )
                 count = min(VIEWPORT_TILE_COUNT, len(ranked.rows))
                 probabilities = shopper.compute_tap_probabilities(
                     context.catalog.get_item_indexes(cache, ranked.rows)
                 )
                 qualities = probabilities[np.argpartition(-scores, count - 1)[:, :count]].sum(axis=1)
-                for each, amount in zip(weights, qualities.tolist(), strict=True):
+                for each, amount in zip(versions, qualities.tolist(), strict=True):
                     statistics.version_qualities[each] = statistics.version_qualities.get(each, 0.0) + amount

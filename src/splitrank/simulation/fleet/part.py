@@ -4,14 +4,14 @@ import asyncio
 import gc
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Self
 
 import msgspec
 import psutil
 
 from splitrank.device.cache import Cache
-from splitrank.model.weights import Weights
+from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
 from splitrank.simulation.checker.records import CatalogChange, RunSettings
@@ -168,9 +168,11 @@ class FleetPart:
             await summarize_part(context.checker, self._gateway_urls, context.tls_context)
         )
 
-    async def evaluate_models(self, weights: Mapping[int, Weights], session_versions: Sequence[int]) -> None:
+    async def evaluate_models(self, manifests: Sequence[Manifest], session_versions: Sequence[int]) -> None:
         for is_late_cohort, caches in self._held_out_caches.items():
-            evaluate_versions(self._context, caches, weights, session_versions, is_late_cohort=is_late_cohort)
+            evaluate_versions(
+                self._context, caches, manifests, session_versions, is_late_cohort=is_late_cohort
+            )
 
     async def get_result(self) -> PartResult:
         context = self._context

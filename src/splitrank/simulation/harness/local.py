@@ -103,9 +103,13 @@ class LocalSimulation:
 
 
 def _create_server_settings(workload: Workload, *, is_pooled: bool, is_pinned: bool) -> dict[str, Any]:
-    """The shipped configuration, except for topology, time scale and release interval."""
+    """The shipped configuration, except for topology, time scale and `[releases]`."""
     interval = workload.releases.interval_sim_s
-    intervals = {"min_publish_interval_seconds": interval, "max_publish_interval_seconds": interval}
+    aggregation = {
+        "min_publish_interval_seconds": interval,
+        "max_publish_interval_seconds": interval,
+        "growth_upload_count": workload.releases.growth_upload_count,
+    }
     return {
         "time_scale": workload.run.time_scale,
         "gateway": {
@@ -113,7 +117,7 @@ def _create_server_settings(workload: Workload, *, is_pooled: bool, is_pinned: b
             "worker_count": None if is_pinned else math.ceil(workload.server.cores_per_machine),
             "tls_enabled": workload.connectivity.tls_enabled and not is_pooled,
         },
-        "aggregation": {} if interval is None else intervals,
+        "aggregation": {name: value for name, value in aggregation.items() if value is not None},
     }
 
 

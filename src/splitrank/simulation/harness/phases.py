@@ -9,7 +9,6 @@ import numpy as np
 
 from splitrank.config.node import NodeConfig
 from splitrank.device.transport import create_tls_context
-from splitrank.model.weights import decode_weights
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.simulation.checker.probes import fetch_manifests
@@ -87,8 +86,9 @@ async def collect_results(
     parts: Parts, manifests: Sequence[Manifest], curve_point_count: int = 2
 ) -> list[PartResult]:
     """Evaluate `manifests` on held-out users, `curve_point_count` of them on whole sessions."""
-    weights = {each.model.version: decode_weights(each.model.weights) for each in manifests}
     positions = np.unique(np.linspace(0, len(manifests) - 1, curve_point_count).round().astype(int))
     session_versions = [manifests[position].model.version for position in positions]
-    await asyncio.gather(*(part.call(FleetPart.evaluate_models, weights, session_versions) for part in parts))
+    await asyncio.gather(
+        *(part.call(FleetPart.evaluate_models, manifests, session_versions) for part in parts)
+    )
     return [await part.call(FleetPart.get_result) for part in parts]

@@ -1,0 +1,98 @@
+"""Training on more uploads than a log has: its own are resampled, and their noise is drawn in one piece.
+
+More uploads then remove privacy noise, but add no shoppers, so the log's own sampling error remains.
+"""
+
+from collections.abc import Iterable
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.evaluation.federation import Federation
+from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.examples import Examples, build_examples
+from splitrank.model.network import Dimensions
+from splitrank.model.training import train_examples, train_session
+from splitrank.privacy.budget import DAY_SECONDS
+from splitrank.privacy.randomizer import compute_noise_variance
+
+_MAX_VERSION_COUNT = int(DAY_SECONDS / AggregationConfig().min_publish_interval_seconds)
+_MAX_SAMPLE_LIST_COUNT = 30_000  # About 22 KB each.
+_MAX_SAMPLE_UPLOAD_COUNT = 100_000
+_SESSIONS_PER_VERSION = 300
+_NORM_SAMPLE_SIZE = 2000
+_MAX_LENGTH_CLASS = 4
+
+
+class ExampleSample(NamedTuple):
+    """The examples of random uploads whose delta is not zero, and the share of such uploads."""
+
+    examples: list[Examples]
+    fraction: float
+
+    def estimate_mean_delta(self, federation: Federation, base_version: int) -> NDArray[np.float64]:
+        weights = federation.weights_by_version[base_version]
+        sessions = federation.random.choices(self.examples or [[]], k=_SESSIONS_PER_VERSION)
+        return self.fraction * federation.average_deltas(
+            [train_examples(weights, convert_features(each, np.float32)) for each in sessions]
+        )
+
+
+def convert_features(examples: Examples, dtype: type[np.floating]) -> Examples:
+    return [batch._replace(features=batch.features.astype(dtype)) for batch in examples]
+
+
+def _sample_uploads(sequences: UserSequences, max_count: int, random: Random) -> Iterable[Span]:
+    uploads = sequences.training_uploads
+    return (
+        Span(*uploads[index]) for index in random.sample(range(len(uploads)), min(max_count, len(uploads)))
+    )
+
+
+def sample_examples(
+    sequences: UserSequences,
+    dimensions: Dimensions,
+    random: Random,
+    max_list_count: int = _MAX_SAMPLE_LIST_COUNT,
+) -> ExampleSample:
+    sample, list_count, upload_count = [], 0, 0
+    for upload in _sample_uploads(sequences, _MAX_SAMPLE_UPLOAD_COUNT, random):
+        upload_count += 1
+        examples = build_examples(sequences.create_session(upload), dimensions)
+        if any((batch.labels.any(axis=1) & (batch.is_present.sum(axis=1) > 1)).any() for batch in examples):
+            sample.append(convert_features(examples, np.float16))
+            if (list_count := list_count + sum(len(batch.labels) for batch in examples)) >= max_list_count:
+                break
+    return ExampleSample(sample, len(sample) / max(upload_count, 1))
+
+
+def plan_buffers(upload_count: int, buffer_size: int) -> list[int]:
+    """Return the size of each version's buffer if `upload_count` uploads arrive evenly within a day."""
+    version_count = min(max(upload_count // buffer_size, 1), _MAX_VERSION_COUNT)
+    return [(upload_count + index) // version_count for index in range(version_count)]
+
+
+def project_item_scores(
+    federation: Federation, sequences: UserSequences, item_count: int, upload_count: int
+) -> NDArray[np.float64]:
+    """Return each item number's sum of `upload_count` reports, in standard deviations of its noise.
+
+    Training every upload would be slow, so each borrows the delta of another with as many events.
+    """
+    deltas_by_length: dict[int, list[NDArray[np.float64]]] = {}
+    for upload in _sample_uploads(sequences, _NORM_SAMPLE_SIZE, federation.random):
+        delta = train_session(federation.weights, sequences.create_session(upload), federation.dimensions)
+        deltas_by_length.setdefault(min(upload.end - upload.start, _MAX_LENGTH_CLASS), []).append(delta)
+    sums = np.zeros(item_count)
+    for upload in map(Span._make, sequences.training_uploads.tolist()):
+        deltas = deltas_by_length.get(min(upload.end - upload.start, _MAX_LENGTH_CLASS), [np.ones(1)])
+        norm = np.linalg.norm(federation.random.choice(deltas), axis=0, keepdims=True)
+        _, report = federation.clip_upload(norm, sequences.create_log(upload).create_item_report)
+        sums[list(report)] += list(report.values())
+    scale = (upload_count / compute_noise_variance(federation.privacy)) ** 0.5 / len(
+        sequences.training_uploads
+    )
+    return np.asarray(np.random.default_rng(federation.random.getrandbits(64)).normal(scale * sums))

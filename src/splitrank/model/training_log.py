@@ -1,0 +1,59 @@
+"""The events that a device keeps for its next uploads, and the item report that follows from them."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.examples import Session
+from splitrank.model.history import EventArray, History, join_events
+from splitrank.protocol.items import NO_ITEM_NUMBER
+
+MAX_LOG_LENGTH = 256
+MAX_PENDING_COUNT = 192  # The rest of the log gives them a history.
+MAX_AGE = 255
+_MAX_BASELINE = 0.5  # Views outside the feed all have the strength 1, and must count in favour.
+
+
+class TrainingLog(NamedTuple):
+    """The latest events that were recorded with consent, oldest first, all from one feature space."""
+
+    events: EventArray = join_events()
+    ages: NDArray[np.uint8] = np.zeros(0, np.uint8)  # The number of uploads since each event.
+
+    def add_events(self, events: EventArray) -> "TrainingLog":
+        ages = np.concatenate([self.ages, np.zeros(len(events), np.uint8)])
+        return TrainingLog(join_events(self.events, events)[-MAX_LOG_LENGTH:], ages[-MAX_LOG_LENGTH:])
+
+    def count_upload(self) -> "TrainingLog":
+        start = np.count_nonzero(self.ages == MAX_AGE)
+        return TrainingLog(self.events[start:], self.ages[start:] + np.uint8(1))
+
+    def extend_session(self, session: Session) -> Session:
+        """Prepend the events of the sessions that ended without an upload."""
+        pending_count = min(int(np.count_nonzero(self.ages == 0)), MAX_PENDING_COUNT)
+        if not pending_count:
+            return session
+        return Session(
+            history=History().add_events(self.events[:-pending_count]),
+            events=join_events(self.events[-pending_count:], session.events),
+            pool=session.pool,
+        )
+
+    def create_item_report(self, max_norm: float) -> dict[int, float]:
+        """Return, by item number, how much more interest the item drew than the average one.
+
+        The limit falls with the age, so that averaging a device's uploads cannot reveal an event.
+        """
+        numbers, strengths = self.events["item"]["item_number"].tolist(), self.events["strength"].tolist()
+        strongest: dict[int, tuple[float, int]] = {}
+        for number, strength, age in zip(numbers, strengths, self.ages.tolist(), strict=True):
+            if number != NO_ITEM_NUMBER and strength >= strongest.get(number, (0.0,))[0]:
+                strongest[number] = strength, age
+        if not strongest:
+            return {}
+        values, ages = np.array(list(strongest.values())).T
+        values -= min(values.mean(), _MAX_BASELINE)
+        values *= max_norm / max(float(np.linalg.norm(values)), _MAX_BASELINE)
+        limits = 2 / (2 + ages)
+        return dict(zip(strongest, values.clip(-limits, limits).tolist(), strict=True))

@@ -1,0 +1,61 @@
+"""The item coordinates of a codeword: one for each item number, without a cost for each.
+
+A row is the scaled sum of a few Walsh functions. A device evaluates them at its own items. The server counts
+which were chosen, and one Walsh-Hadamard transform gives the sum at every item. See journal/item-signals.md.
+"""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+ITEM_BITS = 24  # Item numbers that are equal in these low bits share a coordinate.
+_FUNCTION_COUNT = 4
+_FUNCTION_AMPLITUDE = 16  # Their sum has the standard deviation of a weight's coordinate.
+_SEED_PREFIX = b"splitrank items 1"
+
+ItemReport = Mapping[int, float]  # By item number, in units of `clip_norm`.
+
+
+def _generate_masks(rows: Sequence[tuple[bytes, int]], base_version: int) -> NDArray[np.uint32]:
+    prefix, size = _SEED_PREFIX + base_version.to_bytes(4, "little"), 4 * _FUNCTION_COUNT
+    stream = b"".join([hashlib.shake_128(b"%b%b%c" % (prefix, *row)).digest(size) for row in rows])
+    return np.frombuffer(stream, "<u4").reshape(-1, _FUNCTION_COUNT)
+
+
+def compute_item_alignments(
+    report: ItemReport, rows: Sequence[tuple[bytes, int]], base_version: int
+) -> NDArray[np.float64]:
+    """Return the dot product of `report` with each (device_id, row index)."""
+    keys = np.fromiter(report, np.uint32) % (1 << ITEM_BITS) | 1 << ITEM_BITS
+    odd_counts = (np.bitwise_count(_generate_masks(rows, base_version)[..., None] & keys) & 1).sum(axis=1)
+    coordinates = _FUNCTION_AMPLITUDE * (_FUNCTION_COUNT - 2.0 * odd_counts)
+    return np.asarray(coordinates @ np.fromiter(report.values(), np.float64))
+
+
+class ItemSketch:
+    """The sum of the item coordinates of uploads, for the item numbers below `item_count`."""
+
+    def __init__(self, item_count: int) -> None:
+        self._coefficients = np.zeros(1 << min(item_count.bit_length(), ITEM_BITS), np.float32)
+        self.variance = 0.0  # Of the noise in each sum.
+
+    def add_uploads(self, uploads: Sequence[tuple[bytes, bytes]], base_version: int, scale: float) -> None:
+        """Each upload is (device_id, payload). `scale` is from `compute_codebook_scale`."""
+        masks = _generate_masks(
+            [(device_id, payload[0] >> 1) for device_id, payload in uploads], base_version
+        )
+        payloads = np.frombuffer(b"".join(payload for _, payload in uploads), np.uint8)
+        is_negative = ((masks >> ITEM_BITS) ^ payloads[:, None]) & 1
+        values = np.float32(_FUNCTION_AMPLITUDE * scale) * (1 - 2 * is_negative.astype(np.float32))
+        np.add.at(self._coefficients, (masks % len(self._coefficients)).ravel(), values.ravel())
+        self.variance += masks.size * (_FUNCTION_AMPLITUDE * scale) ** 2
+
+    def compute_sums(self) -> NDArray[np.float32]:
+        """Return the estimated sum of the reports, by item number."""
+        sums = self._coefficients.copy()
+        for bit in range(len(sums).bit_length() - 1):
+            low, high = sums.reshape(-1, 2, 1 << bit).swapaxes(0, 1)
+            low[:], high[:] = low + high, low - high
+        return sums
