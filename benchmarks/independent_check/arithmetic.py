@@ -1,4 +1,4 @@
-"""Each version's weights, from docs/model.md and docs/privacy.md. It imports nothing from the product."""
+"""Each version's weights, from docs/model.md and docs/randomizers.md. It imports no product code."""
 
 import hashlib
 import math

@@ -1,0 +1,81 @@
+"""The worked examples of the shop backend's and the operator's guides, run as the pages print them."""
+
+import asyncio
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.ports import reserve_port_block
+from splitrank.device import BackgroundRunner, Device, MemoryStorage
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+
+pytestmark = pytest.mark.slow
+
+
+def read_example(page_name, language):
+    return re.search(rf"```{language}\n(.*?)```", (DOCS_DIRECTORY / page_name).read_text(), re.DOTALL)[1]
+
+
+def run_script(script, directory, **variables):
+    """Return the standard output. Any failing command fails the test."""
+    search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    output_path = directory / "script.out"
+    with output_path.open("w") as output_file:
+        process = subprocess.Popen(
+            ["bash", "-euc", script],
+            cwd=directory,
+            env=os.environ | variables | {"PATH": search_path},
+            stdout=output_file,
+            start_new_session=True,
+        )
+    try:
+        assert process.wait(timeout=400) == 0, output_path.read_text()
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    return output_path.read_text()
+
+
+def fetch_prices(gateways, token):
+    device = Device(gateways=gateways, token=token, storage=MemoryStorage())
+    with BackgroundRunner(device):
+        device.start_session()
+        assert device.wait_for_slate(120)
+        return {tile.item_id: tile.price for tile in device.get_next_tiles(10)}
+
+
+async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
+    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+        script = read_example("backend.md", "sh")
+        output = await asyncio.to_thread(run_script, script, tmp_path, ADMIN_URL=cluster.config.admin_url)
+        monkeypatch.chdir(cluster.config.secrets_directory)
+        exec(read_example("backend.md", "python"), namespace := {})
+        for token in (json.loads(output.splitlines()[-1])["token"], namespace["token"]):
+            prices = await asyncio.to_thread(fetch_prices, cluster.gateways, token)
+            assert prices == {"jacket": "69.00", "boots": "120.00"}
+
+
+def test_operator_example_replaces_a_lost_node(tmp_path):
+    (tmp_path / "products.csv").write_text("item_id,title\njacket,Rain jacket\nboots,Hiking boots\n")
+    with contextlib.ExitStack() as reservations:
+
+        def reserve_address(_):
+            base_port, reservation = reserve_port_block()
+            reservations.enter_context(reservation)
+            return f"127.0.0.1:{base_port}"
+
+        script = re.sub(r"127\.0\.0\.1:\d+", reserve_address, read_example("operations.md", "sh"))
+        output = run_script(script, tmp_path)
+    states = dict(re.findall(r"(node-\d) +(\w+)", output.rpartition("state")[2]))
+    assert sorted(states) == ["node-1", "node-2", "node-4"]
+    assert sorted(states.values()) == ["follower", "follower", "leader"]
+    assert (tmp_path / "trial.backup").stat().st_size > 0

@@ -1,0 +1,61 @@
+"""The links, commands and settings that the manual names exist."""
+
+import re
+from pathlib import Path
+
+import pytest
+import typer
+
+from splitrank.cli.main import app
+from splitrank.config.aggregation import AggregationConfig
+from splitrank.config.gateway import GatewayConfig
+from splitrank.config.store import StoreConfig
+
+ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/*.md"))]
+
+for_each_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+
+
+def read_prose(page):
+    return re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", read_prose(page), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def is_resolvable(page, link):
+    relative_path, _, anchor = link.partition("#")
+    target = page.parent / relative_path if relative_path else page
+    return target.exists() and (not anchor or anchor in list_anchors(target))
+
+
+@for_each_page
+def test_relative_links_and_anchors_resolve(page):
+    links = re.findall(r'(?:\]\(|src=")([^)"\s]+)', read_prose(page))
+    assert [link for link in links if "://" not in link and not is_resolvable(page, link)] == []
+
+
+@pytest.fixture(scope="module")
+def root_command():
+    return typer.main.get_command(app)
+
+
+@for_each_page
+def test_commands_and_their_options_exist(page, root_command):
+    text = page.read_text().replace("\\\n", "")
+    for line in re.findall(r"(?:^|`|\$\(|bin/|until )splitrank ([a-z][^`\n#;|&)]*)", text, re.MULTILINE):
+        command, words = root_command, line.split()
+        while words and hasattr(command, "commands") and not words[0].startswith("-"):
+            assert words[0] in command.commands, line
+            command = command.commands[words.pop(0)]
+        options = {name for each in command.params for name in (*each.opts, *each.secondary_opts)}
+        assert set(re.findall(r" (--[a-z-]+)", line)) <= {"--help", *options}, line
+
+
+@pytest.mark.parametrize("section", [AggregationConfig, GatewayConfig, StoreConfig])
+def test_every_setting_is_documented(section):
+    text = (ROOT / "docs/configuration.md").read_text()
+    assert [name for name in section.__struct_fields__ if f"`{name}`" not in text] == []
