@@ -1,4 +1,4 @@
-"""The worked examples of the shop backend's and the operator's guides, run as the pages print them."""
+"""The worked examples for shop backends, operators and contributors, run as the pages print them."""
 
 import asyncio
 import contextlib
@@ -62,6 +62,19 @@ async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
         for token in (json.loads(output.splitlines()[-1])["token"], namespace["token"]):
             prices = await asyncio.to_thread(fetch_prices, cluster.gateways, token)
             assert prices == {"jacket": "69.00", "boots": "120.00"}
+
+
+async def test_contributor_example_counts_one_upload(tmp_path):
+    (tmp_path / "products.csv").write_text("item_id,title\njacket,Rain jacket\nboots,Hiking boots\n")
+    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+        example = read_example("architecture.md", "python")
+        program, replacement_count = re.subn(r"http://127\.0\.0\.1:\d+", cluster.gateway_urls[0], example)
+        assert replacement_count == 1
+        (tmp_path / "example.py").write_text(program)
+        script = "splitrank catalog import products.csv; python example.py"
+        output = await asyncio.to_thread(run_script, script, tmp_path)
+    audit_report = json.loads(output[output.index("{") :])
+    assert (audit_report["is_match"], audit_report["counted_upload_count"]) == (True, 1)
 
 
 def test_operator_example_replaces_a_lost_node(tmp_path):

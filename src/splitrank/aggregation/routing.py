@@ -1,4 +1,10 @@
-"""A gateway's choice of aggregator for one shard. Gateways need not agree: a wrong choice only costs time."""
+"""A gateway's choice of aggregator for one shard. Gateways need not agree: a wrong choice only costs time.
+
+Each shard has two warm aggregators on consecutive nodes. The gateway sends the same uploads to the other one
+after a timeout or two missed heartbeats; after an error, only once the other reports that it is ready. If
+neither is reachable, the next node loads the shard on demand. The gateway returns to the preferred
+aggregator once a probe finds it ready.
+"""
 
 import asyncio
 import logging

@@ -1,4 +1,12 @@
-"""The rules that accept, acknowledge again or refuse each upload. No I/O."""
+"""The rules that accept, acknowledge again or refuse each upload. No I/O.
+
+Upload identifiers are compared in full, devices by 64 bits of their digest, and payloads by CRC-32, which is
+exact for 1-byte payloads.
+
+`max_pending_uploads_per_device` bounds one device's share of a version. The default of
+`max_daily_uploads_per_device` is 8 times what the privacy budget allows an honest device. Both limits count
+positions in the log, not rates, so they hold across failovers, and later versions always release them.
+"""
 
 from collections import Counter
 from collections.abc import Mapping

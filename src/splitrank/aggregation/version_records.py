@@ -1,4 +1,10 @@
-"""The small record that is stored with each version, and holds all that the shard logs need of it."""
+"""The small record that is stored with each version, and holds all that the shard logs need of it.
+
+For a version V, let A be the newest version published at least `staleness_limit_seconds` before V. Base
+versions below the greater of A and V's `min_base_version` are stale, and those that were stale at A have
+expired. An aggregator writes these two floors into the shard's head before it refuses an upload by them, and
+they only rise. The batches up to the `log_ends` of the version at the expiry floor can be deleted.
+"""
 
 from bisect import bisect_left
 from collections import OrderedDict

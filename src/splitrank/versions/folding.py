@@ -1,4 +1,8 @@
-"""Folding the unfolded part of every available shard log into the next version."""
+"""Folding the unfolded part of every available shard log into the next version.
+
+It needs no aggregator: it adds up the seals, which are stored sums of a segment's uploads by base version,
+and decodes the batches that no seal covers. An unavailable shard keeps its `log_ends` and is folded later.
+"""
 
 import asyncio
 import logging

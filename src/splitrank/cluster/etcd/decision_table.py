@@ -1,7 +1,12 @@
-"""Decides whether a stopped member may start. No I/O; docs/store.md has the table and the argument.
+"""Decides whether a stopped member may start. No I/O; docs/store.md has the argument.
 
 Raft assumes that a member remembers what it acknowledged. A stopped member may have an old disk, and
 nothing on that disk tells. So it starts only on evidence that the group is safe even if it has.
+Only an etcd that dies while its supervisor watches, with its files unchanged, restarts at once.
+
+A rebuild removes the old member, records the others, erases its log and joins as a learner. It becomes a
+voter once it has caught up and a majority has recorded it. After a reseed, commits are refused until a
+majority of the group's nodes has joined, so that nothing is acknowledged on one copy.
 """
 
 from collections.abc import Collection, Mapping, Sequence
