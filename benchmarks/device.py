@@ -15,7 +15,8 @@ from random import Random
 import msgspec
 import numpy as np
 
-from fixtures.scripted_gateway import GATEWAYS, ScriptedGateway, VirtualClock, create_token
+from fixtures.catalog import create_grown_model
+from fixtures.scripted_gateway import GATEWAYS, VirtualClock, create_token
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.device import Device, DeviceOptions, PrivacyLimits, SqliteStorage
@@ -47,13 +48,12 @@ def create_device(storage):
 
 def sync_device(device, catalog):
     """Return the seconds that `device` takes to verify, store and activate the next response."""
-    client, gateway = device.client, ScriptedGateway(device.client.clock)
-    gateway.publish(feature_space=catalog.feature_space)
+    client, model = device.client, create_grown_model(catalog.feature_space)
     client.clock.now += 100
     client.request_sync()
     request = client.poll_request()
     claims = TokenClaims(bytes(16), b"", b"")
-    body = catalog.answer_sync(decode_request(request.body, SyncRequest), claims, gateway.model)
+    body = catalog.answer_sync(decode_request(request.body, SyncRequest), claims, model)
     start_time = time.perf_counter()
     client.handle_response(request, Response(200, body, GATEWAYS[0]))
     assert not client.last_error, client.last_error

@@ -14,11 +14,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from fixtures.browser import launch_chromium
-from fixtures.catalog import create_claims, create_model
+from fixtures.catalog import create_claims, create_grown_model
 from fixtures.scripted_gateway import create_token
 from splitrank.candidates.local import LocalCatalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
-from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncRequest, SyncResponse
 from splitrank.protocol.wire import decode_response
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -47,7 +46,7 @@ def record_responses():
     random = Random(0)
     related_items = {item.item_id: [each.item_id for each in random.sample(items, 8)] for item in items[::4]}
     catalog = LocalCatalog(items, related_items=related_items)
-    model = create_model(catalog.feature_space, create_initial_weights() + 0.01)  # No trained weight is 0.
+    model = create_grown_model(catalog.feature_space)
     bodies, cursor = [], {}
 
     def sync():
