@@ -1,0 +1,52 @@
+# Item signals
+
+## Problem
+
+The server learned nothing about single items from devices. On `kuairand_random`, categories give a tap AUC of 0.60, and raw item tap
+rates 0.67. A large catalog without orders or sales ranks got an arbitrary library. Figures are on validation sessions, with one seed.
+
+## Where the report travels
+
+A third kind of upload, with one item through local hashing, has a seventh of the codebook's variance. It was rejected on paper: it holds one
+item where a vector holds hundreds, it takes uploads from the deltas, and every tally and checker would need the new kind.
+
+Instead, a codeword gets a coordinate for every item. Two thirds of the deltas on `rees46_multicategory` are zero, and the report takes whatever norm
+the delta leaves. Generating a million Gaussian coordinates for each upload is impossible, so they are a sum of four Walsh functions: the server adds
+four numbers for an upload, which takes 2 µs, and one transform of 2^20 values takes 50 ms. A single function would give every row the same alignment with a
+one-item report.
+
+## What a report holds
+
+Tap AUC of a prototype with analytic noise for 50 million uploads, and half of the squared norm for the report:
+
+| Report | Without noise | With noise | With noise, plus the category's rate |
+|---|--:|--:|--:|
+| Squared strengths of the session | 0.594 | 0.519 | 0.602 |
+| Strengths of the last 48 events | 0.635 | 0.582 | 0.622 |
+| Their taps only | 0.659 | 0.601 | 0.631 |
+| **Their strengths minus the mean** | 0.656 | 0.617 | 0.637 |
+
+With a quarter and a tenth of the squared norm, the last row gave 0.628 and 0.618.
+
+Reporting an event again is what makes this work, and it has a price. A user with a single tap would send the same item in every upload, and an
+operator could identify it after some ten uploads. That is within the declared epsilon, but not acceptable. So an event's value is limited to 2 / (2 + age), whose
+squares sum to 2.6. The product, with that limit, reaches 0.629.
+
+## From sums to popularity
+
+Ranking items by their noisy sums would reshuffle the long tail every hour, and every device downloads each change. The server instead fits the
+distribution of true values among items of equal popularity, and uses the posterior mean. Pure noise then moves at most one item in 1,000.
+The result is an offset beside the shop's own popularity, so a new order history does not erase it, and it is not counted twice.
+
+| Popularity per factor of e | 9 | 14 | 20, and offsets down to -32 | 14, without hysteresis |
+|---|--:|--:|--:|--:|
+| Hit rate on `rees46_multicategory` | 0.2150 | 0.2140 | 0.2114 | 0.2144 |
+
+The default is 14. Hysteresis ignores offsets under 8, so a smaller factor would hide weak signals.
+
+## Open
+
+- A feed shows popular items more, and then hears more about them. Replaying a log cannot measure that loop; the lower limit of -16 is a precaution.
+- Colluding devices can raise an item by up to 64: about 16,000 uploads among 50 million reach four standard deviations.
+- No log was long or dense enough to tune the half-life, so the gain from following trends is not measured.
+- A catalog without ranks gets its 512 best items into the library at once, but others only at the library's usual 12 an hour.

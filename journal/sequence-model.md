@@ -1,0 +1,91 @@
+# A model that uses 50 million uploads
+
+## Problem
+
+On validation sessions of `rees46_multicategory`, the linear model had a hit rate of 0.199 after 44,000 uploads, and 0.201
+after a projected 50 million. A large shop's traffic was wasted.
+
+Figures are hit rates at 10 on those sessions, with 65,280 items on the device and one seed, unless stated otherwise.
+Differences under 0.001 are noise. "Prototype" means throwaway PyTorch code without the diversity penalty.
+
+## What each change gains
+
+These are from the product's projection to 50 million uploads.
+
+| Change | Hit rate | Own gain |
+|---|--:|--:|
+| None | 0.2011 | |
+| Longer steps for large buffers | 0.2048 | +0.0037 |
+| Those, and the network | | +0.0018 |
+| Those, and [item signals](item-signals.md) | | +0.0036 |
+| All three | 0.2140 | |
+
+The two middle rows are from a run that trained with each user's earlier sessions (0.2028, 0.2046, 0.2064, and 0.2106 for all).
+The total is 6.4%, so **the goal of 10% is missed**. Even without privacy noise, the prototype's network and item signals
+together gave only 6.4% over a linear model that was fitted the same way.
+
+## The network
+
+| Prototype, fitted on raw events | Hit rate |
+|---|--:|
+| Linear | 0.2095 |
+| A hidden layer of 8 or 32 units over the 43 features | 0.2112, 0.2130 |
+| Candidate against each of 2 events: 8 units with 8 or 12 inputs | 0.2141, 0.2158 |
+| 4 events and 18 inputs: 8 or 24 units | 0.2160, 0.2174 |
+| 8 events, 24 units and a second layer | 0.2159 |
+
+The gain comes from comparing the candidate with single events, which the moving averages hide. Size adds little, and the
+learned weight of the third event was 0.02. So the product has 120 network weights. On `kuairand_random` the network
+gains nothing (tap AUC 0.6287 without it, 0.6290 with it); its one skip has no measured gain on either log.
+
+An interpreter cannot run it on 192 candidates, so it adjusts the best 32; 64 gained nothing (0.2099 against 0.2100).
+A hard cutoff would make scores depend on rounding, and no other client could reproduce them, so the adjustment fades in.
+Training the linear weights through the network gained nothing either (0.2087 against 0.2100), and left them worse alone (0.2031
+against 0.2067). They are therefore trained alone, which also makes shrinking the model safe.
+
+## The step was the limit, not the noise
+
+The wrong guess was that privacy noise would limit the network. With the old rule it gained only 0.001 at 50 million uploads,
+because a buffer of 170,000 took the same small step as one of 1,000, and a day has only 288 versions. The fold now lengthens a large
+buffer's step up to a fixed size. It needs no state, unlike Adam, whose moments would triple every manifest.
+
+| Prototype: step limit, in units of the noise of 1,000 uploads | None | 1 | 2 | 4 |
+|---|--:|--:|--:|--:|
+| Linear | 0.2041 | 0.2062 | 0.2065 | |
+| With a network whose delta is a fifth of the linear one | 0.2052 | 0.2071 | 0.2077 | 0.2085 |
+| With one whose delta is as long | | | 0.2102 | 0.2103 |
+
+The linear weights use 1 and the network 4. Momentum (0.2093) and a clip norm of 1 (0.2106) gained nothing. In the product, so did twice
+the limits (0.2145), half the network's rates (0.2146), and 16 units on 4 anchors (0.2147).
+
+At 97,000 uploads the prototype's network gave 0.2029 against 0.2022. The gate of 5 million uploads a day is set by the item
+signals, and is an estimate from their noise: sizes between those two were not measured.
+
+## Personal weights
+
+| Prototype | Empty history | With the user's earlier sessions |
+|---|--:|--:|
+| None | 0.2065 | 0.2317 |
+| Each session's delta, with rate 0.125 and decay 0.8 | 0.2076 | 0.2327 |
+| Rate 0.5 | 0.2066 | 0.2287 |
+| A step after every tap, best setting | 0.2097 | 0.2343 |
+
+The gain is small but costs no extra training, since the upload's delta is reused. A step after every tap would put training on the event path.
+The history itself, which the product already kept, is worth twenty times as much.
+
+## Sessions over the budget
+
+Keeping their deltas would be compact, but a delta from yesterday's version would then be uploaded under today's. So the device keeps
+the events, at 10 KB in the behaviour record. In the prototype, raising the share of nonzero deltas from 36% to 60% gave 0.2034 against 0.2022 at
+97,000 uploads. That models a shop with five sessions a day; the gain was not isolated on a real log.
+
+## Bytes
+
+With its reference, the grown model is 2,328 bytes against 1,368. Float16 weights would swallow small steps, so that a counted upload
+could change nothing. Instead, one device in ten gets the reference and sends all comparisons. The mean is now 1,280 bytes, and 752 for the linear model.
+
+## Speed: a miss
+
+The network takes about 16% of the time from an event to the new order in Python, and 15% in Hermes. Neither meets its target. In Python, about 1% came from
+cheaper anchors and 16-bit comparisons, which were dropped; no line has a twentieth of the time. In Hermes, the linear scores take 43%, and retrieval 11%. Reaching
+the targets needs fewer features or candidates, or compiled code.
