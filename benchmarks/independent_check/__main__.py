@@ -110,8 +110,10 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
             try:
                 async with asyncio.timeout(None) as drain_timeout:
                     async with asyncio.TaskGroup() as tasks:
-                        for index in range(client_count):
-                            token = wire.decode_token(issue_token(name := f"client-{index}"))
+                        client_names = [f"client-{index}" for index in range(client_count)]
+                        tasks.create_task(operators.run_eraser(client_names, is_stopping))
+                        for name in client_names:
+                            token = wire.decode_token(issue_token(name))
                             tasks.create_task(run_client(recorder, name, token, tasks, is_stopping))
                         for index, region in zip(range(client_count // 13), cycle(REGIONS)):
                             name = f"phone-{index}"
@@ -142,7 +144,8 @@ def report_verdict(history):
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
-        f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost\n"
+        f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
+        f"{sum(each.upload_count for each in history.erasures)} erased\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
         f"  suspended commands by exit status: {dict(Counter(history.suspensions))}\n"
         f"  {len(evidence.syncs)} syncs, {len(history.installs)} library states, "

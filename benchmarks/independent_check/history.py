@@ -20,6 +20,7 @@ Training = namedtuple("Training", "client time upload_id base_version payload")
 Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
 # `values` maps item identifiers to the fields that were set. `revision` is None if the result is unknown.
 CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
+Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers")
 
 
 @dataclass
@@ -35,6 +36,7 @@ class History:
     discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     catalog_writes: list = field(default_factory=list)
+    erasures: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.
     restore: Restore | None = None

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from benchmarks.independent_check import library_checks, serving_checks, upload_checks, wire
 from benchmarks.independent_check.evidence import Evidence
-from benchmarks.independent_check.history import CatalogWrite
+from benchmarks.independent_check.history import CatalogWrite, Erasure
 
 
 def _change_field(record, path, change):
@@ -146,6 +146,11 @@ def _list_mutations(history):
         upload_checks.check_weights,
         "tallied twice",
         change_manifest("response.tallies", lambda tallies: tallies * 2),
+    )
+    yield (
+        upload_checks.check_erasures,
+        "remaining identifier",
+        add_records("erasures", Erasure(0, [], 1, ["00"])),
     )
     yield serving_checks.check_versions, "missing version", change_manifest("response", lambda _: None)
     yield (

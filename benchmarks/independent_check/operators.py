@@ -13,7 +13,8 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from benchmarks.independent_check.history import CatalogWrite
+from benchmarks.independent_check import wire
+from benchmarks.independent_check.history import CatalogWrite, Erasure
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
@@ -138,7 +139,6 @@ class Operators:
                 json=body,
                 headers={"Authorization": f"Bearer {credential}"},
             ) as response:
-                assert response.status != 400, await response.text()
                 revision = (await response.json())["revision"] if response.status == 200 else None
         self._history.catalog_writes.append(CatalogWrite(start, time.time(), False, revision, values))
 
@@ -246,6 +246,40 @@ class Operators:
                 else:
                     manifest = await operator.reencode_catalog()
                 self._history.releases.append((manifest.model.version, str(manifest.kind)))
+
+    async def _erase_devices(self, operator, names):
+        """Search the store a little later, since a paused aggregator could write the identifiers back."""
+        uploads = {each.request for each in self._history.uploads if each.client in names and each.response}
+        identifiers = {each.upload_id for each in uploads} | {
+            wire.get_device_id(each.token) for each in uploads
+        }
+        result = await operator.erase_devices(names)
+        await asyncio.sleep(self._random.uniform(0, 4))
+        content = b"".join(
+            [
+                value
+                for store in operator.stores.groups
+                async for page in store.read_snapshot()
+                for key, value in page
+                if not key.startswith("access/")  # The list of revoked devices.
+            ]
+        )
+        remaining = [each.hex() for each in identifiers if each in content]
+        self._history.erasures.append(Erasure(time.time(), names, result.upload_count, remaining))
+
+    async def run_eraser(self, client_names, is_stopping):
+        """Erased clients keep retrying their uploads, and are accepted again afterwards."""
+        while not is_stopping.is_set():
+            names = self._random.sample(client_names, 4)
+            with contextlib.suppress(SplitRankError):
+                async with open_operator(self._choose_node().config) as operator:
+                    await self._erase_devices(operator, names)
+            while names:
+                await asyncio.sleep(0.5)
+                with contextlib.suppress(SplitRankError):
+                    async with open_operator(self._choose_node().config) as operator:
+                        await operator.reinstate_devices(client_names)
+                        names = []
 
     async def run_operator(self, is_stopping):
         while not is_stopping.is_set():

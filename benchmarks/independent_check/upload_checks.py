@@ -83,6 +83,13 @@ def check_refusals(evidence):
                 yield f"{name} was refused as {code} too early"
 
 
+def check_erasures(evidence):
+    """After a confirmed erasure, the store holds no identifier of the device or of its uploads."""
+    for erasure in evidence.history.erasures:
+        if erasure.remaining_identifiers:
+            yield f"the store holds {erasure.remaining_identifiers} after the erasure of {erasure.clients}"
+
+
 def _count_uploads(uploads):
     return Counter((each.base_version, each.kind, each.kind and each.payload[0]) for each in uploads)
 
