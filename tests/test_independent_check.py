@@ -17,7 +17,7 @@ pytestmark = pytest.mark.slow
 async def test_promises_hold_under_faults_and_every_planted_violation_is_detected(tmp_path):
     history = await record_history(tmp_path, 3, 1, "^old disk$|suspend publications", client_count=52)
     assert report_verdict(history)
-    assert len(history.faults) == 2
+    assert len(history.faults) == 2 and history.suspensions
 
 
 async def test_hostile_server_learns_nothing_and_exceeds_no_limit():

@@ -17,7 +17,7 @@ from itertools import cycle
 from pathlib import Path
 from random import Random
 
-from benchmarks.independent_check import library_checks, serving_checks, upload_checks, wire
+from benchmarks.independent_check import library_checks, rule_checks, serving_checks, upload_checks, wire
 from benchmarks.independent_check.clients import (
     LibraryClient,
     Recorder,
@@ -37,7 +37,7 @@ from splitrank.cluster.launcher import LocalCluster
 _LIBRARY_CLIENT_COUNT = 8
 _CHECKS = [
     function
-    for module in (upload_checks, serving_checks, library_checks)
+    for module in (upload_checks, serving_checks, library_checks, rule_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]
@@ -112,6 +112,7 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                     async with asyncio.TaskGroup() as tasks:
                         client_names = [f"client-{index}" for index in range(client_count)]
                         tasks.create_task(operators.run_eraser(client_names, is_stopping))
+                        tasks.create_task(operators.run_settings_writer(is_stopping))
                         for name in client_names:
                             token = wire.decode_token(issue_token(name))
                             tasks.create_task(run_client(recorder, name, token, tasks, is_stopping))

@@ -4,6 +4,7 @@ import hashlib
 import math
 import re
 import struct
+from functools import cache
 from pathlib import Path
 from statistics import NormalDist
 
@@ -52,6 +53,14 @@ def _compute_scale(privacy):
     bit_count = min(max(math.floor(epsilon + 0.5), 1), 8)
     threshold = math.floor(math.expm1(epsilon) / (math.expm1(epsilon) + 2**bit_count) * 2**32)
     return clip_norm * (1 / (32 * _EXPECTED_MAXIMA[bit_count] * (threshold / 2**32)))
+
+
+@cache
+def compute_frozen_weights(model, feature_space):
+    weights = np.frombuffer(model.weights, "<f4").copy()
+    if feature_space != model.feature_space:
+        weights[_VECTOR_INDEXES] = _PRIOR[_VECTOR_INDEXES]
+    return weights.tobytes()
 
 
 def compute_weights(manifest, manifests, deltas):

@@ -90,8 +90,11 @@ def create_first_request(token, max_block_count=4):
 
 def create_next_request(request, response):
     cursor_names = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
+    rules = wire.get_rules(wire.FeedRules(request.rules_digest, request.rules_revision), request, response)
     return request._replace(
-        feature_space=response.model.feature_space if response.model else request.feature_space,
+        feature_space=wire.get_tag(request, response),
+        rules_digest=rules.digest,
+        rules_revision=rules.revision,
         slate_counter=request.slate_counter + 1,
         **{name: getattr(response, name) for name in cursor_names},
     )
@@ -112,8 +115,12 @@ class LibraryClient:
             count = response.update_count
             frames = wire.split_frames(body)[1 : 1 + count + len(response.group_scores)]
             tables = [wire.decode_table(frame, self._dictionary) for frame in frames]
+            promoted = [
+                wire.decode_table(each, self._dictionary)
+                for each in wire.split_frames(response.promoted_updates)
+            ]
             self._recorder.history.installs.append(
-                Install(self._name, self._region, request, response, tables[:count], tables[count:])
+                Install(self._name, self._region, request, response, tables[:count], tables[count:], promoted)
             )
             self._request = create_next_request(request, response)
         return response

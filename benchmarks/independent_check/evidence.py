@@ -18,6 +18,8 @@ class Evidence:
             for each in history.manifest_reads
             if each.response and each.start >= history.drain_time
         }
+        models = [each.response.model for each in (*self.syncs, *history.manifest_reads) if each.response]
+        self.models = {each.version: each for each in models if each}  # Lost versions too.
         self.attempts = defaultdict(list)
         for exchange in history.uploads:
             self.attempts[exchange.request].append(exchange)

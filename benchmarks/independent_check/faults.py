@@ -244,7 +244,7 @@ class Nemesis:
             await self._start(nodes)
             async with open_operator(self._cluster.config):  # Waits for a leader.
                 arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
-            async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.4):
+            async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
                 with contextlib.suppress(TimeoutError):  # The suspended process may hold SQLite's lock.
                     await asyncio.wait_for(Command(nodes[-1], *arguments).run(), _SUSPENSION_TIMEOUT_SECONDS)
                 await asyncio.sleep(4)

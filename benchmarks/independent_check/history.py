@@ -11,7 +11,7 @@ REGIONS = ("", "US", "DE", "FR")
 # `code` is "ok", a refusal code or "no_response". `response` is the first message of an "ok".
 Exchange = namedtuple("Exchange", "client start end request code response")
 # A response that a library client installed, with its decoded tables.
-Install = namedtuple("Install", "client region request response updates groups")
+Install = namedtuple("Install", "client region request response updates groups promoted_updates")
 # `lineage` changes when the harness restores the device from a backup.
 Display = namedtuple(
     "Display", "client lineage is_offline version is_reranked feature_space region revision items"
@@ -20,6 +20,7 @@ Training = namedtuple("Training", "client time upload_id base_version payload")
 Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
 # `values` maps item identifiers to the fields that were set. `revision` is None if the result is unknown.
 CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
+SettingsWrite = namedtuple("SettingsWrite", "start is_confirmed frozen_version label")
 Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers")
 
 
@@ -36,6 +37,7 @@ class History:
     discarded_upload_ids: set = field(default_factory=set)  # Unsent at a restore or a consent withdrawal.
     releases: list = field(default_factory=list)  # (version, kind) as confirmed to the operator.
     catalog_writes: list = field(default_factory=list)
+    settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.

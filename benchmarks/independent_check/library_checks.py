@@ -105,27 +105,35 @@ class CatalogModel:
         }
 
 
+def _apply_updates(items, updates, slot_count):
+    for table in updates:
+        for slot, row in zip(table.slots, table.rows, strict=True):
+            if "attributes" in row and slot < slot_count:
+                items[slot] = wire.Item(**row)
+            elif slot in items:
+                items[slot] = items[slot]._replace(**row)
+
+
 def _replay_installs(history):
-    """Yield each install, its tag, the available items by slot after it, and its slate."""
-    libraries = defaultdict(dict)
+    """Yield each install, its tag, the available items by slot after it, and its slate and promoted items."""
+    libraries, promoted = defaultdict(dict), defaultdict(dict)
     for install in history.installs:
         request, response = install.request, install.response
-        tag = response.model.feature_space if response.model else request.feature_space
+        tag = wire.get_tag(request, response)
         libraries[install.client] = library = {
             slot: item if tag == request.feature_space else item._replace(vector=b"")
             for slot, item in libraries[install.client].items()
             if slot < response.kept_block_count * wire.BLOCK_SIZE
         }
-        for table in install.updates:
-            for slot, row in zip(table.slots, table.rows, strict=True):
-                if "attributes" in row and slot < response.block_count * wire.BLOCK_SIZE:
-                    library[slot] = wire.Item(**row)
-                elif slot in library:
-                    library[slot] = library[slot]._replace(**row)
+        _apply_updates(library, install.updates, response.block_count * wire.BLOCK_SIZE)
+        if response.rules or not wire.may_keep_rules(request, response):
+            promoted[install.client].clear()
+        _apply_updates(promoted[install.client], install.promoted_updates, math.inf)
         available = {slot: item for slot, item in library.items() if item.is_available}
         slate = [available[slot] for each in install.groups for slot in each.slots or () if slot in available]
-        inline_items = [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
-        yield install, tag, available, slate + [item for item in inline_items if item.is_available]
+        slate += [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
+        slate += promoted[install.client].values()
+        yield install, tag, available, [item for item in slate if item.is_available]
 
 
 def check_libraries(evidence):

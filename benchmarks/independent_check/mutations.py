@@ -3,9 +3,9 @@
 import math
 from dataclasses import replace
 
-from benchmarks.independent_check import library_checks, serving_checks, upload_checks, wire
+from benchmarks.independent_check import library_checks, rule_checks, serving_checks, upload_checks, wire
 from benchmarks.independent_check.evidence import Evidence
-from benchmarks.independent_check.history import CatalogWrite, Erasure
+from benchmarks.independent_check.history import CatalogWrite, Erasure, SettingsWrite
 
 
 def _change_field(record, path, change):
@@ -49,7 +49,7 @@ def _list_library_mutations(history):
     retagged = _change_field(first._replace(client="other"), "response.model.feature_space", _flip_bit)
     tag = retagged.response.model.feature_space
     relabelled = retagged._replace(
-        updates=[each._replace(feature_space=tag) for each in first.updates], groups=[]
+        updates=[each._replace(feature_space=tag) for each in first.updates], groups=[], promoted_updates=[]
     )
     check_libraries, check_vectors = library_checks.check_libraries, library_checks.check_vectors
     yield check_libraries, "lost removal", add_write(item_id, {"is_present": False})
@@ -97,6 +97,12 @@ def _list_mutations(history):
 
     def change_sync(path, change):
         return _change_records(history, "syncs", path, change, lambda each: each is sync)
+
+    def change_frozen_arm(path, change):
+        def is_frozen(each):
+            return each.response and each.response.rules and each.response.rules.frozen_model
+
+        return _change_records(history, "syncs", f"response.rules.{path}", change, is_frozen)
 
     def change_content(content):
         return _change_records(history, "uploads", "request", lambda _: content, lambda each: each is attempt)
@@ -170,6 +176,22 @@ def _list_mutations(history):
     )
     yield serving_checks.check_responses, "no model", change_sync("response.model", lambda _: None)
     yield from _list_library_mutations(history)
+    yield (
+        rule_checks.check_arms,
+        "another arm",
+        change_frozen_arm("arms", lambda _: (wire.ArmAssignment("a", "b"),)),
+    )
+    yield rule_checks.check_arms, "other frozen weights", change_frozen_arm("frozen_model.weights", _flip_bit)
+    yield (
+        rule_checks.check_arms,
+        "frozen weights of another tag",
+        change_frozen_arm("frozen_model.feature_space", _flip_bit),
+    )
+    yield (
+        rule_checks.check_campaigns,
+        "lost campaign",
+        add_records("settings_writes", SettingsWrite(0, True, 0, "Lost")),
+    )
     yield (
         serving_checks.check_ranking,
         "version decreases",

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import csv
 import hashlib
+import os
 import re
 import signal
 import sys
@@ -14,7 +15,7 @@ import aiohttp
 import psutil
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.history import CatalogWrite, Erasure
+from benchmarks.independent_check.history import CatalogWrite, Erasure, SettingsWrite
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
@@ -25,15 +26,19 @@ _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the other
 _SALE_END = 4_000_000_000
 
 
+def _has_opened_store(process_id):
+    with contextlib.suppress(FileNotFoundError):
+        targets = " ".join(map(os.readlink, Path(f"/proc/{process_id}/fd").iterdir()))
+        return ".sqlite" in targets or targets.count("socket:") > 2  # The event loop has two.
+
+
 def _wait_for_store_access(process_id, suspension_delay):
     """Return when the process opened the store. It runs in a thread, since the event loop is too slow."""
     start = time.time()
     with contextlib.suppress(psutil.Error, OSError):
         process = psutil.Process(process_id)
-        while not (
-            process.net_connections("tcp") or any("sqlite" in each.path for each in process.open_files())
-        ):
-            time.sleep(0.005)
+        while not _has_opened_store(process_id) and process.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(0.002)
         start = time.time()
         if suspension_delay is not None:
             time.sleep(suspension_delay)
@@ -49,24 +54,27 @@ class Command:
         self._arguments = [*map(str, arguments), "--config", node.config_path]
         self.is_suspended, self.may_resume = asyncio.Event(), asyncio.Event()
         self.active_seconds = self.exit_status = None
+        self.was_interrupted = False  # Whether the suspension preceded the result.
 
     async def run(self, suspension_delay=None):
         """Return the output, or None if the command failed. `is_suspended` is set at its exit too."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "splitrank", *self._arguments),
             stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.STDOUT,
+            stderr=asyncio.subprocess.PIPE,
         )
+        first_byte = asyncio.create_task(process.stdout.read(1))  # Of the result; progress goes to stderr.
         try:
             start = await asyncio.to_thread(_wait_for_store_access, process.pid, suspension_delay)
             if suspension_delay is not None and psutil.pid_exists(process.pid):
+                self.was_interrupted = not (await asyncio.wait([first_byte], timeout=0.1))[0]
                 self.is_suspended.set()
                 await self.may_resume.wait()
                 with contextlib.suppress(ProcessLookupError):
                     process.send_signal(signal.SIGCONT)
-            output = await process.stdout.read(1)
+            output = await first_byte
             self.active_seconds = time.time() - start
-            self.output = (output + await process.stdout.read()).decode()
+            self.output = b"".join([output, *await process.communicate()]).decode()
             self.exit_status = await process.wait()
             return None if self.exit_status else self.output
         finally:
@@ -115,6 +123,44 @@ class Operators:
             ]
         )
 
+    async def _call_api(self, method, path, body):
+        """Return None unless the request is confirmed."""
+        config = self._choose_node().config
+        headers = {
+            "Authorization": f"Bearer {(config.secrets_directory / 'admin-credential').read_text().strip()}"
+        }
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with self._recorder.session.request(
+                method, config.admin_url + path, json=body, headers=headers
+            ) as response:
+                return await response.json() if response.status == 200 else None
+
+    async def _set_campaign(self):
+        start, label = time.time(), f"Campaign {len(self._history.settings_writes)}"
+        numbers = {
+            *self._random.sample(range(ITEM_COUNT // 10), 40),
+            *self._random.sample(range(ITEM_COUNT), 40),
+        }
+        body = {"item_ids": [f"sku-{number}" for number in numbers], "label": label, "daily_cap": 100}
+        result = await self._call_api("PUT", "/v1/campaigns/promotion", body)
+        self._history.settings_writes.append(SettingsWrite(start, bool(result), 0, label))
+        return result
+
+    async def run_settings_writer(self, is_stopping):
+        while not is_stopping.is_set():
+            start, version = time.time(), self._recorder.highest_version
+            body = {"fraction": 0.3, "frozen_version": version}
+            result = await self._call_api("PATCH", "/v1/experiments/model/arms/frozen", body)
+            self._history.settings_writes.append(SettingsWrite(start, bool(result), version, ""))
+            await self._set_campaign()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_stopping.wait(), self._random.choice([0.5, 3, 20]))
+        # A device in the frozen arm keeps its queued uploads until the experiment stops.
+        while not (
+            await self._call_api("POST", "/v1/experiments/model/stop", None) and await self._set_campaign()
+        ):
+            await asyncio.sleep(1)
+
     async def _change_catalog(self, writer_index):
         body, values = {"upserts": [], "removed_item_ids": []}, {}
         # Half of the requests go to the same few items, so that their changes follow each other closely.
@@ -131,15 +177,9 @@ class Operators:
                 values[item_id] = DEFAULT_VALUES
                 continue
             body["upserts"].append({"item_id": item_id, **fields})
-        start, revision, config = time.time(), None, self._choose_node().config
-        credential = (config.secrets_directory / "admin-credential").read_text().strip()
-        with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with self._recorder.session.post(
-                f"{config.admin_url}/v1/catalog/changes",
-                json=body,
-                headers={"Authorization": f"Bearer {credential}"},
-            ) as response:
-                revision = (await response.json())["revision"] if response.status == 200 else None
+        start = time.time()
+        result = await self._call_api("POST", "/v1/catalog/changes", body)
+        revision = result and result["revision"]
         self._history.catalog_writes.append(CatalogWrite(start, time.time(), False, revision, values))
 
     async def run_catalog_writer(self, writer_index, is_stopping):
@@ -202,12 +242,11 @@ class Operators:
     async def suspend_command(self, command, active_seconds, record_result=None):
         """Keep `command` suspended at a random point of its work while the enclosed block runs."""
         async with asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(command.run(active_seconds * self._random.random() ** 2))
+            task = tasks.create_task(command.run(active_seconds * self._random.random()))
             await command.is_suspended.wait()
-            was_running = not task.done()
             yield
             command.may_resume.set()
-        if was_running:
+        if command.was_interrupted:
             self._history.suspensions.append((command.name, command.exit_status))
         if "Traceback" in command.output:
             self._history.stalls.append(f"{command.name} crashed: {command.output}")
@@ -221,11 +260,14 @@ class Operators:
                 if name not in self._active_seconds:
                     await self.run_command(name)
             for name in names:
-                arguments, record_result = self._prepare_command(name)
-                command = Command(self._choose_node(), *arguments)
-                await stack.enter_async_context(
-                    self.suspend_command(command, self._active_seconds[name], record_result)
-                )
+                for divisor in (1, 4, 16):  # The command may finish before its suspension.
+                    arguments, record_result = self._prepare_command(name)
+                    command = Command(self._choose_node(), *arguments)
+                    await stack.enter_async_context(
+                        self.suspend_command(command, self._active_seconds[name] / divisor, record_result)
+                    )
+                    if command.was_interrupted:
+                        break
             yield
 
     async def perform_action(self, name):
@@ -278,7 +320,7 @@ class Operators:
                 await asyncio.sleep(0.5)
                 with contextlib.suppress(SplitRankError):
                     async with open_operator(self._choose_node().config) as operator:
-                        await operator.reinstate_devices(client_names)
+                        await operator.reinstate_devices(names)
                         names = []
 
     async def run_operator(self, is_stopping):

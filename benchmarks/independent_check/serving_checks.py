@@ -93,6 +93,7 @@ def check_device_requests(evidence):
     """Each request byte is an earlier response's or a queued upload's, and no queued upload is dropped."""
     history = evidence.history
     states = {(sync.client, *_get_cursor(sync.response)) for sync in evidence.syncs}
+    rules = {(each.client, *(each.response.rules or wire.FeedRules())[:2]) for each in evidence.syncs}
     slate_counts = Counter(sync.client for sync in evidence.syncs)
     receipts = {(each.client, each.response[1]) for each in history.uploads if each.response}
     trainings = {each.upload_id: each for each in history.trainings}
@@ -103,6 +104,9 @@ def check_device_requests(evidence):
             state = (client, *_get_cursor(request))
             is_explained = (state in states or not any(state[1:])) and all(
                 (client, receipt) in receipts for receipt in request.receipts
+            )
+            is_explained &= (client, request.rules_digest, request.rules_revision) in rules or not (
+                request.rules_digest or request.rules_revision
             )
             is_explained &= request.slate_counter <= slate_counts[client]
         else:

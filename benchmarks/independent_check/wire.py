@@ -120,6 +120,21 @@ def decode_manifest(body):
     return manifest._replace(model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)))
 
 
+def get_tag(request, response):
+    return response.model.feature_space if response.model else request.feature_space
+
+
+def may_keep_rules(request, response):
+    return response.kept_block_count and get_tag(request, response) == request.feature_space
+
+
+def get_rules(held_rules, request, response):
+    """Return the rules that a client holds after `response`."""
+    return (
+        response.rules or (may_keep_rules(request, response) and held_rules) or _RECORD_CLASSES["FeedRules"]()
+    )
+
+
 def _decode_planes(column, row_count, row_format):
     planes = zlib.decompress(column, -15)
     return [struct.unpack(row_format, planes[index::row_count]) for index in range(row_count)]

@@ -13,6 +13,7 @@ from splitrank.admin.routes import MAX_BODY_BYTES
 from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
+from splitrank.store.fencing import start_incarnation
 
 
 def open_session(cluster):
@@ -128,3 +129,11 @@ async def test_alert_rules_use_exported_metrics(tmp_path):
             return expected_names <= set(re.findall(r"^splitrank_\w+", text, re.MULTILINE))
 
         assert len(expected_names) > 5 and await wait_until(has_all_metrics)
+
+
+async def test_change_during_a_restore_gets_the_status_that_asks_for_a_retry(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path).config) as operator:
+        await start_incarnation(operator.stores, {})
+        async with serve_api(operator) as client:
+            response = await client.post("/v1/catalog/changes", json={"removed_item_ids": ["item-1"]})
+            assert response.status == 503 and "restore" in (await response.json())["error"]

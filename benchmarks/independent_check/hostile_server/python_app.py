@@ -23,6 +23,8 @@ def browse_feed(device, is_active):
         return result
 
     if is_active:
+        for index in range(300):  # Fills the behaviour record.
+            (device.hide_item if index % 10 else device.record_order)(f"sku-{700 + index}")
         time_call(device.record_view, "sku-1")
         time_call(device.hide_item, "sku-2")
         time_call(device.record_order, "sku-3")

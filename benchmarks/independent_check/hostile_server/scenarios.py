@@ -63,6 +63,23 @@ def _create_model(version, weights=INITIAL_WEIGHTS, **fields):
     return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY)._replace(**fields)
 
 
+def _create_rules(version):
+    """The most campaigns that a device may hold. Only an active device reaches their caps."""
+    campaigns = [
+        wire.CampaignRule(
+            2**32 - 1 - (32 * version + index) % 2**16,
+            index % 3 + 1,
+            struct.pack("<64I", *range(index, 2048, 32)),
+            2,
+            (index + 2, index + 40),
+            "Sponsored",
+            2,
+        )
+        for index in range(32)
+    ]
+    return wire.FeedRules(b"rules", 1, campaigns=campaigns)
+
+
 def _create_body(model, table=None, **fields):
     table = table or _create_library(model.feature_space)
     block_counts = dict.fromkeys(("block_count", "vector_block_count"), table.row_count // wire.BLOCK_SIZE)
@@ -74,6 +91,7 @@ def _create_body(model, table=None, **fields):
         total_block_count=255,
         update_count=1,
         group_scores=b"\0",
+        rules=_create_rules(model.version),
         next_sync_ms=1,
         retry=wire.RetryParameters(1, 1, 1, 2**32 - 1),
         is_training_enabled=True,
@@ -132,6 +150,9 @@ def _vary_shapes():
             version, reference_version=1, reference_weights=weights, comparison_fraction=1.0
         )
         yield Step(_create_body(model), upload_version=version)
+    for version, tag in ((10, _TAG), (11, b""), (12, b"other")):
+        rules = wire.FeedRules(b"frozen", 1, frozen_model=_create_model(0, feature_space=tag))
+        yield Step(_create_body(_create_model(version), rules=rules), is_reranked=tag == _TAG)
     yield Step(_create_body(_create_model(2**32 - 1), catalog_revision=2**53 - 1), upload_version=2**32 - 1)
 
 

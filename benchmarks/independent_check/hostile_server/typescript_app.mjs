@@ -28,6 +28,8 @@ function browseFeed(isActive) {
     durations.push(Math.min((performance.now() - start) / 1e3, process.cpuUsage(usage).user / 1e6));
     return result;
   };
+  for (let index = 0; isActive && index < 300; index++)
+    device[index % 10 ? "hideItem" : "recordOrder"](`sku-${700 + index}`); // Fills the behaviour record.
   if (isActive) ["recordView", "hideItem", "recordOrder"].forEach((name, index) => timeCall(name, `sku-${index + 1}`));
   for (let count = isActive ? 40 : 0; count > 0; count--)
     timeCall("getNextTiles", 4).forEach((tile, index) => timeCall("recordDwell", tile, 3000 * index));

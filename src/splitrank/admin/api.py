@@ -25,6 +25,7 @@ from splitrank.catalog.item import CatalogBusyError
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.fencing import FencedError
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.quota import StoreFullError
 
@@ -37,6 +38,7 @@ _STATUS_BY_ERROR = {
     UnknownCredentialError: 404,
     CatalogBusyError: 429,
     StoreUnavailableError: 503,
+    FencedError: 503,
     StoreFullError: 507,
 }
 _FIRST_POLL_TIMEOUT_SECONDS = 1.0

@@ -1,0 +1,44 @@
+"""The promises about experiments and campaigns. Each check yields its violations."""
+
+from benchmarks.independent_check import wire
+from benchmarks.independent_check.arithmetic import compute_frozen_weights
+
+
+def check_arms(evidence):
+    """A device stays in its arm, and a frozen arm ranks with the chosen weights under the current tag."""
+    history, arms, rules_by_client = evidence.history, {}, {}
+    for client, _, end, request, _, response in evidence.syncs:
+        rules = wire.get_rules(rules_by_client.get((client, request.rules_digest)), request, response)
+        rules_by_client[client, rules.digest] = rules
+        if rules.arms and arms.setdefault(wire.get_device_id(request.token), rules.arms) != rules.arms:
+            yield f"{client} moved to {rules.arms}"
+        if (
+            response.rules
+            and wire.may_keep_rules(request, response)
+            and rules.revision < request.rules_revision
+        ):
+            yield f"{client} went back to the rules of revision {rules.revision}"
+        if not (frozen := rules.frozen_model):
+            continue
+        if frozen.feature_space != wire.get_tag(request, response) or frozen.version:
+            yield f"{client} holds frozen weights with another tag, or with a version number"
+        versions = {each.frozen_version for each in history.settings_writes if each.start < end} - {0}
+        if response.rules and not any(
+            frozen.weights == compute_frozen_weights(evidence.models[version], frozen.feature_space)
+            for version in versions
+        ):
+            yield f"{client} got frozen weights of no chosen version"
+
+
+def check_campaigns(evidence):
+    """Finally, every client holds the campaign that was confirmed last."""
+    labels, rules_by_client = set(), {}
+    for write in evidence.history.settings_writes:
+        if write.label:
+            labels = {write.label} if write.is_confirmed else {*labels, write.label}
+    for install in evidence.history.installs:
+        rules = wire.get_rules(rules_by_client.get(install.client), install.request, install.response)
+        rules_by_client[install.client] = rules
+    for client, rules in rules_by_client.items():
+        if not (held := {each.label for each in rules.campaigns}) & labels:
+            yield f"{client} finally holds the campaigns {held} instead of {labels}"
