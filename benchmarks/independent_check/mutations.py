@@ -38,26 +38,27 @@ def _list_library_mutations(history):
 
         return change_installs("updates", lambda tables: [each for each in tables if not is_overlay(each)])
 
-    def add_write(item_id, values):
-        write = CatalogWrite(math.inf, math.inf, False, last.response.catalog_revision, {item_id: values})
+    def add_write(item_ids, values):
+        values = dict.fromkeys(item_ids, values)
+        write = CatalogWrite(math.inf, math.inf, False, last.response.catalog_revision, values)
         return replace(history, catalog_writes=[*history.catalog_writes, write], installs=last_installs)
 
     last = history.installs[-1]
     last_installs = [each for each in history.installs if each.client == last.client]
     first = last_installs[0]
-    item_id = next(row for row in first.updates[0].rows if row.get("is_available", True))["display"].item_id
+    held_ids = [row["display"].item_id for row in first.updates[0].rows[:20]]
     retagged = _change_field(first._replace(client="other"), "response.model.feature_space", _flip_bit)
     tag = retagged.response.model.feature_space
     relabelled = retagged._replace(
         updates=[each._replace(feature_space=tag) for each in first.updates], groups=[], promoted_updates=[]
     )
     check_libraries, check_vectors = library_checks.check_libraries, library_checks.check_vectors
-    yield check_libraries, "lost removal", add_write(item_id, {"is_present": False})
-    yield check_libraries, "lost title change", add_write(item_id, {"title": "Other"})
+    yield check_libraries, "lost removal", add_write(held_ids, {"is_present": False})
+    yield check_libraries, "lost title change", add_write(held_ids, {"title": "Other"})
     yield check_libraries, "no price overlays", drop_overlays("price")
     yield check_libraries, "no availability overlays", drop_overlays("is_available")
     yield check_libraries, "another region's offers", change_installs("region", lambda _: "DE")
-    yield library_checks.check_convergence, "lost new item", add_write("new", {"is_present": True})
+    yield library_checks.check_convergence, "lost new item", add_write(["new"], {"is_present": True})
     yield (
         library_checks.check_convergence,
         "missing block",
