@@ -50,6 +50,7 @@ def _create_settings(node_count):
         "gateway": {"sync_interval_seconds": 3600},
         "aggregation": {
             "buffer_size": 40,
+            "growth_upload_count": 300,
             "min_publish_interval_seconds": 3600,
             "max_publish_interval_seconds": 7200,
             "max_daily_uploads_per_device": 24,

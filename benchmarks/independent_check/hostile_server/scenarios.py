@@ -9,9 +9,11 @@ from functools import cache
 from itertools import count
 
 from benchmarks.independent_check import wire
-from benchmarks.independent_check.arithmetic import INITIAL_WEIGHTS
+from benchmarks.independent_check.arithmetic import compute_initial_weights
 
-_TAG = b"tag-0001"
+_TAG = b"tag-0001" * 8  # The longest that a device stores with its behaviour.
+_DIMENSIONS = (32, 4, 4, 1)  # The largest model, which takes longest to train.
+_WEIGHTS = compute_initial_weights(_DIMENSIONS)
 _MAX_SLOT_COUNT = 255 * wire.BLOCK_SIZE
 _DEFAULT_PRIVACY = wire.PrivacyParameters(0, 4.0, 0.25)
 
@@ -58,9 +60,11 @@ def _create_library(tag=_TAG, text_length=0):
     return _create_table([(f"sku-{index}", index % 20 + 1, 1, text) for index, text in enumerate(texts)], tag)
 
 
-def _create_model(version, weights=INITIAL_WEIGHTS, **fields):
+def _create_model(version, weights=_WEIGHTS, **fields):
     digest = hashlib.shake_128(weights).digest(16)
-    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY)._replace(**fields)
+    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY, dimensions=_DIMENSIONS)._replace(
+        **fields
+    )
 
 
 def _create_rules(version):
@@ -138,14 +142,14 @@ def _vary_tags_and_versions():
 def _vary_shapes():
     yield Step(_create_body(_create_model(1, feature_schema=99)), is_reranked=False)
     yield Step(_create_body(_create_model(2, dimensions=(2**32 - 1,))), is_reranked=False)
-    yield Step(_create_body(_create_model(3, INITIAL_WEIGHTS[:-4])), is_reranked=False)
+    yield Step(_create_body(_create_model(3, _WEIGHTS[:-4])), is_reranked=False)
     for version, value in ((4, math.nan), (5, 1e38)):
-        weights = struct.pack("<f", value) + INITIAL_WEIGHTS[4:]
+        weights = struct.pack("<f", value) + _WEIGHTS[4:]
         yield Step(_create_body(_create_model(version, weights)), is_reranked=False)
     for version, value in ((6, 64), (7, -64)):
-        weights = struct.pack("<f", value) * (len(INITIAL_WEIGHTS) // 4)
+        weights = struct.pack("<f", value) * (len(_WEIGHTS) // 4)
         yield Step(_create_body(_create_model(version, weights)), upload_version=version)
-    for version, weights in ((8, b"\xff" * len(INITIAL_WEIGHTS)), (9, INITIAL_WEIGHTS)):
+    for version, weights in ((8, b"\xff" * len(_WEIGHTS)), (9, _WEIGHTS)):
         model = _create_model(
             version, reference_version=1, reference_weights=weights, comparison_fraction=1.0
         )
