@@ -1,6 +1,7 @@
 """Group placement, an external etcd, access control and silent members."""
 
 import contextlib
+import shutil
 from collections import Counter
 
 import pytest
@@ -17,6 +18,7 @@ from splitrank.membership.connections import open_stores
 from splitrank.membership.placement import get_client_url, get_group_nodes, get_supervised_groups
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
+from splitrank.store.fencing import fence_store
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
 
@@ -113,3 +115,17 @@ async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_pa
         await cluster.kill(1, 2)
         with pytest.raises(StoreUnavailableError, match="splitrank store status"):
             await store.get_value("head")
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+async def test_paused_process_confirms_no_commit_to_an_erased_sqlite_file(tmp_path, has_written):
+    path = tmp_path / "data" / "store.sqlite3"
+    async with SqliteStore(path) as earlier, SqliteStore(path) as paused, SqliteStore(path) as restored:
+        await fence_store(paused if has_written else earlier)
+        writer = await fence_store(paused)
+        shutil.rmtree(path.parent)
+        await restored.commit(expected={}, puts={"key": b"restored"})
+        with pytest.raises(StoreUnavailableError, match="erased"):
+            await writer.commit(expected={}, puts={"key": b"outdated"})
+        async with SqliteStore(path) as later:
+            assert await later.get_value("key") == b"restored"

@@ -64,6 +64,13 @@ class _ConnectionThread:
         self._is_read_only = is_read_only
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        self._file_identity: int | None = None
+
+    def _read_file_identity(self) -> int | None:
+        try:
+            return self._path.stat().st_ino
+        except FileNotFoundError:
+            return None
 
     async def run_query(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
         return await asyncio.wrap_future(self._executor.submit(self._run_in_thread, query))
@@ -72,7 +79,12 @@ class _ConnectionThread:
         try:
             if self._connection is None:
                 self._connection = _open_database(self._path, self._is_read_only)
-            return query(self._connection)
+                self._file_identity = self._read_file_identity()
+            result = query(self._connection)
+            if self._read_file_identity() != self._file_identity:  # A deleted file still accepts commits.
+                self._close_in_thread()
+                raise OSError("its file was erased or replaced")
+            return result
         except (sqlite3.DatabaseError, OSError) as error:
             raise StoreUnavailableError(f"the store {self._path} is unavailable: {error}") from error
 
