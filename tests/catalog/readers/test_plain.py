@@ -113,6 +113,11 @@ def test_product_is_visible_wherever_an_available_variant_is(read_text):
         ('item_id,title\na,"two\nlines"\nb,x\na,y\n', {}, "line 5: item_id 'a' is already on line 2"),
         ("item_id,title\na,x\n ,y\n", {}, "line 3: item_id is empty"),
         ("item_id,title\na,Jacket, blue\n", {}, "line 2: expected 2 fields, got 3"),
+        (
+            "item_id,price,regions\n" + "".join(f"{index},19,US\n" for index in range(20)) + "b,3",
+            {},
+            "line 22: the file ends after 2 of 3 fields",
+        ),
         ('item_id,title\na,"Jacket\nb,Cap\n', {}, "line 2: invalid quoting"),
         ("item_id,price\na,1\nb,call us\n", {}, "line 3: price 'call us'"),
         ("item_id,price,Price\na,1,2\n", {}, "line 1: more than one column is named 'price'"),

@@ -19,6 +19,7 @@ SEPARATORS = ",\t;|"
 MAX_LINE_CHARACTERS = 1 << 22
 MAX_PREAMBLE_LINES = 50
 MAX_COLUMN_COUNT = 8192
+_MIN_REGULAR_LINE_COUNT = 20  # After this many complete rows, an incomplete last one indicates truncation.
 _FIRST_ROW_COUNT = 100
 _BINARY_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")  # ZIP, which includes .xlsx, and .xls.
 
@@ -75,7 +76,9 @@ class Table:
         Empty rows, repetitions of the header, rows of totals and Markdown fences are skipped.
         """
         header, column_count = self.header, len(self.header)
-        reader = csv.reader(self._lines, delimiter=self.separator, skipinitialspace=True, strict=True)
+        last_line, has_short_rows = "", False
+        lines = (last_line := line for line in self._lines)
+        reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True, strict=True)
         line_number = self._header_line + 1
         try:
             for cells in reader:
@@ -85,6 +88,14 @@ class Table:
                             f"line {line_number}: expected {column_count} fields, got {len(cells)};"
                             f" quote values that contain {self.separator!r}"
                         )
+                    if 0 < len(cells) < column_count and cells[0].strip().casefold() not in _FILLER_LABELS:
+                        is_regular = not has_short_rows and line_number > _MIN_REGULAR_LINE_COUNT
+                        if is_regular and not last_line.endswith(("\n", "\r")):
+                            raise TableError(
+                                f"line {line_number}: the file ends after {len(cells)} of {column_count}"
+                                " fields; if it is not truncated, add a final line break"
+                            )
+                        has_short_rows = True
                     cells = (cells + [""] * column_count)[:column_count]
                 if cells != header and not (
                     cells[0].strip().casefold() in _FILLER_LABELS and _is_filler(cells)
