@@ -39,9 +39,15 @@ def _list_library_mutations(history):
         return change_installs("updates", lambda tables: [each for each in tables if not is_overlay(each)])
 
     def add_write(item_ids, values):
-        values = dict.fromkeys(item_ids, values)
-        write = CatalogWrite(math.inf, math.inf, False, last.response.catalog_revision, values)
-        return replace(history, catalog_writes=[*history.catalog_writes, write], installs=last_installs)
+        """Add a write that a further sync lacks. The empty one before it ends every unconfirmed import."""
+        revision, block_count = last.response.catalog_revision + 2, last.response.block_count
+        writes = [
+            CatalogWrite(math.inf, math.inf, False, revision - 1, {}),
+            CatalogWrite(math.inf, math.inf, False, revision, dict.fromkeys(item_ids, values)),
+        ]
+        response = last.response._replace(catalog_revision=revision, kept_block_count=block_count, model=None)
+        installs = [*last_installs, last._replace(response=response, updates=[])]
+        return replace(history, catalog_writes=history.catalog_writes + writes, installs=installs)
 
     last = history.installs[-1]
     last_installs = [each for each in history.installs if each.client == last.client]
