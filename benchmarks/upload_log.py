@@ -28,6 +28,7 @@ from splitrank.aggregation.uploads import ROW_DTYPE, UploadTable
 from splitrank.aggregation.verdicts import Verdict
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.versions.audit import audit_version
+from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_initial_version, publish_now
 
@@ -115,6 +116,25 @@ class LogBenchmark:
         await publish_now(self._config, self._stores)
         await self._log.store.reclaim_space()
 
+    async def _erase_devices(self, aggregator: ShardAggregator, device_count: int) -> None:
+        """Erase while peak traffic continues. The time is given for each upload in the log."""
+        rows = create_uploads(self._rng, device_count, self._device_count).rows
+        device_ids = [each.tobytes() for each in rows["device_id"]]
+        name, append_seconds = f"erase_{device_count}_devices", []
+        with self._measure_step(name, (await self._log.read_head()).upload_count):
+            erasure = asyncio.create_task(erase_uploads(self._config, self._stores, device_ids))
+            while not erasure.done():
+                started_at = time.monotonic()
+                await self._submit_uploads(
+                    aggregator, create_uploads(self._rng, PEAK_BATCH_SIZE, self._device_count)
+                )
+                append_seconds.append(time.monotonic() - started_at)
+                await asyncio.wait([erasure], timeout=0.15)
+        self.report[name] |= {
+            "erased_count": erasure.result(),
+            "max_append_seconds": round(max(append_seconds), 2),
+        }
+
     async def run(self, upload_count: int) -> None:
         await publish_initial_version(self._config, self._stores, bytes(16))
         async with self._run_aggregator() as aggregator:
@@ -129,6 +149,8 @@ class LogBenchmark:
             store_bytes = await self._log.store.get_usage_fraction() * self._config.store.quota_bytes
             self.report["store_mib"] = int(store_bytes) >> 20
             await self._append_version(aggregator, "full")
+            for device_count in (1, 2500):  # A shard's part of the largest request.
+                await self._erase_devices(aggregator, device_count)
 
 
 async def measure_log(directory: Path, upload_count: int) -> dict[str, Any]:

@@ -13,7 +13,9 @@ from splitrank.aggregation.uploads import (
     ROW_DTYPE,
     UploadTable,
     anonymize_row,
+    compute_device_keys,
     concatenate_tables,
+    convert_device_ids,
 )
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.errors import SplitRankError
@@ -46,15 +48,16 @@ class LogEraser:
         self._log = log
         self._records = records
         self._device_ids = set(device_ids)
-        self._sorted_prefixes = np.sort(np.frombuffer(b"".join(device_ids), "<u8")[::2])
+        self._sorted_keys = np.sort(convert_device_ids(device_ids))
 
     def _find_rows(self, segment: Segment) -> NDArray[np.intp]:
-        device_ids, prefixes = segment.uploads.rows["device_id"], self._sorted_prefixes
+        rows = segment.uploads.rows
+        keys = compute_device_keys(rows)
         (indices,) = (
-            prefixes.take(prefixes.searchsorted(device_ids[:, 0]), mode="clip") == device_ids[:, 0]
+            self._sorted_keys.take(self._sorted_keys.searchsorted(keys), mode="clip") == keys
         ).nonzero()
         return np.array(
-            [index for index in indices if device_ids[index].tobytes() in self._device_ids], np.intp
+            [each for each in indices if rows["device_id"][each].tobytes() in self._device_ids], np.intp
         )
 
     async def erase_uploads(self) -> None:

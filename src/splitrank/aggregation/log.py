@@ -150,17 +150,20 @@ class ShardLog:
                     return
             page_length = min(_PAGE_BYTES // max(len(value) for _, value in entries), _MAX_PAGE_LENGTH)
 
+    async def _read_next_segments(self, after: int, limit: int) -> list[Segment]:
+        keys = self._get_segment_key(after + 1), self._get_segment_key(_SEQUENCE_END)
+        return [decode_message(value, Segment) for _, value in await self.store.get_range(*keys, limit)]
+
     async def read_next_segment(self, after: int) -> Segment | None:
         """Return the whole stored segment that holds the first retained batch after `after`."""
-        keys = self._get_segment_key(after + 1), self._get_segment_key(_SEQUENCE_END)
-        entries = await self.store.get_range(*keys, 1)
-        return decode_message(entries[0][1], Segment) if entries else None
+        return next(iter(await self._read_next_segments(after, 1)), None)
 
     async def read_stored_segments(self, through: int) -> AsyncIterator[Segment]:
         """Yield whole segments up to batch `through`, with the expired batches that they still hold."""
         after = 0
-        while after < through and (segment := await self.read_next_segment(after)):
-            yield segment
+        while after < through and (segments := await self._read_next_segments(after, 8)):
+            for segment in segments:
+                yield segment
             after = segment.last_sequence
 
     async def read_erasures(self) -> Erasures:

@@ -2,7 +2,7 @@
 
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import chain, compress
 
 import numpy as np
@@ -65,6 +65,13 @@ def concatenate_tables(tables: Sequence[UploadTable]) -> UploadTable:
 def compute_device_keys(rows: RowArray) -> NDArray[np.uint64]:
     """Return 64 bits of each device identifier, which is a digest and so uniformly distributed."""
     return np.asarray(rows["device_id"][:, 0] ^ rows["device_id"][:, 1], np.uint64)
+
+
+def convert_device_ids(device_ids: Collection[bytes]) -> NDArray[np.uint64]:
+    """Return the key that `compute_device_keys` gives each device."""
+    rows = np.zeros(len(device_ids), ROW_DTYPE)
+    rows["device_id"] = np.frombuffer(b"".join(device_ids), "<u8").reshape(-1, 2)
+    return compute_device_keys(rows)
 
 
 def get_upload_prefixes(rows: RowArray) -> list[int]:

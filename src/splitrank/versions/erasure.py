@@ -24,8 +24,12 @@ async def erase_uploads(
     records = RecordCache(stores.control)
     erasers = {shard: LogEraser(ShardLog(stores, shard), ids, records) for shard, ids in ids_by_shard.items()}
     await asyncio.sleep(drain_seconds)
-    for eraser in erasers.values():
-        await eraser.erase_uploads()
+    # An unavailable shard does not interrupt the others.
+    for error in await asyncio.gather(
+        *map(LogEraser.erase_uploads, erasers.values()), return_exceptions=True
+    ):
+        if error:
+            raise error
     latest = await read_latest_record(stores.control)
     if latest and any(
         each.last_comparison_sequence > latest.log_ends[shard] for shard, each in erasers.items()

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.uploads import ROW_DTYPE, compute_device_keys
+from splitrank.aggregation.uploads import compute_device_keys, convert_device_ids
 from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.model.quality_signal import (
     COMPARISON_FRACTION,
@@ -62,9 +62,9 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
 
 async def anonymize_reports(store: Store, device_ids: Collection[bytes]) -> None:
     """Give the listed reports of each device one random key, which leaves the signal unchanged."""
-    rows = np.zeros(len(device_ids), ROW_DTYPE)
-    rows["device_id"] = np.frombuffer(b"".join(device_ids), "<u8").reshape(-1, 2)
-    random_keys = {key: secrets.randbits(32) for key in compute_device_keys(rows).astype(np.uint32).tolist()}
+    random_keys = {
+        key: secrets.randbits(32) for key in convert_device_ids(device_ids).astype(np.uint32).tolist()
+    }
     key_range = get_reports_key(0), get_reports_key(MAX_VERSION + 1)
     value: bytes | None
     for key, value in await store.get_range(*key_range, 2 * _RETAINED_VERSION_COUNT):
