@@ -27,3 +27,10 @@ An entry in the same commit as the change would be exact, but every writer would
 commits. Instead, a command writes its entry first and its outcome afterwards, so a killed command still leaves a trace.
 For 200 item changes a second, that would add 400 commits a second on one counter. The listener merges those into one entry
 a second, in a stream of its own: in a shared one, they would displace every command within three hours.
+
+`python -m benchmarks.catalog_changes --items 5000 --seconds 5`, in three alternating runs on an overloaded shared machine:
+
+| Requests/s | Without the log and scopes | With them |
+|---|--:|--:|
+| 200/s offered to three nodes, until the last answer | 183, 178, 176 | 183, 176, 175 |
+| Eight requests at a time | 115, 118, 123 | 111, 114, 97 |

@@ -26,3 +26,16 @@ The first plan was to call the decoded sum anonymous. It is not: the codeword fo
 the identity can test for it. Any record that keeps the audit exact has this property, because the version's total minus the
 other uploads is that sum. Hiding it would take merging hundreds of other devices' rows, which the audit could then no
 longer check. docs/privacy.md states the limit.
+
+## Cost
+
+One run of `python -m benchmarks.upload_log --uploads 10000000`, on a shared machine with more runnable processes than cores.
+The shard held 10.9 million uploads on three etcd members, and peak traffic continued.
+
+| Devices | Erased uploads | Seconds | Slowest append meanwhile |
+|--:|--:|--:|--:|
+| 1 | 5 | 16 | 0.04 s |
+| 2,500 | 10,877 | 87 | 0.72 s |
+
+Rebuilding the index reads the same log in 6.5 s, which suggests that the scan's round trip for each segment was the difference.
+The scan now reads eight segments at a time, and all shards concurrently. That change has not been timed.
