@@ -15,7 +15,8 @@ OPEN_DEVICE = """async ({ isNotified, ...options }) => {
   const { Device, IndexedDbStorage } = await import("/splitrank.js");
   const storage = new IndexedDbStorage();
   window.events = [];
-  window.device = await Device.open({ ...options, storage, onEvent: ({ type }) => events.push(type) });
+  const onEvent = ({ type }) => events.push(type);
+  window.device = await Device.open({ ...options, storage, minSessionMs: 0, onEvent });
   if (!isNotified) storage.onChange = undefined;  // As in a frozen tab.
   device.startSession();
 }"""
