@@ -3,7 +3,7 @@ RELEASE_COMMIT := c75f5ca
 RELEASE_DIRECTORY := build/release-$(RELEASE_COMMIT)
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-store test-typescript test-upgrade lint bench bench-setup etcd schema
+.PHONY: install demo test test-lowest test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd schema
 
 install: .venv/installed
 
@@ -13,6 +13,9 @@ demo: .venv/installed
 test: .venv/installed-dev etcd
 	-@scripts/install-program promtool prometheus prometheus
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
+
+test-quick: .venv/installed-dev etcd
+	.venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m 'not slow' $(ARGS)
 
 test-typescript:
 	cd sdk/typescript && npm ci --no-audit --no-fund && npm test

@@ -8,6 +8,8 @@ import pytest
 
 import splitrank
 
+pytestmark = pytest.mark.slow
+
 SOURCE_DIRECTORY = Path(splitrank.__file__).parent
 PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}

@@ -4,6 +4,7 @@ import ssl
 from pathlib import Path
 
 import aiohttp
+import pytest
 
 from fixtures.admin import serve_api
 from fixtures.cluster import create_items, run_cluster
@@ -14,6 +15,8 @@ from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.store.fencing import start_incarnation
+
+pytestmark = pytest.mark.slow
 
 
 def open_session(cluster):

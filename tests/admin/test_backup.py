@@ -66,6 +66,7 @@ async def send_uploads(cluster, base_version):
     return positions
 
 
+@pytest.mark.slow
 async def test_restore_after_losing_every_disk_starts_a_new_epoch(tmp_path):
     backup_path = tmp_path / "monday.backup"
     settings = {"store": {"log_group_count": 1}}

@@ -17,6 +17,8 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import send_heartbeat
 from splitrank.membership.probes import is_gateway_ready
 
+pytestmark = pytest.mark.slow
+
 
 def read_metric(config, name):
     metrics = MultiProcessCollector.merge(list(map(str, get_metrics_directory(config).glob("*.db"))))

@@ -3,6 +3,7 @@
 import asyncio
 
 import psutil
+import pytest
 
 from fixtures.aggregation import create_device_id, create_upload, intercept_stores, is_writing
 from fixtures.waiting import wait_until
@@ -41,6 +42,7 @@ async def stop_heartbeats(harness, index):
         await harness.membership.poll_store()
 
 
+@pytest.mark.slow
 async def test_store_error_sends_no_upload_to_a_silent_standby(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     upload_counts = await start_silent_aggregator(harness, 1)
@@ -81,6 +83,7 @@ async def test_node_whose_heartbeats_stopped_gets_no_upload(start_harness):
     assert not any(upload_counts)
 
 
+@pytest.mark.slow
 async def test_loss_is_recent_for_a_limited_time(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, time_scale=20)
     assert not harness.membership.has_recent_loss()
@@ -97,6 +100,7 @@ async def test_loss_of_few_nodes_of_many_does_not_change_batching(start_harness)
     assert harness.membership.has_recent_loss()
 
 
+@pytest.mark.slow
 async def test_timeouts_on_live_nodes_load_the_shard_on_no_other_node(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     upload_counts = [await start_silent_aggregator(harness, index) for index in range(3)]

@@ -23,6 +23,8 @@ from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
 from splitrank.versions.releases import publish_now, roll_back
 
+pytestmark = pytest.mark.slow
+
 
 def create_unreliable_network(random, late_calls):
     async def call_later(call, delay):

@@ -17,6 +17,8 @@ from splitrank.cluster.deployment import CONFIG_FILE_NAME
 from splitrank.versions.manifests import read_manifest
 from splitrank.versions.releases import publish_initial_version
 
+pytestmark = pytest.mark.slow
+
 FAULTS = [(moment, name) for moment in ("before", "after") for name in ("SIGKILL", "SIGSTOP")]
 
 

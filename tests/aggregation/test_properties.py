@@ -60,6 +60,7 @@ def classify_by_model(device_id, request, log, policy):
 
 
 @given(st.lists(st.tuples(batches, st.integers(0, 3), st.integers(0, 9)), max_size=24))
+@pytest.mark.slow
 def test_verdicts_equal_those_of_the_sequential_model(rounds):
     with (
         pytest.MonkeyPatch.context() as patch
@@ -129,6 +130,7 @@ MESSAGES = [
 
 @pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
 @given(st.data())
+@pytest.mark.slow
 def test_corruption_is_always_detected(message, data):
     encoded = bytearray(encode_message(message))
     assert decode_message(bytes(encoded), type(message)) == message
@@ -141,6 +143,7 @@ def test_corruption_is_always_detected(message, data):
 
 @pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
 @given(st.integers(0, 60), st.integers(0, 3), st.binary(max_size=6))
+@pytest.mark.slow
 def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, removed_count, inserted):
     body = msgspec.msgpack.encode(message)
     body = body[:offset] + inserted + body[offset + removed_count :]

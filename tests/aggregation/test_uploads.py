@@ -157,6 +157,7 @@ async def test_full_store_refuses_new_uploads_but_answers_retries_and_publishes(
     await wait_until(is_accepted)
 
 
+@pytest.mark.slow
 async def test_queue_is_bounded_and_every_upload_is_answered_without_an_aggregator(start_harness):
     harness = await start_harness(with_aggregator=False, shard_count=1)
     receipts = []

@@ -91,6 +91,7 @@ def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, m
         check_client(catalog, client)
 
 
+@pytest.mark.slow
 def test_repricing_and_stockouts_of_any_size_resend_no_item():
     catalog, client = LocalCatalog(create_items(3000)), IndexClient()
     client.sync(catalog.get_index())
@@ -140,6 +141,7 @@ def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
     assert sum(row_count > 100 for row_count in row_counts) == 1
 
 
+@pytest.mark.slow
 def test_new_feature_space_keeps_the_items_and_paces_their_vectors():
     catalog, client = LocalCatalog(create_items(9000)), IndexClient(orders=["item-5"])
     client.sync(catalog.get_index())

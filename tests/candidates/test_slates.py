@@ -31,6 +31,7 @@ def shared_catalog():
 
 
 @pytest.mark.parametrize("item_count", [1, 7, 299, 300, 301, 317, 640, 6000])
+@pytest.mark.slow
 def test_slate_has_300_distinct_items_or_the_whole_catalog_while_the_library_fills(item_count):
     catalog, client = LocalCatalog(create_items(item_count)), IndexClient()
     for counter in range(22):
@@ -109,6 +110,7 @@ def test_region_without_items_gets_an_empty_slate():
 
 @pytest.mark.parametrize("slot_count", [2048, None])
 @pytest.mark.parametrize("added_count", [1, 30, 200, 1500])
+@pytest.mark.slow
 def test_new_items_get_1_to_20_times_their_share_of_slates(added_count, slot_count):
     catalog = LocalCatalog(create_items(4000), slot_count=slot_count)
     catalog.apply_changes([create_item(index, sales_rank=None) for index in range(4000, 4000 + added_count)])
@@ -116,6 +118,7 @@ def test_new_items_get_1_to_20_times_their_share_of_slates(added_count, slot_cou
     assert 1 <= np.mean(numbers >= 4000) / (added_count / (4000 + added_count)) <= 20
 
 
+@pytest.mark.slow
 def test_learned_model_changes_selection_and_server_order():
     favourite, weights = "Shop > Category 11", create_initial_weights()
     weights[FEATURE_COUNT + compute_bucket(favourite) % CATEGORY_BIAS_COUNT] = 3

@@ -19,6 +19,7 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.model.weights import create_initial_weights
 
 
+@pytest.mark.slow
 async def test_sale_of_the_whole_catalog_is_applied_in_place(tmp_path):
     async with open_catalog(tmp_path, create_items(4000)) as catalog:
         await catalog.sync_client(client := IndexClient())

@@ -82,6 +82,7 @@ def test_related_items_match_a_direct_computation(purchases):
         assert row == [*(other for _, other in expected), *itertools.repeat(-1, 8)][:8]
 
 
+@pytest.mark.slow
 def test_a_buyer_of_everything_relates_only_items_bought_at_about_the_same_time():
     items = np.arange(120_000)
     related_items = find_related_items(np.zeros_like(items), items, len(items))

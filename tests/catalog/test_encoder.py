@@ -89,6 +89,7 @@ def test_items_are_numbered_in_natural_order():
         max_size=12,
     )
 )
+@pytest.mark.slow
 def test_record_does_not_depend_on_the_other_items_of_its_batch(items):
     encoder = fit_encoder(items, b"")
     assert encoder.encode_items(items)[-1:].tobytes() == encoder.encode_items(items[-1:]).tobytes()

@@ -81,6 +81,7 @@ async def test_head_cannot_commit_a_collected_blob(tmp_path):
         )
 
 
+@pytest.mark.slow
 async def test_store_and_cache_stay_flat_under_churn(tmp_path):
     async with open_catalog(tmp_path, create_items(1000)) as catalog:
         initial_bytes = await count_chunk_bytes(catalog.store)
@@ -173,6 +174,7 @@ async def test_lease_of_a_dead_writer_expires(tmp_path, monkeypatch):
         assert (await catalog.writer.apply_changes([], ["item-1"])).revision == 2
 
 
+@pytest.mark.slow
 async def test_maintenance_plans_slots_and_pages_and_replaces_a_poor_dictionary(tmp_path, monkeypatch):
     config = create_config(tmp_path)
     rng = random.Random(1)
@@ -213,6 +215,7 @@ async def test_maintenance_plans_slots_and_pages_and_replaces_a_poor_dictionary(
         }
 
 
+@pytest.mark.slow
 async def test_upload_on_etcd_outlasts_the_leader_and_slates_outlast_the_store(tmp_path):
     async with (
         EtcdCluster(tmp_path / "etcd") as cluster,

@@ -21,6 +21,8 @@ from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.model.weights import FEATURE_SCHEMA
 from splitrank.protocol.token_format import parse_token
 
+pytestmark = pytest.mark.slow
+
 EXECUTABLE = Path(sys.executable).with_name("splitrank")
 
 
@@ -234,7 +236,6 @@ def test_import_advises_reencoding_when_most_items_are_new(tmp_path, base_port):
             assert ("catalog reencode" in result.stdout) == is_advised
 
 
-@pytest.mark.slow
 def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port):
     def apply_file(command, text):
         (tmp_path / "partial.csv").write_text(text)
@@ -254,7 +255,6 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
         assert json.loads(run_command(tmp_path, "catalog", "show", "knife").stdout)[0]["regions"] == ["US"]
 
 
-@pytest.mark.slow
 def test_credentials_devices_and_the_change_log(tmp_path, base_port):
     catalog = write_catalog(tmp_path / "catalog.csv", 50)
     with run_up(tmp_path, "--base-port", base_port, "--catalog", catalog):

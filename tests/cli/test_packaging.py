@@ -6,6 +6,7 @@ import tomllib
 from importlib import metadata
 from pathlib import Path
 
+import pytest
 from typer.testing import CliRunner
 
 from splitrank.cli.main import app
@@ -22,6 +23,7 @@ def test_command_sdk_and_changelog_have_the_project_version():
     assert newest == version and version not in earlier
 
 
+@pytest.mark.slow
 def test_every_imported_package_is_declared_with_a_lower_bound():
     declared = dict(requirement.split(">=") for requirement in PROJECT["dependencies"])
     nodes = [node for path in (ROOT / "src").rglob("*.py") for node in ast.walk(ast.parse(path.read_text()))]

@@ -1,8 +1,12 @@
 import os
 
+import pytest
+
 from fixtures.waiting import wait_until
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.simulation.harness.resources import get_process_role
+
+pytestmark = pytest.mark.slow
 
 
 async def test_niceness_applies_to_gateways_only(tmp_path):

@@ -21,7 +21,7 @@ from splitrank.catalog.item import CatalogItem
 from splitrank.demo.storefront.server import serve_storefront
 from splitrank.errors import SplitRankError
 
-pytestmark = pytest.mark.asyncio(loop_scope="module")
+pytestmark = [pytest.mark.slow, pytest.mark.asyncio(loop_scope="module")]
 
 MARKUP = "<img src=/markup onerror=alert(1)>"
 IMAGE = '<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>'

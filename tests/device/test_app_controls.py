@@ -49,6 +49,7 @@ def count_history_events(phone):
         ({"min_upload_epsilon": 2}, {"epsilon": 1.0}, 0),
     ],
 )
+@pytest.mark.slow
 def test_limits_decide_mechanism_parameters_and_upload_count(limit_fields, privacy_fields, expected_count):
     assert count_uploads(PrivacyLimits(**limit_fields), **privacy_fields) == expected_count
 

@@ -17,6 +17,8 @@ from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.versions.audit import audit_version
 
+pytestmark = pytest.mark.slow
+
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 

@@ -79,6 +79,7 @@ def count_commits():
 @pytest.mark.parametrize(
     ("error", "is_applied"), [(AppKilledError, False), (AppKilledError, True), (StorageError, False)]
 )
+@pytest.mark.slow
 def test_kill_or_full_disk_at_any_write_loses_and_doubles_nothing(error, is_applied):
     commit_count = count_commits()
     assert commit_count >= 10
@@ -97,6 +98,7 @@ def test_kill_or_full_disk_at_any_write_loses_and_doubles_nothing(error, is_appl
         assert phone.device.model_version == 3
 
 
+@pytest.mark.slow
 def test_any_corrupt_record_costs_at_most_one_sync():
     original = VirtualPhone()
     original.gateway.publish()
@@ -207,6 +209,7 @@ def test_sqlite_restore_in_place_keeps_the_current_budget(tmp_path):
     assert path.stat().st_mode & 0o077 == 0
 
 
+@pytest.mark.slow
 def test_corrupt_sqlite_file_never_stops_the_feed_or_refills_the_budget(tmp_path):
     paths = [tmp_path / "device.db", tmp_path / "device.db.budget"]
     phone = VirtualPhone(SqliteStorage(paths[0]))

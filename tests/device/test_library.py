@@ -38,6 +38,7 @@ def test_fill_resumes_after_a_restart_and_stops_at_the_item_limit():
     assert [request.block_count for request in get_sync_requests(phone)] == [0, 2, 4, 5, 5]
 
 
+@pytest.mark.slow
 def test_byte_limit_holds_even_if_the_server_ignores_max_block_count():
     phone = create_filled_phone(max_library_bytes=250_000)
     last_request = get_sync_requests(phone)[-1]
@@ -130,6 +131,7 @@ def test_devices_that_share_a_cache_change_it_independently():
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.slow
 def test_random_updates_and_restarts_give_the_tiles_of_a_plain_dictionary(seed):
     random, phone = Random(seed), VirtualPhone()
     phone.gateway.group_count = 0

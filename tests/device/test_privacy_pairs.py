@@ -103,6 +103,7 @@ def get_traffic(phone):
 
 @pytest.mark.parametrize("mechanism", Mechanism)
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.slow
 def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
     expected_traffic, expected_prefetch_lists, _ = record_traffic(record_no_events, seed, mechanism, 0.0)
     assert sum(b"/v2/uploads" in wire for *_, wire in expected_traffic) >= 5
@@ -172,6 +173,7 @@ def record_hostile_run(behave, seed, quota_bytes):
 
 
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.slow
 def test_hostile_responses_and_a_nearly_full_disk_reveal_nothing(seed):
     sizes = sorted(record_hostile_run(record_no_events, seed, 1 << 30)[1])
     for quota_bytes in (sizes[len(sizes) // 4], sizes[len(sizes) // 2], sizes[-1]):

@@ -190,6 +190,7 @@ async def test_overloaded_network_gets_at_most_one_extra_connect(is_after_backof
 @pytest.mark.parametrize(
     ("dropped_connects", "is_overload"), [({0, 1, 2}, False), (set(), False), ({1, 2}, True)]
 )
+@pytest.mark.slow
 async def test_timeout_is_overload_only_if_some_connects_are_admitted_and_some_dropped(
     dropped_connects, is_overload
 ):

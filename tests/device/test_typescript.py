@@ -45,6 +45,7 @@ def test_bundle_is_current_and_under_64_kb_gzipped():
 
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="node is not on PATH")
+@pytest.mark.slow
 async def test_retried_upload_of_the_typescript_sdk_is_counted_exactly_once(tmp_path):
     module_path = Path(shutil.copy(BUNDLE_PATH, tmp_path / "splitrank.mjs"))
     events = {}

@@ -104,6 +104,7 @@ def test_best_sellers_count_buyers_and_leave_out_tapped_items():
 
 @settings(max_examples=25)
 @given(st.integers(0, 2**32))
+@pytest.mark.slow
 def test_item_knn_matches_a_direct_computation(seed):
     dataset = create_random_dataset(seed, session_count=15, tap_count=8, item_count=11)
     sessions = [{index for index in range(12) if item in dataset.get_session(index)} for item in range(11)]

@@ -67,6 +67,7 @@ def test_experiments_are_independent():
 
 
 @pytest.mark.parametrize(("source", "expected_scores"), [("orders", {0, 24}), ("exploration", {0, 64})])
+@pytest.mark.slow
 def test_arm_excludes_a_candidate_source(source, expected_scores):
     shop = LocalShop()
     arm = Arm(name="a", fraction=0, excluded_sources=(source,))

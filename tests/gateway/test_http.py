@@ -30,6 +30,7 @@ def test_request_is_returned_exactly_when_complete(body, remainder, data):
     ),
     fragments=st.lists(st.sampled_from(HTTP_FRAGMENTS) | st.binary(max_size=8), max_size=12),
 )
+@pytest.mark.slow
 def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
     received = prefix + b"".join(fragments) + b"\r\n\r\n12345"
     try:

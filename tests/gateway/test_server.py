@@ -158,6 +158,7 @@ async def test_unreadable_request_is_refused_and_ends_the_connection(
     assert not echo.bodies
 
 
+@pytest.mark.slow
 async def test_slow_writer_times_out_although_it_keeps_sending(start_server):
     echo = await start_server(transfer_timeout_seconds=0.1)
     connection = await echo.connect()
@@ -169,6 +170,7 @@ async def test_slow_writer_times_out_although_it_keeps_sending(start_server):
     assert closed.result() == b""
 
 
+@pytest.mark.slow
 async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server):
     echo = await start_server(transfer_timeout_seconds=0.1)
     with socket.create_connection(("127.0.0.1", echo.port)) as stalled:
@@ -177,6 +179,7 @@ async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server
     assert len(echo.bodies) == 1
 
 
+@pytest.mark.slow
 async def test_idle_connection_times_out(start_server):
     echo = await start_server(idle_timeout_seconds=0.1)
     connection = await echo.connect()
@@ -200,6 +203,7 @@ async def test_at_the_connection_limit_new_devices_are_served_without_keep_alive
     assert (await echo.connections[0].send_request("/echo", b"kept")).body == b"kept"
 
 
+@pytest.mark.slow
 async def test_requests_that_queued_past_their_expiry_are_not_processed(start_server):
     echo = await start_server(request_expiry_seconds=0.5)
     for _ in range(100):
@@ -242,6 +246,7 @@ async def test_client_that_shuts_down_its_side_still_gets_a_deferred_response(st
 
 
 @pytest.mark.parametrize(("connection_count", "depth"), [(5, 60), (300, 1)])
+@pytest.mark.slow
 async def test_device_is_served_before_queued_requests_without_a_token(start_server, connection_count, depth):
     echo = await start_server()
     device, *others = [await echo.connect() for _ in range(1 + connection_count)]
@@ -270,6 +275,7 @@ async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkey
     assert first_bytes[0] == b"f" and first_bytes[40:] == [b"b"] * 20
 
 
+@pytest.mark.slow
 async def test_burst_of_handshakes_is_served_whole(start_server):
     echo = await start_server(tls_enabled=True, max_burst_seconds=60, request_expiry_seconds=60)
     connections = await asyncio.gather(*(echo.connect() for _ in range(200)))
@@ -277,6 +283,7 @@ async def test_burst_of_handshakes_is_served_whole(start_server):
 
 
 @with_and_without_tls
+@pytest.mark.slow
 async def test_requests_are_answered_while_rounds_are_coalesced_and_afterwards(start_server, tls_enabled):
     echo = await start_server(tls_enabled=tls_enabled)
 

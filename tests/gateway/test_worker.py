@@ -113,6 +113,7 @@ async def gateway(tmp_path_factory):
         yield client
 
 
+@pytest.mark.slow
 async def test_gateway_without_a_catalog_is_healthy_but_sends_devices_elsewhere(gateway):
     for response in gateway.responses_before_import:
         assert (response.status, response.refusal.code) == (503, RefusalCode.RETRY_ELSEWHERE)
@@ -129,6 +130,7 @@ async def test_model_accompanies_the_slate_only_when_the_device_lacks_it(gateway
     assert third.model.version == first.model_version + 1 and third.kept_block_count
 
 
+@pytest.mark.slow
 async def test_feature_space_change_and_rollback_deliver_model_and_slate_together(gateway):
     before = await gateway.sync_to_latest()
     release = asyncio.create_task(gateway.operator.reencode_catalog())
@@ -231,6 +233,7 @@ async def test_operator_switches_reach_devices(gateway):
     await gateway.operator.set_controls(is_training_enabled=True)
 
 
+@pytest.mark.slow
 async def test_token_keys_are_reloaded_and_a_damaged_file_is_ignored(gateway):
     path = gateway.cluster.secret_files.token_keys
     old_token, old_keys = gateway.issue_token(), load_token_keys(path)
@@ -250,6 +253,7 @@ async def test_token_keys_are_reloaded_and_a_damaged_file_is_ignored(gateway):
     assert (await gateway.send(SYNC_PATH, body)).refusal.code is RefusalCode.INVALID_TOKEN
 
 
+@pytest.mark.slow
 async def test_renewed_certificate_is_used_without_a_restart(gateway, tmp_path):
     write_node_secrets(generate_cluster_secrets(), gateway.cluster.config.address, tmp_path)
     files = gateway.cluster.secret_files

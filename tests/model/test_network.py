@@ -70,6 +70,7 @@ def test_no_network_lifts_a_category_after_three_skips(generator, dimensions):
 
 @settings(max_examples=30)
 @given(generators, all_dimensions, st.sampled_from([1, 5, 35, 60]))
+@pytest.mark.slow
 def test_delta_is_finite_and_its_linear_part_ignores_the_network(generator, dimensions, item_count):
     session = create_session(generator, tuple(EventKind), item_count)
     weights = (30 * create_bounded_weights(generator, dimensions)).clip(-64, 64)

@@ -28,6 +28,7 @@ class Lineage:
 
 
 @pytest.mark.parametrize("report_count", [100, 300_000])
+@pytest.mark.slow
 def test_equal_quality_raises_no_alert_at_any_volume(report_count):
     lineage = Lineage()
     assert not any(lineage.publish(report_count=report_count).alert for _ in range(1000))

@@ -63,6 +63,7 @@ def test_probability_ratio_of_randomized_response_is_at_most_exp_epsilon(epsilon
     "privacy", [DEFAULT_PRIVACY, replace(DEFAULT_PRIVACY, epsilon=2.0), GAUSSIAN_PRIVACY]
 )
 @pytest.mark.parametrize("relative_norm", [0, 0.4, 3])
+@pytest.mark.slow
 def test_decoded_mean_is_the_clipped_delta(privacy, relative_norm):
     random, upload_count = Random(0), 6000
     delta = np.linspace(-1, 2, DIMENSION)
@@ -128,6 +129,7 @@ def test_invalid_parameters_are_refused(change):
 
 
 @pytest.mark.parametrize("create_observer", [create_delta_observer, create_comparison_observer])
+@pytest.mark.slow
 def test_audit_is_tight_on_the_shipped_randomizer_and_catches_a_weakened_one(create_observer):
     shipped, weakened = (
         estimate_epsilon(create_observer(replace(DEFAULT_PRIVACY, epsilon=epsilon), Random(0)), 10_000)

@@ -90,6 +90,7 @@ def test_mutated_http_response_is_refused_or_bounded():
         assert parser.response is None or len(parser.response.body) < len(mutated)
 
 
+@pytest.mark.slow
 def test_device_survives_mutated_responses():
     original = create_used_phone()
     original.gateway.publish()
@@ -113,6 +114,7 @@ def test_device_survives_mutated_responses():
 
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.slow
 def test_device_survives_mutated_storage():
     records = create_used_phone().storage.records
     for key, record in records.items():

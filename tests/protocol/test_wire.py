@@ -120,6 +120,7 @@ def test_gateway_port_replaces_that_of_the_url(url, expected):
 
 
 @given(st.integers(0, 2**32), st.integers(1, 400))
+@pytest.mark.slow
 def test_table_round_trips(seed, row_count):
     table = create_table(seed, row_count)
     decoded = decode_table(read_single_frame(encode_table(table)) + UNKNOWN_FIELD)

@@ -332,6 +332,7 @@ def test_fleet_parameter_changes_the_history(setting, measure, common_settings):
 
 
 @pytest.mark.parametrize(("setting", "measure"), mark_cases(SHOP_CASES))
+@pytest.mark.slow
 def test_shop_parameter_changes_the_shoppers(setting, measure, monkeypatch):
     monkeypatch.setattr(shoppers, "_CALIBRATION_SESSION_COUNT", 10)
 

@@ -59,6 +59,7 @@ def test_sales_rank_predicts_quality_imperfectly():
 
 
 @pytest.mark.parametrize("tap_probability", [0.01, 0.2])
+@pytest.mark.slow
 def test_popularity_order_yields_the_configured_tap_rate_and_dwell(tap_probability):
     config = BehaviourConfig(tap_probability=tap_probability, dwell_median_sim_s=2)
     model = PreferenceModel(CATALOG.inventory, config, seed=1)
@@ -91,6 +92,7 @@ def test_intent_raises_and_repeated_skips_lower_a_category():
     assert (session.compute_utilities(tiles) > neutral_utilities).all()
 
 
+@pytest.mark.slow
 def test_intents_do_not_depend_on_the_displayed_tiles():
     first, second = ShopperSession(MODEL, 3, 0), ShopperSession(MODEL, 3, 0)
     intents = set()

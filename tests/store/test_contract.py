@@ -41,6 +41,7 @@ def other_client(shared_clients):
     return shared_clients[1]
 
 
+@pytest.mark.slow
 async def test_empty_value_differs_from_absent_key(store):
     assert await store.get_value("key") is None
     assert await store.commit(expected={"key": None}, puts={"key": b""})
@@ -84,6 +85,7 @@ async def test_concurrent_increments_are_all_counted(store, other_client):
 
 
 @pytest.mark.parametrize("seed", range(3))
+@pytest.mark.slow
 async def test_random_operations_match_a_dictionary(store, other_client, seed):
     rng, model = random.Random(seed), {}
     keys = ["a", "a/", "a/1", "a/10", "a/2", "a0", "b", "é", "\U0001f600"]

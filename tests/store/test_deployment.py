@@ -28,6 +28,7 @@ def create_config(directory, node_count, **store_settings):
 
 
 @pytest.mark.parametrize(("node_count", "expected_size"), [(3, 3), (4, 3), (5, 5), (16, 5)])
+@pytest.mark.slow
 def test_groups_spread_evenly_over_the_nodes(tmp_path, node_count, expected_size):
     config = create_config(tmp_path, node_count, log_group_count=4)
     groups = [get_group_nodes(config, index) for index in range(5)]
@@ -60,6 +61,7 @@ async def test_sqlite_files_are_private_whether_new_or_existing(tmp_path):
         (tmp_path / "store.sqlite3").chmod(0o644)
 
 
+@pytest.mark.slow
 async def test_log_groups_are_separate_from_the_control_group(tmp_path):
     async with EtcdCluster(tmp_path, node_count=1, settings={"store": {"log_group_count": 2}}) as cluster:
         for shard in range(4):
@@ -68,6 +70,7 @@ async def test_log_groups_are_separate_from_the_control_group(tmp_path):
         assert keys == [[], ["0", "2"], ["1", "3"]]
 
 
+@pytest.mark.slow
 async def test_external_etcd_is_used_and_requires_its_own_certificates(tmp_path):
     async with EtcdCluster(tmp_path / "external", node_count=1) as external:
         url, other_config = get_client_url(external.configs[0].address, 0), create_config(tmp_path, 3)
@@ -96,6 +99,7 @@ async def test_external_etcd_is_used_and_requires_its_own_certificates(tmp_path)
         await report_client.close()
 
 
+@pytest.mark.slow
 async def test_client_leaves_a_silent_member_and_reports_a_missing_quorum(tmp_path):
     async with EtcdCluster(tmp_path) as cluster:
         store = cluster.stores.control

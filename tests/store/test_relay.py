@@ -67,6 +67,7 @@ async def test_merged_read_sees_every_commit_that_preceded_it(relay):
     assert all(value[0] >= number for number, value in enumerate(await asyncio.gather(*reads)))
 
 
+@pytest.mark.slow
 async def test_errors_keep_their_type_and_a_lost_relay_is_an_unavailable_store(relay):
     store, client, task = relay
     assert await client.get_value("absent") is None

@@ -81,6 +81,7 @@ async def test_fold_applies_the_update_rule_to_each_base_version(start_harness):
     assert (manifest.model.reference_version, manifest.model.reference_weights) == (1, parent.model.weights)
 
 
+@pytest.mark.slow
 async def test_seals_give_the_same_versions_as_decoding_and_the_audit_detects_a_wrong_one(start_harness):
     harness = await start_harness(shard_count=1)
     uploads, positions = [], []
@@ -127,6 +128,7 @@ async def test_audit_detects_an_upload_that_is_in_the_log_twice(start_harness):
         (DAY_SECONDS, 0, True),
     ],
 )
+@pytest.mark.slow
 async def test_cadence(start_harness, age_seconds, upload_count, is_due):
     harness = await start_harness(buffer_size=3)
     await harness.submit_all([create_upload() for _ in range(upload_count)])
@@ -214,6 +216,7 @@ async def test_version_of_another_feature_schema_is_neither_continued_nor_audite
             await action
 
 
+@pytest.mark.slow
 async def test_retention_keeps_the_log_flat_and_old_receipts_resolvable(start_harness):
     harness = await start_harness(shard_count=1)
     positions, row_counts = [], []
@@ -251,6 +254,7 @@ async def restore_backup(harness, shard_entries, version_floor, version_entries=
     return await publish_restore(harness.config, stores, parent, version_floor + 1)
 
 
+@pytest.mark.slow
 async def test_restore_counts_what_the_backup_holds_and_reports_the_rest_as_lost(start_harness):
     harness = await start_harness(shard_count=1)
     store = harness.stores.control

@@ -85,6 +85,7 @@ async def test_new_shape_keeps_what_was_learned_and_counts_uploads_in_flight(sta
 
 
 @pytest.mark.parametrize("mechanism", ["codebook", "gaussian"])
+@pytest.mark.slow
 async def test_random_lineage_of_shapes_and_rollbacks_is_audited_exactly(start_harness, mechanism):
     harness, random = await start_harness(mechanism=mechanism), Random(mechanism)
     config, stores = harness.config, harness.stores
@@ -123,6 +124,7 @@ async def test_random_lineage_of_shapes_and_rollbacks_is_audited_exactly(start_h
     assert {outcome.status for outcome in outcomes} == {OutcomeStatus.COUNTED, OutcomeStatus.STALE}
 
 
+@pytest.mark.slow
 async def test_publishers_and_rollbacks_replace_a_feature_schema_that_devices_lack(
     start_harness, monkeypatch
 ):

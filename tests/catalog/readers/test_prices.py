@@ -75,6 +75,7 @@ def test_price_that_contradicts_the_option_is_refused():
     separators=st.sampled_from([(",", "."), (".", ","), (" ", ","), ("'", "."), ("", ","), ("", ".")]),
     template=st.sampled_from(["{}", "${}", "{} €", "{} USD", "EUR {}"]),
 )
+@pytest.mark.slow
 def test_every_locale_spelling_with_cents_gives_the_same_number(cents, separators, template):
     whole = f"{cents // 100:_}".replace("_", separators[0])
     text = template.format(f"{whole}{separators[1]}{cents % 100:02}")

@@ -12,6 +12,8 @@ from splitrank.store.interface import CorruptRecordError
 from splitrank.store.records import decode_record, encode_record
 from splitrank.store.sqlite import SqliteStore
 
+pytestmark = pytest.mark.slow
+
 VALUE = b"a value that occurs once in the database"
 
 

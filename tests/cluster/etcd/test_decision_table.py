@@ -200,6 +200,7 @@ def test_no_reseed_while_the_other_voters_could_form_a_quorum():
 
 @settings(max_examples=300)
 @given(st.sampled_from(["ABC", "ABCDE"]), st.data())
+@pytest.mark.slow
 def test_no_order_of_starts_can_elect_a_leader_without_an_acknowledged_write(names, data):
     """A majority acknowledged index 10. Then a minority lost or rolled back their disks."""
     quorum_size = len(names) // 2 + 1
@@ -260,6 +261,7 @@ def test_one_absent_node_is_tolerated_only_with_a_quorum_of_three_and_no_other_f
 
 @settings(max_examples=200)
 @given(st.sampled_from(["ABCD", "ABCDE"]), st.integers().map(random.Random))
+@pytest.mark.slow
 def test_no_sequence_of_silences_and_crashes_lets_an_old_disk_complete_a_quorum(names, rng):
     """Three members acknowledged index 10, and one has forgotten it. A silent member may be running."""
     others = rng.sample(names, len(names) - 1)  # All but the one with the old disk.

@@ -1,8 +1,12 @@
 import random
 
+import pytest
+
 from fixtures.etcd import EtcdCluster
 from splitrank.cluster.etcd.raft_log import list_segments, read_raft_log
 from splitrank.membership.connections import create_group_client
+
+pytestmark = pytest.mark.slow
 
 
 async def test_position_equals_etcds_and_stops_before_a_torn_or_corrupt_record(tmp_path):

@@ -21,6 +21,8 @@ from splitrank.store.etcd_client import EtcdClient
 from splitrank.store.fencing import INCARNATION_KEY, FencedError, fence_store
 from splitrank.store.interface import StoreUnavailableError
 
+pytestmark = pytest.mark.slow
+
 A, B, C = range(3)
 KEEP_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 3600}}
 REMOVE_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 2}}

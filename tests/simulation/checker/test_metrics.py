@@ -221,6 +221,7 @@ def test_versions_that_precede_the_run_are_not_held_against_it():
     assert scenario.get_metrics()["safety_violation_count"] == 0
 
 
+@pytest.mark.slow
 def test_daily_epsilon_is_the_worst_sliding_day(run):
     assert run.evaluate().metrics["upload_epsilon"] == 4
     assert run.evaluate().metrics["device_daily_epsilon"] == 24
@@ -296,6 +297,7 @@ def create_traffic(get_latency, get_rate=lambda second: 10):
         ([Disturbance(20.0, 30.0)], range(20, 100), math.inf),
     ],
 )
+@pytest.mark.slow
 def test_recovery_ends_with_the_first_normal_block(disturbances, slow_seconds, expected):
     scenario = create_traffic(lambda second: 0.5 if second in slow_seconds else 0.01)
     assert scenario.get_metrics(disturbances=disturbances)["recovery_s"] == expected
@@ -325,6 +327,7 @@ def test_recovery_waits_only_for_uploads_that_a_server_delays(later_latency, is_
     ],
     ids=["uploads cease", "never acknowledged", "acknowledged late", "failed baseline"],
 )
+@pytest.mark.slow
 def test_recovery_does_not_pass_on_slates_alone(latencies, expected):
     scenario = create_traffic(lambda second: 0.01)
     for device, (second, latency) in enumerate(latencies.items()):
@@ -350,6 +353,7 @@ def test_goodput_is_the_lowest_block_over_the_earlier_rate():
 
 
 @pytest.mark.parametrize(("early_seconds", "low", "high"), [(0, 0.4, 0.6), (5, 0.9, 1.0)])
+@pytest.mark.slow
 def test_auc_detects_a_refresh_that_depends_on_scroll_speed(early_seconds, low, high):
     scenario, random = Scenario(), Random(3)
     for member in range(400):

@@ -81,6 +81,7 @@ def test_reference_scale_equals_the_product_scale(mechanism, epsilon):
     assert math.isclose(compute_scale(privacy), compute_delta_scale(privacy), rel_tol=1e-8)
 
 
+@pytest.mark.slow
 def test_gaussian_versions_are_recomputed(tmp_path):
     verdict = record_run(tmp_path / "history.bin", GAUSSIAN_PRIVACY, device_count=2).evaluate()
     assert verdict.metrics["safety_violation_count"] == 0

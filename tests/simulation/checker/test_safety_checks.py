@@ -38,6 +38,8 @@ from splitrank.simulation.checker.records import (
 )
 from splitrank.simulation.checker.verdict import CheckStatus
 
+pytestmark = pytest.mark.slow
+
 LAST_VERSION = 8
 
 

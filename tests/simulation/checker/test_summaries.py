@@ -25,6 +25,7 @@ def write_history(path, run):
 
 @settings(max_examples=4, deadline=None)
 @given(part_indexes=st.lists(st.integers(0, 2), min_size=6, max_size=6))
+@pytest.mark.slow
 def test_verdict_does_not_depend_on_how_devices_are_split_into_parts(correct_run, part_indexes):
     expected = correct_run.evaluate()
     encoded_summaries = [
@@ -55,17 +56,20 @@ def test_parts_of_different_runs_are_refused(run):
 
 
 @pytest.mark.parametrize("damage", [lambda encoded: encoded[:-9], lambda encoded: b"\x09" + encoded[1:]])
+@pytest.mark.slow
 def test_damaged_summary_is_refused(run, damage):
     with pytest.raises(CheckerError):
         decode_summary(damage(encode_summary(run.summarize())))
 
 
+@pytest.mark.slow
 def test_history_file_gives_the_same_verdict(run, tmp_path):
     write_history(tmp_path / "history.bin", run)
     summary, manifests = summarize_history(tmp_path / "history.bin")
     assert evaluate_run([summary], manifests) == run.evaluate()
 
 
+@pytest.mark.slow
 def test_check_command_fails_on_a_violation_in_a_saved_history(run, tmp_path):
     write_history(tmp_path / "part-0.history", run)
     result = CliRunner().invoke(app, ["check-history", str(tmp_path), "--json"])
