@@ -35,7 +35,7 @@ from splitrank.protocol.digests import compute_item_key
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
 _RELEASE_PYTHON = REPOSITORY / ".tools" / "release" / ".venv" / "bin" / "python"
 _LAST_TRIAL_START_SECONDS = 36 * 60
-_INITIAL_DEVICES_PER_CORE = {"current": 50_000, "release": 16_000}
+_INITIAL_DEVICES_PER_CORE = {"current": 28_000, "release": 21_000}
 _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),

@@ -103,3 +103,56 @@ The commit in `benchmarks/BASELINE` serves **at least 24,000 devices a core**. I
 
 That is a lower bound, from one run. The 47,000 of the later code is from an idle host, and the two commits serve slates at the
 same cost, so the difference is not evidence of a gain.
+
+## 0.2.0: the reference fleet
+
+Half of the devices now reconnect for each request, and 30% of uploads have a connection of their own: 0.8 handshakes for each sync.
+At 60,000 devices a core, cryptography is a quarter of a worker's profile, the kernel a fifth, and the interpreter 40%. So a gateway
+with no Python at all would be at most twice as fast. The profile is flat, and a lone request costs several times a warm one.
+
+Gateway CPU at 60,000 devices on one core with three workers and 100,000 items. The five variants ran at the same time on different cores
+of an otherwise idle Zen 3 host, one run each:
+
+| Variant | Share of the core | Gain by itself | Slate p50, p99 |
+|---|--:|--:|--:|
+| Own epoll loop and BoringSSL, one connection at a time | 83.5% | | 5, 37 ms |
+| **Stages**: read all ready connections, then decrypt all, and so on | 79.3% | 1.05 | 4, 32 ms |
+| **Coalescing**: a round every 12 ms | 73.6% | 1.13 | 17, 45 ms |
+| **Both** | 64.7% | 1.29 together | 17, 47 ms |
+| Both, and `SCHED_BATCH` | 64.9% | none | 17, 43 ms |
+
+Coalescing had been rejected above because a batch "shares little". Stages make it share: each stage's code is fetched once for the
+batch. Coalescing would throttle a few clients in a closed loop, such as a proxy's pool, so it applies only above 50% utilization
+with connections from many addresses.
+
+| Other change | Effect |
+|---|---|
+| `PYTHONMALLOC=malloc`, to put objects on huge pages | None: 26.2% against 26.3% of a shared core. Not kept |
+| Encoding category groups in batches | Single cold misses had used each worker's whole budget of 5% after a start; the batches take about 0.6 s in all |
+| One follower process for each node, with equal reads and watches merged | About 1% of a core; the store's load no longer grows with the workers |
+| Adopting a stream of revisions every 6 s instead of 2; polling for a release every 250 ms instead of 50 | Not measured by themselves |
+| A busy worker holds upload batches below 128 rows, also after a node loss | Not measured by itself. Sending at once had doubled the aggregator's CPU just when the survivors were busiest |
+
+### Against release 0.1.0: the target of 3x is missed
+
+`python -m benchmarks.devices_per_core --devices-per-core N --reconnect-fraction F [--release PYTHON]`: four 1-core nodes, etcd included,
+1M items, TLS, a feature space change, and the busiest node paused 5 s later. Slate p99 covers 20 s before to 81 s after the release.
+Both versions ran at the same time on separate cores, with the same generator and retry policy. One run for each load; bold is within 100 ms.
+
+| Fleet | 0.2.0: devices a core (p99, ms) | 0.1.0: devices a core (p99, ms) |
+|---|---|---|
+| Reference | 24,300 (147; the host was contended), 31,200 (101), 40,000 (141) | **15,500** (67), **18,300** (57), **21,600** (60) |
+| No connection kept | **13,600** (68), **16,000** (72); no higher load tried | **15,600** (56), **18,400** (67) |
+| All kept | **21,400** (71), 27,500 (101) | **27,800** (79), 35,600 (174) |
+| Reference, 100,000 items | **36,000** (85 and 94) | 18,000 (102) |
+| None kept, 100,000 items | **29,000** (71) | **10,000** (55) |
+
+- At 1M items no gain in well-served devices is established, and with all connections kept 0.2.0 did worse. Gateways stall for 0.2 to 1.6 s around the
+  loading of a new feature space; the cause is not identified. Batching adds about 15 ms at any load above 50%.
+- Gateway CPU for each device is about 1.5 times lower on the reference fleet (after the loss: 69% of a core at 40,000, against 40% at 15,500).
+- Download without TLS framing: 10.4 KiB a scrolling minute against 23.4 (target 10; 9.1 with 100,000 items).
+
+**Wrong guess:** I tuned the steady state on 100,000 items, and expected CPU to decide the result. At 1M items the tail around the release
+decides it, at under 60% gateway CPU. That stall is the next thing to profile. Suspects are the follower process, which outranks the workers
+while it relays the new index, and threads that hold the interpreter lock while they adopt it. At 85,000 devices a core with all connections kept, the
+re-encoding at idle priority never finished and the cluster collapsed; that host was contended too.

@@ -56,3 +56,22 @@ a round trip before the step is late, and a response that arrives in time cancel
 Separate machines confirmed it: 0 s in 16 of 16 runs ([machine-loss.md](machine-loss.md)).
 
 On loopback, with no round trip to hide it in, the floor is still the 40 ms margin plus one new connection.
+
+## 0.2.0: a budget, with an overdraft
+
+The one-bit rule fails on a lossy network: a device whose last response was lost waits 1.5 s when its gateway dies. It also puts no
+bound on a device that is late every other time. The same benchmark, which has no loss, with one figure for each run:
+
+| Hedge at once | p99 with one gateway silent | Hedges a request while all are slow |
+|---|--:|--:|
+| Always | 52, 53, 55 ms | 1.01 to 1.04 |
+| If the previous request was on time | 51, 53, 53 ms | 0.19 to 0.21 |
+| From a budget: 2 at first, at most 3, 0.1 for each sync | 1,544 and 47 ms | 0.34 to 0.36 |
+| **From that budget, overdrawn by up to 2 after a timely request** | 50, 60, 61 ms | 0.39 to 0.43 |
+
+I expected a larger bucket to cure the token bucket's old fault, and it did not: two harmless stalls still empty it. The chosen rule
+hedges twice as often as the one-bit rule in the first eight syncs of an overload, and at most one sync in ten in the long run.
+Gateways now serve established connections before handshakes, so those hedges no longer delay the requests that they duplicate.
+
+A device used to stay with the gateway that answered until its session ended. A gateway that joins would then have waited hours for
+its share, so a device now follows the list as soon as its first entry changes.

@@ -120,3 +120,53 @@ Three "collapses" were the generator's. Past 14,000 connections from one address
 for a source port saturated the client; connections now spread over source addresses. A pooled connection that
 never hedged turned a lost node into a 10 s p99. And on a busy host the generator's own lag triggers hedges. Every
 result now reports that lag.
+
+## 0.2.0: a third port instead of a minute's wait
+
+Postponing a refused device by 10 to 110 s ended an overload, but also delayed removals by two minutes, and a burst of uploads could
+still get syncs refused. The backlog need not stay away. It only has to rank below new requests, in a way that shows before TLS.
+So retries and uploads connect to a **background port**, which gets only spare time, and devices retry within seconds.
+
+A worker now polls its own sockets in rounds: up to 64 established connections, then up to 16 handshakes for each port. Accepted
+sockets wait in the process, so the newest can go first. The backlog's feedback loop became two states: a long queue while resets stay
+within one for five handshakes, and a queue of 16 beyond that.
+
+| Attempt, one run of `python -m benchmarks.overload` each | Goodput, raw and at equal core speed | Normal after |
+|---|--:|--:|
+| Background port; a waiting device tries the main port every 60 s | 0.87, 1.00 | 14 s |
+| The same, with all other cores spinning at idle priority | 0.72, 1.00 | 68 s |
+
+- The spinning was meant to hold the server core's speed constant. It made the host slower and the generator late, and was removed.
+- That run showed a real defect: a surge that had not drained after 60 s returned to the main port all at once. The interval is now drawn from 30 to 120 s.
+- The generator sent a device's upload and sync one after the other, so a shed upload delayed a sync. The SDK does not.
+- Capacity had been the best of several noisy steps, which overstates it. It is now the median of three runs of the best step.
+
+The final code, on an otherwise idle Zen 3 host:
+
+| Scenario | Result | Target |
+|---|---|---|
+| `python -m benchmarks.overload`: 3x capacity (2,500 to 2,900 TLS sessions/s) for 20 s, two runs | Goodput 76% and 98% (108% and 99% corrected for the core's speed, which the generator lowers) | 95% in every run: missed |
+| The same: first slates during the overload | p99 90 and 99 ms | |
+| The same: last second with a p99 above 100 ms | After 8 and 9 s. From 2 s on, the worst second was 121 ms, with up to 73 ms of generator lag | 5 s: missed |
+| `python -m benchmarks.nginx_overload --items 100000`, `deploy/nginx.conf`, 3.4x, three runs | Goodput 80% to 83%; every first slate within 183 ms | 95%: missed |
+| The same without `max_conns`, 12,000 connections in a closed loop | Goodput 89% to 99%; every first slate within 0.93 s | |
+| `python -m benchmarks.overload --scenario upload-burst --devices 70000 --workers 3`: 5x uploads at 80% and 68% load | Sync p99 66 and 95 ms | 100 ms: met |
+
+The backlog of refused devices drained at full capacity in 45 to 65 s. The gap behind nginx was not profiled.
+
+### Behind a proxy
+
+nginx opens a backend connection for each waiting request. They overflowed the kernel's accept queue, where no sample saw them, while
+established connections had no delay. Accepting eagerly moves that queue into the process, where it is served in order and counts
+toward the shed level. Refusing there gains nothing: without TLS a refusal costs most of an answer. Only the proxy can refuse
+cheaply, which `deploy/nginx.conf` does with `max_conns` for each port.
+
+### Clients without a token
+
+One list of partial connections let a flood of single bytes evict honest handshakes, and a pipelined read was answered whole.
+Now partial connections are pooled by port and progress, and the largest pool loses its oldest. A connection gets one request
+a round, and is served last after about two answers without a token. Under the flood of single bytes, 20 of 20 first slates arrived instead of 4.
+Beside 50 pipelining connections, 50 of 50 uploads were acknowledged instead of 9.
+
+The first version raised the shed level on any reset, so 400 one-byte connections got uploads refused. That now takes 1.5 s of resets
+of addresses in good standing. A flood of real ClientHellos from many addresses still looks like overload.

@@ -63,3 +63,33 @@ but TLS 1.2 resumption, at no cost in security. The price is a descriptor and 14
 The mutual TLS between gateways and aggregators first kept the system's default group. It went unnoticed until an
 overload test, where requests timed out, gateways reconnected, and P-384 handshakes took 39% of the aggregator's
 profile. That context now pins X25519 too.
+
+## 0.2.0: BoringSSL
+
+Half of the reference fleet reconnects for every request, so keeping connections no longer hides the handshake. Android 7.0
+also offers only P-256, and Python's `ssl` can allow one group or all of them, P-384 included.
+
+Server CPU µs through each library's public API, with a 3 KB response. Median (range) of 5 alternating rounds of
+`python -m benchmarks.alternatives.tls_handshakes` on a busy Zen 5 host; memory is from a separate script.
+
+| Library, TLS 1.3 with X25519 | New connection | Kept exchange | KiB during, after the handshake |
+|---|--:|--:|--:|
+| OpenSSL 3.0 (`ssl`) | 250 (218-279) | 5.5 | 42, 14 |
+| rustls (`rtls`) | 198 (194-447) | 8.0 | 31, 8 |
+| **BoringSSL (`utls`)** | **188 (174-264)** | 6.3 | **7, 5** |
+
+| BoringSSL option | New connection |
+|---|--:|
+| P-256; P-384 | 216; 1,041 |
+| TLS 1.3 resumed | 186 |
+| TLS 1.2; resumed | 192; 77 |
+
+- The gain by itself is 1.33, and 1.6 for the server's first flight in a hot loop. A prototype had gained 1.85 through private
+  calls, which are not acceptable on a public port. `utls` is a beta package around a mature library. Its use is confined to
+  `gateway/tls.py`, through the interface of `ssl`.
+- TLS 1.3 resumption again saves nothing. A TLS 1.2 client now gets a ticket under a key of its worker, since `utls` cannot turn that off.
+- `utls` raises its "want read" error with a reference cycle, which kept closed sessions alive until the next collection. The
+  collector was 4% of a worker's profile. Dropping the traceback breaks the cycle.
+- **HTTP/2 was not built.** One exchange through the `h2` package took 181 µs on that host, as much as the handshake that it might save.
+  Whether iOS keeps such a connection for longer could not be measured without a phone.
+- The Python SDK now offers P-256 alone. With X25519 alone it could not have reached a TLS 1.2 balancer with an ECDSA certificate.
