@@ -5,8 +5,9 @@ written from the manual. Its wire format, arithmetic and checks import nothing f
 uses the product only to start nodes, issue tokens, act as the operator and run real `Device` objects.
 
 ```sh
-python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 15 minutes; etcd must be on PATH
+python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 25 minutes; etcd must be on PATH
 python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
+python -m benchmarks.independent_check.hostile_server   # both SDKs, about 8 minutes, as root on Linux
 ```
 
 It exits with 1 on a violation or an undetected planted violation, and then keeps the history and the nodes' logs.
@@ -23,8 +24,13 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 | `stale`, `expired`, `conflict` and `malformed` are truthful and never early | protocol.md | `refusals` |
 | Counted means present: each version's tallies, weights and optimizer state follow bit for bit; a refused upload is absent; a version holds at most 4 uploads of a device | model.md, aggregation.md | `weights` |
 | A number has one content and never disappears; `latest` never decreases; a confirmed rollback or re-encoding exists | README 2 | `versions` |
-| A response is never older than the device; model, tag and item vectors belong together | README 2, 3 | `slates` |
-| A confirmed removal is permanent and reaches each pool; pools are replaced after a restore | protocol.md | `catalog` |
+| A response is never older than the device, and brings the model that it lacks | README 2, 3 | `responses` |
+| Every item that a client may show has the text, regional price, sale and availability of the acknowledged catalog at its revision | catalog.md | `libraries` |
+| A block depends only on the region and the revision, whatever the client's past; finally no available item is missing | protocol.md | `convergence` |
+| Every vector that is held or ranked was made for the model's tag | README 3 | `vectors` |
+| A device stays in its arm; frozen weights are those of the chosen version, under the current tag and without a number | experiments-and-merchandising.md | `arms` |
+| A confirmed campaign reaches every device | The same | `campaigns` |
+| After an erasure the store holds no identifier of the device outside the revocation list; outcomes, retries and weights are unchanged | privacy.md | `erasures` |
 | A device's versions increase across kills; it re-ranks only compatible inputs, offline too | README 2, 3, 4 | `ranking` |
 | A request holds only earlier responses' fields or a queued upload's single byte; a queued upload is never dropped | README 5 | `device_requests` |
 | At most two uploads a day, across kills, restores and wrong clocks | protocol.md | `budget` |
@@ -36,8 +42,9 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 160 protocol clients upload without pause, each request to a random gateway. They add concurrent duplicates,
 conflicting payloads, invalid payloads and retries of uploads of any age. Most acknowledged uploads are never sent
 again, so a retry cannot conceal a loss. Twelve real devices are killed immediately before or after commits, lose
-responses, go offline, are restored from backups, withdraw consent and have their clocks moved. Two operators roll
-back, re-encode, publish and change the catalog throughout. A day lasts 12 s, so retention and the privacy budget
+responses, go offline, are restored from backups, withdraw consent and have their clocks moved. Eight library clients sync
+after gaps of up to a minute, change region and size limit, and lose blocks. Operators roll back, re-encode, reshape, publish,
+import, change items, erase devices and edit an experiment and a campaign throughout. A day lasts 12 s, so retention and the privacy budget
 cycle many times.
 
 Each fault begins right after an acknowledgment or the first sight of a version:
@@ -46,9 +53,12 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - Empty and old disks on a minority: alone, beside lagging nodes, and beside nodes removed for absence. In the last
   two, the lagging and the damaged nodes return first, as a majority without the latest writes.
 - **Overlapping faults**: for 30 s every node fails repeatedly and independently, without waiting for recovery.
-- Backup, loss of every disk, and restore.
+- Backup, loss of every disk, and restore, with a second restore and two other commands suspended across it.
+- SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a reshape.
+- Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
+  with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 28 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 40 violations in its own history, one at a time, and the named
 check must fail. And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
@@ -85,8 +95,9 @@ had since changed, and removals compared across a restore.
 ## Not covered
 
 - Network partitions, power loss, full or corrupt disks and overload; see `benchmarks/fault_campaign.py` and `workloads/`.
-- The Gaussian mechanism, the noise's distribution, the order of tiles, the SDK's HTTP transport and the TypeScript SDK.
-  Devices are driven at the sans-I/O interface, so their request bodies are checked, but not headers or timing.
+- The Gaussian mechanism, the noise's distribution, the order of tiles and the arithmetic of item signals.
+- Under server faults, only the Python SDK runs, at its sans-I/O interface. The hostile server meets both SDKs' transports,
+  but without TLS, and TypeScript runs in Node with a storage of files, not in a browser.
 - Suspicions from reading that were not reproduced. Each needs a coincidence within about a second:
   - An old disk *copied* while its group was below its usual size, after a reseed or during two rebuilds, lists
     few enough voters to form a quorum with old disks alone.
@@ -190,3 +201,62 @@ time under upload load, without faults or gateway TLS, and retried earlier uploa
   The other checks of server responses had no violation.
 
 Downgrades and the TypeScript SDK's storage were not tested.
+
+## Release 0.2.0
+
+The sections from "Findings" to here, except "Not covered", describe release 0.1.0. The check was then ported to protocol 2
+from the manual and the compiled schema.
+
+### A model of the catalog
+
+A failed write may or may not have been applied, and an import takes effect somewhere between its start and the revision
+that it reports. So each write has a range of revisions, and a field may have the value of any write that no confirmed one
+has certainly replaced. Prices are nearly unique, which keeps those sets small.
+
+Two planted violations were missed in some runs. My first guess was an unconfirmed change of the chosen item. The likelier
+cause was an import at the very end of the run, which overlaps the planted write on every item. They are now planted at a later revision.
+
+### A hostile server
+
+Each device runs in its own process against its own server. An idle one asks for one tile a session. An active one dwells on
+160 tiles, reaches the campaigns' caps, and hides or orders 300 items. Their jitter is constant, so requests must be equal
+byte for byte, apart from upload identifiers and payloads. Six scenarios vary the privacy and retry parameters, tags and
+versions, shapes, cursors and sizes, skew the cost of reacting to one item, and measure a full tmpfs by binary search.
+
+Three times are compared: until the next request, until a connection is closed during training, and the longest SDK call.
+A violation is a gap of over 30 ms between all idle and all active devices, so a smaller leak passes. With three pairs on
+a busy machine, two of about 400 comparisons raised a false alarm, so times need five pairs and the test suite omits them.
+
+### Findings
+
+Each fix has a regression test. All but that of finding 14 were seen to fail without the fix.
+
+| # | Effect | Cause | Fix | Found by |
+|--:|---|---|---|---|
+| 10 | **The store waits forever** after a restart of all nodes, with one old disk | The old disk listed a node that had been replaced since, and every listed node must answer | A departed node is not awaited if all present ones answer | 5 nodes, seed 73 |
+| 11 | On SQLite, a command suspended across a restore **confirms a write to the deleted file**, or retries forever | Its connection kept that file, whose incarnation never changes | Each query checks the file's inode | 1 node, seed 76 |
+| 12 | An interrupted `store recover` fences no writer | The command fenced them after the election | The supervisor does, from a marker on its disk | Reading |
+| 13 | After a recovery that lost batches, a shard refuses uploads until its aggregator restarts | A fenced aggregator kept its index | It rebuilds the index | Reading |
+| 14 | A backend drops its change during a restore | The admin API answered 400 | 503 | 5 nodes, seed 73 |
+| 15 | **A server learns who hid or ordered an item**, in Python | With 64,000 copies of its `item_id`, those devices ranked again for each few copies: 10.6 s instead of 2 ms | The second copy removes them all: 6 ms | Reading |
+| 16 | A truncated CSV file makes an item visible in every region | The cells that its last row lacked counted as empty | After 20 complete rows, a short last row without a line break is refused | A variant of partial updates |
+
+One result is a limit and not a defect. Four of five members resume safely beside one old disk, which a fault now tests. With
+**two** old disks and the third holder of a write silent for `absent_member_timeout_seconds`, real etcd lost that write.
+Release 0.1.0 would have waited. Assumption 2 of guarantees.md now gives this case.
+
+Two gaps remain. After an override without a reseed, a paused writer can commit in the half second before the fence. And a
+file that is cut inside its last cell, or exactly after a row, cannot be told from a complete one.
+
+### Changes to other fault tests
+
+| Change | As strict? |
+|---|---|
+| The device's kill loop began at commit 1 | **No**: it skipped the new commit at start-up. It begins at 0 again, and passes |
+| The test of a stored record from another feature space | **No**: it passed without any tile. It requires tiles again |
+| The state machine restarts after a kill in `allow_background_upload` | Yes: that call now writes, and its other rules restart too |
+| The compressing test storage uses `memLevel` 9 | Yes: sizes must still be equal to the byte, and the hostile server uses a real disk |
+| A ranked item may lack its vector | As the library requires. `vectors` checks which items must have one |
+| Six slow requests may cause 8 sends instead of 7 | No, but it follows the documented hedge budget of 2 |
+| The hostile simulation need not exercise two kinds of misbehaviour | Slightly less; they have effect tests of their own |
+| The store, aggregation, backup and server fault tests | Yes: their limits, seeds and workloads are unchanged |
