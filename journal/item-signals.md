@@ -12,7 +12,7 @@ item where a vector holds hundreds, it takes uploads from the deltas, and every 
 
 Instead, a codeword gets a coordinate for every item. Two thirds of the deltas on `rees46_multicategory` are zero, and the report takes whatever norm
 the delta leaves. Generating a million Gaussian coordinates for each upload is impossible, so they are a sum of four Walsh functions: the server adds
-four numbers for an upload, which takes 2 µs, and one transform of 2^20 values takes 50 ms. A single function would give every row the same alignment with a
+four numbers for an upload, which takes 2 µs, and runs one transform an hour. A single function would give every row the same alignment with a
 one-item report.
 
 ## What a report holds
@@ -43,6 +43,12 @@ The result is an offset beside the shop's own popularity, so a new order history
 | Hit rate on `rees46_multicategory` | 0.2150 | 0.2140 | 0.2114 | 0.2144 |
 
 The default is 14. Hysteresis ignores offsets under 8, so a smaller factor would hide weak signals.
+
+## Items that devices lack
+
+The first design reported item numbers, which a device knows only for items that it holds. With 10,240 library slots, no orders and version 1's weights on
+`rees46_multicategory`, the share of targets on the device stayed at 15.5%, and the hit rate rose only from 0.055 to 0.062. Other items are now
+reported by a hash of their identifier, which gives 36.6% and 0.124. Hashing every item was rejected: different identifiers can have one code.
 
 ## Open
 

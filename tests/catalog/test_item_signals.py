@@ -10,6 +10,7 @@ from splitrank.catalog.item_signals import estimate_offsets
 from splitrank.catalog.maintenance import ItemSignalUpdater
 from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, randomize_delta
+from splitrank.protocol.items import REPORT_KEY_COUNT, compute_report_keys, create_external_item
 from splitrank.protocol.versions import ModelShape
 from splitrank.versions.releases import publish_shape
 
@@ -22,9 +23,11 @@ def test_noise_alone_moves_almost_no_item(item_count):
     assert np.count_nonzero(np.abs(offsets) >= 8) <= item_count / 1000
 
 
-def test_reported_items_enter_the_library_of_a_catalog_without_ranks():
+def test_items_viewed_outside_the_feed_enter_the_library_of_a_catalog_without_ranks():
     catalog = LocalCatalog([create_item(index, sales_rank=None) for index in range(3000)], slot_count=512)
-    z_scores = np.random.default_rng(0).standard_normal(3000) + 10 * (np.arange(3000) < 100)
+    z_scores = np.random.default_rng(0).standard_normal(REPORT_KEY_COUNT, np.float32)
+    viewed_ids = [item_id for item_id, entry in catalog.entries.items() if entry.item_number < 100]
+    z_scores[compute_report_keys(np.array(list(map(create_external_item, viewed_ids))))] += 10
     assert np.count_nonzero(catalog.view.get_plan("")[0] < 100) < 40
     catalog.apply_item_signals(z_scores, 3000)
     catalog.plan_libraries()

@@ -38,18 +38,18 @@ def test_all_reports_of_one_tap_add_up_to_under_2_3_deviations_of_the_noise():
 
 @pytest.mark.slow
 def test_one_byte_carries_both_the_delta_and_the_report_with_the_projected_noise():
-    upload_count, report = 10_000, {3: 0.5, 700: -0.3, 2**24 + 9: 0.4}
-    federation = Federation(DEFAULT_PRIVACY, 10**6, Random(0), GROWN_SHAPE, item_count=4000)
+    upload_count, report = 10_000, {3: 0.5, 700: -0.3, 2**23 + 9: 0.4}
+    federation = Federation(DEFAULT_PRIVACY, 10**6, Random(0), GROWN_SHAPE)
     delta = 0.125 * np.eye(len(federation.weights))[200]
     for _ in range(upload_count):
         federation.upload_delta(delta, 1, lambda _: report)
     (delta_sum,) = federation.sum_buffer()
     federation.publish_version()
-    expected_means = np.zeros(4096)
-    expected_means[[3, 700, 9]] = list(report.values())
+    expected_means = np.zeros(2**24)
+    expected_means[list(report)] = list(report.values())
     deviation = (compute_noise_variance(DEFAULT_PRIVACY) / upload_count) ** 0.5
     for errors in (
         federation.item_sketch.compute_sums() / upload_count - expected_means,
         (delta_sum.scale * delta_sum.integer_sum / upload_count - delta) / DEFAULT_PRIVACY.clip_norm,
     ):
-        assert np.abs(errors).max() < 5 * deviation and errors.std() == pytest.approx(deviation, rel=0.15)
+        assert np.abs(errors).max() < 6.5 * deviation and errors.std() == pytest.approx(deviation, rel=0.15)

@@ -71,12 +71,18 @@ export function extendSession(log: TrainingLog, session: Session): Session {
   };
 }
 
-/** Return, by item number, how much more interest the item drew than the average one. */
+/** Return the item's number, or a hash of its identifier code if it has none. */
+const computeReportKey = ({ 1: itemNumber, 2: identifierCode }: Uint32Array) =>
+  itemNumber === NO_ITEM_NUMBER
+    ? 2 ** 23 + (Math.imul(identifierCode, 2654435761) >>> 9)
+    : itemNumber % 2 ** 23;
+
+/** Return, by report key, how much more interest the item drew than the average one. */
 export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport {
   const strongest = new Map<number, Uint32Array>();
   for (const words of log)
-    if (words[1] !== NO_ITEM_NUMBER && words[0] >= (strongest.get(words[1])?.[0] ?? 0))
-      strongest.set(words[1], words);
+    if (words[0] >= (strongest.get(computeReportKey(words))?.[0] ?? 0))
+      strongest.set(computeReportKey(words), words);
   const events = [...strongest.values()];
   const strengths = events.map((words) => words[0] / STRENGTH_SCALE);
   const baseline = Math.min(
@@ -88,7 +94,10 @@ export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport 
   return new Map(
     events.map((words, index) => {
       const limit = 2 / (2 + getAge(words));
-      return [words[1], Math.min(Math.max(scale * (strengths[index] - baseline), -limit), limit)];
+      return [
+        computeReportKey(words),
+        Math.min(Math.max(scale * (strengths[index] - baseline), -limit), limit),
+      ];
     }),
   );
 }

@@ -6,8 +6,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.indexing import MIN_PRIOR_CHANGE
 from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.view import OFFSET_DTYPE, POPULARITY_OFFSETS, PRIORS, CatalogView
-from splitrank.privacy.item_codes import ITEM_BITS
-from splitrank.protocol.items import POPULARITY_PER_DOUBLING
+from splitrank.protocol.items import NO_ITEM_NUMBER, POPULARITY_PER_DOUBLING, ItemArray, compute_report_keys
 from splitrank.protocol.tables import PRIOR_DTYPE
 
 _POPULARITY_PER_LEVEL = 14  # A level is about a factor of e in interest.
@@ -18,6 +17,7 @@ _Z_SCORES = np.sinh(_LEVELS) / 2
 _SPREADS = np.hypot(1, 0.15 * _Z_SCORES)  # The noise, widened to the spacing of the levels.
 _LIKELIHOODS = np.exp(-0.5 * ((_Z_SCORES[:, None] - _Z_SCORES) / _SPREADS) ** 2) / _SPREADS
 _ITERATION_COUNT = 200
+_MIN_EXTERNAL_Z_SCORE = 4
 _NULL_PSEUDO_COUNT = 16  # Items without a signal that are added to each band, so that noise moves nothing.
 
 
@@ -41,15 +41,27 @@ def estimate_offsets(z_scores: NDArray[np.floating], popularities: NDArray[np.ui
     return np.asarray(np.rint(offsets).clip(_MIN_OFFSET, _MAX_OFFSET), np.int8)
 
 
+def _combine_scores(z_scores: NDArray[np.floating], records: ItemArray) -> NDArray[np.floating]:
+    """Add the reports of devices that did not hold the item, where they stand out from their own noise."""
+    external_records = records.copy()
+    external_records["item_number"] = NO_ITEM_NUMBER
+    keys, indexes, counts = np.unique(
+        compute_report_keys(external_records), return_inverse=True, return_counts=True
+    )
+    external_scores = (z_scores[keys] / counts)[indexes]
+    external_scores[external_scores < _MIN_EXTERNAL_Z_SCORE] = 0
+    return np.asarray(z_scores[compute_report_keys(records)] + external_scores)
+
+
 def index_item_signals(view: CatalogView, z_scores: NDArray[np.floating], max_row_count: int) -> Segment:
-    """Return the offsets that changed most. `z_scores` is by item number; if empty, offsets become 0."""
+    """Return the offsets that changed most. `z_scores` is by report key; if empty, offsets become 0."""
     item_numbers = view.list_item_numbers()
     stored = view.get_chain(POPULARITY_OFFSETS).get_rows(item_numbers, OFFSET_DTYPE)["popularity_offset"]
     rows = np.zeros(len(item_numbers), OFFSET_DTYPE)
-    keys = item_numbers % (1 << ITEM_BITS)
-    is_covered = keys < len(z_scores)
-    popularities = view.get_chain(PRIORS).get_rows(item_numbers[is_covered], PRIOR_DTYPE)["popularity"]
-    rows["popularity_offset"][is_covered] = estimate_offsets(z_scores[keys[is_covered]], popularities)
+    if len(z_scores):
+        popularities = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)["popularity"]
+        item_scores = _combine_scores(z_scores, view.get_records(item_numbers))
+        rows["popularity_offset"] = estimate_offsets(item_scores, popularities)
     changes = np.abs(rows["popularity_offset"] - stored)
     indexes = np.flatnonzero(changes >= (MIN_PRIOR_CHANGE if len(z_scores) else 1))
     indexes = indexes[np.argsort(-changes[indexes], kind="stable")[:max_row_count]]

@@ -160,7 +160,7 @@ class ItemSignalUpdater:
             return
         if has_item_reports(manifest.shape, manifest.model.privacy):
             if self._reader is None or self._reader.epoch != manifest.epoch:
-                self._reader = ItemReportReader(self._stores, manifest, head.next_item_number)
+                self._reader = ItemReportReader(self._stores, manifest)
             await self._reader.read_reports(manifest)
         else:
             self._reader = None
@@ -170,7 +170,7 @@ class ItemSignalUpdater:
         self._updated_at = time.monotonic()
         if self._reader:
             decay = 0.5 ** (elapsed_seconds / SIGNAL_HALF_LIFE_SECONDS)
-            z_scores = await asyncio.to_thread(self._reader.compute_z_scores, decay, head.next_item_number)
+            z_scores = await asyncio.to_thread(self._reader.compute_z_scores, decay)
             if self._reader.report_count >= self._config.aggregation.growth_upload_count:
                 await self._writer.apply_item_signals(z_scores, OFFSETS_PER_INTERVAL)
         elif (await self._writer.load_view())[1].get_max_revision(POPULARITY_OFFSETS):

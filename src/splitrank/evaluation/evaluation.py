@@ -98,9 +98,7 @@ class Evaluator:
 
     def train_model(self, dataset: Dataset, server: Server) -> Federation:
         """Train on the uploads of the training sessions, and publish the last version."""
-        federation = Federation(
-            self.privacy, self.buffer_size, Random(self.seed), self.shape, len(dataset.items)
-        )
+        federation = Federation(self.privacy, self.buffer_size, Random(self.seed), self.shape)
         if self.projected_upload_count:
             self._project_uploads(dataset, server, federation, self.projected_upload_count)
         else:
@@ -136,7 +134,7 @@ class Evaluator:
         sequences = self.create_sequences(dataset, Fleet(server))
         if federation.has_item_reports:
             self.report_progress("Summing item reports", 0)
-            server.apply_item_signals(project_item_scores(federation, sequences, len(dataset.items), count))
+            server.apply_item_signals(project_item_scores(federation, sequences, count))
             sequences = self.create_sequences(dataset, Fleet(server))
         self.report_progress("Sampling sessions", 0)
         sample = sample_examples(sequences, federation.dimensions, federation.random)

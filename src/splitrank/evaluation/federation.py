@@ -35,7 +35,6 @@ class Federation:
         buffer_size: int,
         random: Random,
         shape: ModelShape = DEFAULT_SHAPE,
-        item_count: int = 0,
     ) -> None:
         self.privacy = privacy
         self.rule = create_update_rule(buffer_size)
@@ -45,7 +44,7 @@ class Federation:
         self.dimensions = Dimensions(*shape.dimensions)
         self.has_item_reports = has_item_reports(shape, privacy)
         self.upload_counts = {1: 0}  # By version: the uploads folded into it and its ancestors.
-        self.item_sketch = ItemSketch(item_count)
+        self.item_sketch = ItemSketch()
         self._optimizer_state = INITIAL_OPTIMIZER_STATE
         self._buffer: defaultdict[int, list[tuple[bytes, bytes]]] = defaultdict(list)
         self._projected_sums: list[DeltaSum] = []

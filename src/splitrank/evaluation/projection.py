@@ -18,6 +18,7 @@ from splitrank.model.network import Dimensions
 from splitrank.model.training import train_examples, train_session
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.privacy.randomizer import compute_noise_variance
+from splitrank.protocol.items import REPORT_KEY_COUNT
 
 _MAX_VERSION_COUNT = int(DAY_SECONDS / AggregationConfig().min_publish_interval_seconds)
 _MAX_SAMPLE_LIST_COUNT = 30_000  # About 22 KB each.
@@ -76,9 +77,9 @@ def plan_buffers(upload_count: int, buffer_size: int) -> list[int]:
 
 
 def project_item_scores(
-    federation: Federation, sequences: UserSequences, item_count: int, upload_count: int
+    federation: Federation, sequences: UserSequences, upload_count: int
 ) -> NDArray[np.float64]:
-    """Return each item number's sum of `upload_count` reports, in standard deviations of its noise.
+    """Return each key's sum of `upload_count` reports, in standard deviations of its noise.
 
     Training every upload would be slow, so each borrows the delta of another with as many events.
     """
@@ -86,7 +87,7 @@ def project_item_scores(
     for upload in _sample_uploads(sequences, _NORM_SAMPLE_SIZE, federation.random):
         delta = train_session(federation.weights, sequences.create_session(upload), federation.dimensions)
         deltas_by_length.setdefault(min(upload.end - upload.start, _MAX_LENGTH_CLASS), []).append(delta)
-    sums = np.zeros(item_count)
+    sums = np.zeros(REPORT_KEY_COUNT)
     for upload in map(Span._make, sequences.training_uploads.tolist()):
         deltas = deltas_by_length.get(min(upload.end - upload.start, _MAX_LENGTH_CLASS), [np.ones(1)])
         norm = np.linalg.norm(federation.random.choice(deltas), axis=0, keepdims=True)

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from splitrank.model.examples import Session
 from splitrank.model.history import EventArray, History, join_events
-from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.items import compute_report_keys
 
 MAX_LOG_LENGTH = 256
 MAX_PENDING_COUNT = 192  # The rest of the log gives them a history.
@@ -41,15 +41,15 @@ class TrainingLog(NamedTuple):
         )
 
     def create_item_report(self, max_norm: float) -> dict[int, float]:
-        """Return, by item number, how much more interest the item drew than the average one.
+        """Return, by report key, how much more interest the item drew than the average one.
 
         The limit falls with the age, so that averaging a device's uploads cannot reveal an event.
         """
-        numbers, strengths = self.events["item"]["item_number"].tolist(), self.events["strength"].tolist()
+        keys, strengths = compute_report_keys(self.events["item"]).tolist(), self.events["strength"].tolist()
         strongest: dict[int, tuple[float, int]] = {}
-        for number, strength, age in zip(numbers, strengths, self.ages.tolist(), strict=True):
-            if number != NO_ITEM_NUMBER and strength >= strongest.get(number, (0.0,))[0]:
-                strongest[number] = strength, age
+        for key, strength, age in zip(keys, strengths, self.ages.tolist(), strict=True):
+            if strength >= strongest.get(key, (0.0,))[0]:
+                strongest[key] = strength, age
         if not strongest:
             return {}
         values, ages = np.array(list(strongest.values())).T

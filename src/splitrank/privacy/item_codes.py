@@ -1,4 +1,4 @@
-"""The item coordinates of a codeword: one for each item number, without a cost for each.
+"""The item coordinates of a codeword: one for each report key, without a cost for each.
 
 A row is the scaled sum of a few Walsh functions. A device evaluates them at its own items. The server counts
 which were chosen, and one Walsh-Hadamard transform gives the sum at every item. See journal/item-signals.md.
@@ -10,12 +10,14 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-ITEM_BITS = 24  # Item numbers that are equal in these low bits share a coordinate.
+from splitrank.protocol.items import REPORT_KEY_COUNT
+
 _FUNCTION_COUNT = 4
 _FUNCTION_AMPLITUDE = 16  # Their sum has the standard deviation of a weight's coordinate.
 _SEED_PREFIX = b"splitrank items 1"
+_HADAMARD_MATRIX = np.float32(-1) ** np.bitwise_count(np.arange(16)[:, None] & np.arange(16))
 
-ItemReport = Mapping[int, float]  # By item number, in units of `clip_norm`.
+ItemReport = Mapping[int, float]  # By report key, in units of `clip_norm`.
 
 
 def _generate_masks(rows: Sequence[tuple[bytes, int]], base_version: int) -> NDArray[np.uint32]:
@@ -28,17 +30,17 @@ def compute_item_alignments(
     report: ItemReport, rows: Sequence[tuple[bytes, int]], base_version: int
 ) -> NDArray[np.float64]:
     """Return the dot product of `report` with each (device_id, row index)."""
-    keys = np.fromiter(report, np.uint32) % (1 << ITEM_BITS) | 1 << ITEM_BITS
+    keys = np.fromiter(report, np.uint32) | REPORT_KEY_COUNT
     odd_counts = (np.bitwise_count(_generate_masks(rows, base_version)[..., None] & keys) & 1).sum(axis=1)
     coordinates = _FUNCTION_AMPLITUDE * (_FUNCTION_COUNT - 2.0 * odd_counts)
     return np.asarray(coordinates @ np.fromiter(report.values(), np.float64))
 
 
 class ItemSketch:
-    """The sum of the item coordinates of uploads, for the item numbers below `item_count`."""
+    """The sum of the item coordinates of uploads."""
 
-    def __init__(self, item_count: int) -> None:
-        self._coefficients = np.zeros(1 << min(item_count.bit_length(), ITEM_BITS), np.float32)
+    def __init__(self) -> None:
+        self._coefficients = np.zeros(REPORT_KEY_COUNT, np.float32)
         self.variance = 0.0  # Of the noise in each sum.
 
     def add_uploads(self, uploads: Sequence[tuple[bytes, bytes]], base_version: int, scale: float) -> None:
@@ -47,15 +49,16 @@ class ItemSketch:
             [(device_id, payload[0] >> 1) for device_id, payload in uploads], base_version
         )
         payloads = np.frombuffer(b"".join(payload for _, payload in uploads), np.uint8)
-        is_negative = ((masks >> ITEM_BITS) ^ payloads[:, None]) & 1
+        is_negative = ((masks // REPORT_KEY_COUNT) ^ payloads[:, None]) & 1
         values = np.float32(_FUNCTION_AMPLITUDE * scale) * (1 - 2 * is_negative.astype(np.float32))
         np.add.at(self._coefficients, (masks % len(self._coefficients)).ravel(), values.ravel())
         self.variance += masks.size * (_FUNCTION_AMPLITUDE * scale) ** 2
 
     def compute_sums(self) -> NDArray[np.float32]:
-        """Return the estimated sum of the reports, by item number."""
-        sums = self._coefficients.copy()
-        for bit in range(len(sums).bit_length() - 1):
-            low, high = sums.reshape(-1, 2, 1 << bit).swapaxes(0, 1)
-            low[:], high[:] = low + high, low - high
+        """Return the estimated sum of the reports, by report key."""
+        sums = self._coefficients
+        for _ in range(
+            (REPORT_KEY_COUNT.bit_length() - 1) // 4
+        ):  # Transform the 4 low bits, and rotate them up.
+            sums = (_HADAMARD_MATRIX @ sums.reshape(-1, 16).T).ravel()
         return sums

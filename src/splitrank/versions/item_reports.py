@@ -25,14 +25,14 @@ logger = logging.getLogger(__name__)
 
 
 class ItemReportReader:
-    def __init__(self, stores: Stores, manifest: Manifest, item_count: int) -> None:
+    def __init__(self, stores: Stores, manifest: Manifest) -> None:
         self.epoch = manifest.epoch
         self.report_count = 0
         self._stores = stores
         self._records = RecordCache(stores.control)
         self._log_ends = list(manifest.log_ends)
-        self._sketch = ItemSketch(item_count)
-        self._sums = np.zeros(0, np.float32)
+        self._sketch = ItemSketch()
+        self._sums = np.zeros(1, np.float32)
         self._variance = 0.0
 
     async def read_reports(self, manifest: Manifest) -> None:
@@ -55,10 +55,10 @@ class ItemReportReader:
                 self.report_count += len(group)
         await asyncio.sleep(0)
 
-    def compute_z_scores(self, decay: float, item_count: int) -> NDArray[np.float32]:
-        """Return each item's sum in standard deviations of the noise. `decay` scales the earlier sums."""
-        sketch, self._sketch = self._sketch, ItemSketch(item_count)
+    def compute_z_scores(self, decay: float) -> NDArray[np.float32]:
+        """Return each key's sum in standard deviations of the noise. `decay` scales the earlier sums."""
+        sketch, self._sketch = self._sketch, ItemSketch()
         sums = sketch.compute_sums()
-        sums[: len(self._sums)] += decay * self._sums[: len(sums)]
+        sums += decay * self._sums
         self._sums, self._variance = sums, decay**2 * self._variance + sketch.variance
         return sums / np.float32(self._variance**0.5 or 1)
