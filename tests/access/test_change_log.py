@@ -10,7 +10,7 @@ from splitrank.access.change_log import Stream, read_entries
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.store.interface import get_prefix_range
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 
 
 @pytest.fixture
@@ -53,3 +53,16 @@ async def test_listener_merges_item_changes_and_writes_them_when_it_stops(operat
     await cancel_task(task)
     (entry,) = await wait_until(lambda: read_entries(operator.stores.control, 100, Stream.ITEMS))
     assert entry.detail == "2 requests: remove item-0; remove item-1"
+
+
+async def test_failed_write_logs_the_command_in_plain_text(operator, monkeypatch, caplog):
+    async def refuse_commit(**_):
+        raise StoreUnavailableError("the store is rebuilding")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(operator.stores.control, "commit", refuse_commit)
+        await operator.change_log.record_result(operator.stores.control, "store add-node", "10.0.0.4")
+    assert caplog.messages == [
+        "'store add-node 10.0.0.4' by user:operator succeeded, but the change log may lack it: "
+        "the store is rebuilding"
+    ]

@@ -252,7 +252,10 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
         assert "Not in the catalog: 'cup'" in run_command(tmp_path, "catalog", "remove", "cup ").stdout
         assert "2 items have" in apply_file("import-orders", "order_id,item_id\n1,mug\n1,knife\n")
         assert "1 items have" in apply_file("import-related", "item_id,related_item_id\nmug,knife\n")
-        assert json.loads(run_command(tmp_path, "catalog", "show", "knife").stdout)[0]["regions"] == ["US"]
+        result = run_command(tmp_path, "catalog", "show", "knife ", "fork", check=True)
+        assert json.loads(result.stdout)[0]["regions"] == ["US"]
+        assert result.stderr == "warning: the catalog lacks 'fork'\n"
+        assert "includes 1 out of stock" in run_command(tmp_path, "catalog", "import", "all.csv").stdout
 
 
 def test_credentials_devices_and_the_change_log(tmp_path, base_port):

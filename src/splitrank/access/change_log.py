@@ -108,7 +108,10 @@ class ChangeLog:
             await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
         except SplitRankError as error:
             if entry.outcome == "done":
-                logger.warning("the change log may lack %s: %s", entry, error)
+                command = f"{entry.action} {entry.detail}".strip()
+                logger.warning(
+                    "%r by %s succeeded, but the change log may lack it: %s", command, entry.actor, error
+                )
         return key
 
     @contextlib.asynccontextmanager

@@ -174,6 +174,7 @@ class StatusReader:
     async def _read_nodes(self) -> tuple[list[NodeStatus], Controls]:
         membership = await self._read_membership()
         reports = await read_reports(self._stores.control)
+        removed_names = get_topology(self._config).removed_names
         nodes = []
         for address in membership.list_nodes():
             node = describe_silent_node(self._config, address, NodeState.DOWN)
@@ -181,6 +182,8 @@ class StatusReader:
                 health = membership.get_health(node.name)
                 report = reports.get(node.name, node.report)
                 node = msgspec.structs.replace(node, state=health.state, detail=health.detail, report=report)
+            elif node.name in removed_names and node.role != "store":
+                continue  # The node has left the topology, and its last heartbeat has not expired yet.
             nodes.append(node)
         return nodes, membership.controls
 

@@ -23,6 +23,7 @@ from splitrank.cli.common import (
     ConfigOption,
     JsonOption,
     console,
+    error_console,
     print_json,
     print_table,
     run_operator,
@@ -169,6 +170,8 @@ def import_catalog(
         f"Imported {len(catalog.items)} items (revision {result.revision}); left out {catalog.excluded_count}"
     )
     _print_result(result)
+    if unavailable_count := len(catalog.unavailable_items):
+        console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
     if (
         len(catalog.items) > _TYPICAL_LIBRARY_SIZE
         and result.revision == 1
@@ -233,10 +236,13 @@ def show_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) 
     Example: splitrank catalog show sku-1
     """
     from splitrank.catalog.patches import describe_item
+    from splitrank.catalog.validation import clean_item_id
 
     if not (items := run_operator(config, lambda operator: operator.catalog.find_items(item_ids))):
         raise CatalogError(f"the catalog lacks {_describe_ids(item_ids)}")
     print_json(list(map(describe_item, items.values())))
+    if unknown_item_ids := [item_id for item_id in item_ids if clean_item_id(item_id) not in items]:
+        error_console.print(f"warning: the catalog lacks {_describe_ids(unknown_item_ids)}")
 
 
 def _print_relation_counts(counts: "RelationCounts") -> None:

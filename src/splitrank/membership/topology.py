@@ -109,10 +109,10 @@ def change_nodes(
     topology: Topology, settings: StoreConfig, added_node: NodeAddress | None, removed_name: str | None
 ) -> Topology:
     """Add and remove a node, and fill each group up with the nodes that are in the fewest groups."""
+    names = [node.name for node in topology.active_nodes]
     if added_node:
         topology = replace(topology, nodes=(*topology.nodes, added_node))
     if removed_name and removed_name not in topology.removed_names:
-        names = [node.name for node in topology.active_nodes]
         if removed_name not in names:
             raise ConfigError(f"{removed_name!r} is not a store node; those are {', '.join(names)}")
         if len(names) <= _MIN_NODE_COUNT and not added_node:
