@@ -481,3 +481,8 @@ epsilon 2. On the simulated shoppers at epsilon 4, the lift is 1.10, 1.08, 1.11 
 | Gaussian | 1.39 |
 | Codebook weakened to 4.2 | 4.12: caught |
 | Gaussian weakened to 16 | 4.53: caught |
+
+## Store failover
+
+With the leader suspended, the next commit succeeded after 1.2 to 1.8 s (10 runs of
+`python benchmarks/store_failover.py`; etcd 3.4.23, three members on one shared 32-core AMD EPYC VM).
