@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import random
 import sys
 import time
 from collections import defaultdict
@@ -53,6 +54,7 @@ def assign_cores(workload: Workload, node_count: int, *, is_pinned: bool) -> Cor
     if not is_pinned or len(cores) <= server_core_count or sys.platform != "linux":
         return CoreAssignment([[]] * node_count, [], len(cores))
     loads = psutil.cpu_percent(interval=0.2, percpu=True)
+    random.shuffle(cores)  # Otherwise, concurrent runs choose the same cores from equally busy ones.
     cores.sort(key=lambda core: (loads[core] if core < len(loads) else 0) // 20)
     node_cores = [
         [cores[(index * cores_per_node + offset) % server_core_count] for offset in range(cores_per_node)]
