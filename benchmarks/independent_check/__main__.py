@@ -22,6 +22,7 @@ from benchmarks.independent_check.clients import (
     LibraryClient,
     Recorder,
     create_first_request,
+    create_next_request,
     run_client,
     run_version_reader,
 )
@@ -61,20 +62,19 @@ def _create_settings(node_count):
 
 async def _collect_outcomes(recorder, token):
     """Ask again for the outcome of every receipt, until none is pending."""
-    receipts = list(recorder.receipts[token])
+    receipts, request = list(recorder.receipts[token]), create_first_request(token)
     while receipts:
-        request = create_first_request(token)._replace(receipts=receipts[:16])
+        request = request._replace(receipts=receipts[:16])
         exchange, _, _ = await recorder.send_sync("auditor", request)
         if exchange.response and all(status for status, _ in exchange.response.outcomes):
-            receipts = receipts[16:]
+            receipts, request = receipts[16:], create_next_request(request, exchange.response)
         else:
             await asyncio.sleep(1)
 
 
 async def _read_final_state(recorder, token, library_clients):
     history = recorder.history
-    for each in list(recorder.receipts):
-        await _collect_outcomes(recorder, each)
+    await asyncio.gather(*(_collect_outcomes(recorder, each) for each in recorder.receipts))
     await asyncio.sleep(2)  # Lets every gateway load the last release.
     await asyncio.gather(*(client.fill_library() for client in library_clients))
     for url in recorder.urls:

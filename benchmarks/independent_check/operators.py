@@ -320,12 +320,16 @@ class Operators:
             with contextlib.suppress(SplitRankError):
                 async with open_operator(self._choose_node().config) as operator:
                     await self._erase_devices(operator, names)
-            while names:
-                await asyncio.sleep(0.5)
-                with contextlib.suppress(SplitRankError):
-                    async with open_operator(self._choose_node().config) as operator:
-                        await operator.reinstate_devices(names)
-                        names = []
+            await self._reinstate_devices(names)
+        if self._history.restore:  # It may have lost a reinstatement.
+            await self._reinstate_devices(client_names)
+
+    async def _reinstate_devices(self, names):
+        while True:
+            await asyncio.sleep(0.5)
+            with contextlib.suppress(SplitRankError):
+                async with open_operator(self._choose_node().config) as operator:
+                    return await operator.reinstate_devices(names)
 
     async def run_operator(self, is_stopping):
         while not is_stopping.is_set():

@@ -22,6 +22,7 @@ _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
 _TIMEOUT_SECONDS = 90
 _ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
 _BROWSING_SECONDS = 0.8  # The same on every device, and below the delay of a hedge.
+_MAX_HEDGE_COUNT = 2
 _CHUNK_BYTES = 1 << 18
 
 Request = namedtuple("Request", "head body time writer")
@@ -101,6 +102,10 @@ class _Server:
             start = time.monotonic()
             sent_bytes = await _send_response(previous.writer, step.status, step.body)
             request = await self.wait_for_sync(start)
+            for _ in range(_MAX_HEDGE_COUNT):  # A hedge may cross the response, or supersede its connection.
+                if step.is_accepted and request.body == previous.body:
+                    await _send_response(request.writer, step.status, step.body)
+                    request = await self.wait_for_sync()
             counters = [
                 wire.decode_message("SyncRequest", each.body[8:]).slate_counter
                 for each in (previous, request)
