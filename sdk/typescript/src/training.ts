@@ -19,6 +19,7 @@ export const MAX_SESSION_EVENT_COUNT = 512;
 
 const TILES_PER_LIST = 8;
 const MAX_RETRIEVAL_LIST_COUNT = 8;
+const LABEL_EXPONENT = 3;
 const DAMPING = 4;
 const POSITION_SCALE = 0.25;
 
@@ -65,7 +66,7 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
       columns: createColumns(tiles.map(({ item }) => item)),
       rows: Int32Array.from(tiles, (_, index) => index),
     };
-    const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)!);
+    const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)! ** LABEL_EXPONENT);
     if (!labels.some(Boolean)) continue;
     const list = createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
     list.features[POSITION_FEATURE_INDEX] = Float64Array.from(

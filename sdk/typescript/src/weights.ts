@@ -13,7 +13,8 @@ const MAX_WEIGHT_MAGNITUDE = 64;
 const MAX_DIMENSIONS = [32, 4, 4, 1]; // Units, anchors, skips, and whether uploads report items.
 // prettier-ignore
 const LOWER_BOUNDS: Record<number, number> = {
-  0: 0.09375, 1: 0.5, 8: 0, 11: 0.25, 12: 0.125, 14: 0, 15: 0, 17: 0, 18: 0, 20: 0, 21: 0, 23: 0, 24: 0, 37: 0, 38: 0, 39: 0, 42: 0,
+  0: 0.09375, 1: 0.5, 8: 0, 10: 0, 11: 0.25, 12: 0.125, 14: 0, 15: 0, 17: 0, 18: 0, 20: 0, 21: 0, 23: 0, 24: 0,
+  37: 0.125, 38: 0.125, 39: 0.125, 42: 0,
 };
 // prettier-ignore
 const UPPER_BOUNDS: Record<number, number> = { 26: -0.03125, 27: 0, 28: 0, 29: 0, 30: 0, 31: 0, 32: 0, 33: 0, 34: -0.125 };

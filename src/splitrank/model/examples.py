@@ -25,6 +25,7 @@ from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 
 MAX_SESSION_EVENT_COUNT = 512  # A device keeps, and training uses, at most the first this many.
 TILES_PER_LIST = 8
+_LABEL_EXPONENT = 3  # Otherwise the many short dwells outweigh the taps, and flatten the scores.
 MAX_RETRIEVAL_LIST_COUNT = 8  # Twice as many gain nothing, because the delta is clipped.
 
 
@@ -80,7 +81,7 @@ def _build_impression_lists(
     indexes = indexes.reshape(-1, TILES_PER_LIST)
     tiles = events.take(indexes)
     is_same_item = tiles["item"]["item_number"][..., None] == events["item"]["item_number"]
-    labels = (is_same_item * events["strength"]).max(axis=-1) * (indexes >= 0)
+    labels = (is_same_item * events["strength"]).max(axis=-1) ** _LABEL_EXPONENT * (indexes >= 0)
     lists = [prepare_candidates(each["item"], each["server_score"]) for each in tiles]
     histories = [session.history.add_events(events[:index]) for index in indexes[:, 0]]
     features = np.array(

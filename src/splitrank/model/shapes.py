@@ -44,6 +44,7 @@ class WeightLayout(NamedTuple):
 
 
 _SCHEMA_1_REPLACEMENTS = {
+    "price_deviation": WeightSpec("price_deviation"),
     "latest_identifier": WeightSpec("nearby_512"),
     "recent_skipped_category": WeightSpec("recent_skipped_category", -0.5, upper_bound=-0.25),
 }
