@@ -176,7 +176,6 @@ def run_virtual_fleet(workload, is_overloaded=lambda offset_seconds: False):
         plan = FleetPlan(
             workload=workload,
             gateways=GATEWAYS,
-            gateway_weights=(1.0, 1.0),
             token_keys_path=secret_files.token_keys,
             ca_certificate_path=secret_files.ca_certificate,
             part_count=1,

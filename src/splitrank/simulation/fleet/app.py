@@ -17,11 +17,13 @@ from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, StorageError
 from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
+from splitrank.gateway.directory import MAX_LISTED_GATEWAYS
 from splitrank.model.weights import FEATURE_SCHEMA, Weights
 from splitrank.privacy.budget import PrivacyBudget
 from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
@@ -140,9 +142,11 @@ class App(DeviceRecorder):
             self.client = ProtocolClient(
                 gateways=gateways, token=token, storage=storage, has_consent=has_consent, options=options
             )
-        if self.client.cache.model_version and not self.client.gateways.listed:
-            # `replace_cache` omits the saved list of gateways, whose first entry follows the nodes' weights.
-            self.client.gateways.set_listed(link.rng.choices(gateways, context.plan.gateway_weights))
+        directory = context.plan.gateway_directory
+        if directory and self.client.cache.model_version and not self.client.gateways.listed:
+            # A library snapshot omits the list of gateways that a returning device has saved.
+            listed = directory.list_gateways(get_device_id(parse_token(token)))
+            self.client.gateways.set_listed(listed[:MAX_LISTED_GATEWAYS])
         self.record_queue(self.client.uploader.queue)
         self.transport = _CountingTransport(link)
         self.transport.storage = storage

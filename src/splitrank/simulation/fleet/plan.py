@@ -2,12 +2,15 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.gateway import GatewayConfig
+from splitrank.config.node import NodeConfig
+from splitrank.gateway.directory import GatewayDirectory
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.simulation.shop.inventory import Inventory, create_inventory
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -26,7 +29,8 @@ class FleetPlan:
 
     workload: Workload
     gateways: tuple[GatewayAddress, ...]
-    gateway_weights: tuple[float, ...]
+    # With the live nodes as `nodes`. Without it, returning devices have no saved list of gateways.
+    cluster_config: NodeConfig | None = None
     token_keys_path: Path
     ca_certificate_path: Path
     part_count: int
@@ -34,6 +38,15 @@ class FleetPlan:
     is_pooled: bool = False  # Devices share plaintext connections, as behind a load balancer.
     holdout_session_count: int = 100
     history_directory: Path | None = None
+
+    @cached_property
+    def gateway_directory(self) -> GatewayDirectory | None:
+        """The lists of gateways that devices saved before the run."""
+        if self.cluster_config is None:
+            return None
+        directory = GatewayDirectory(self.cluster_config)
+        directory.set_live_nodes(self.cluster_config.nodes)
+        return directory
 
     @property
     def ramp_seconds(self) -> float:

@@ -13,7 +13,9 @@ from typing import get_args
 
 import msgspec
 
+from splitrank.admin.operator import open_operator
 from splitrank.config.node import NodeConfig
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.summary import decode_compressed, encode_compressed
 from splitrank.simulation.fleet.part import DRAIN_TRAFFIC_FRACTION, FleetPart, PartResult
@@ -71,6 +73,14 @@ def list_server_limitations(workload: Workload, config: NodeConfig) -> dict[str,
     }
 
 
+async def _fetch_live_config(config: NodeConfig) -> NodeConfig:
+    """Return `config` with the nodes that serve now, gateway nodes included, and their current weights."""
+    async with open_operator(config) as operator:
+        membership = MembershipFollower(config, operator.stores.control)
+        await membership.poll_store()
+    return msgspec.structs.replace(config, name=membership.live_nodes[0].name, nodes=membership.live_nodes)
+
+
 async def _follow_aging_schedule(
     workload: Workload, start_time: float, delay_fraction: float
 ) -> AsyncIterator[tuple[float, float]]:
@@ -115,6 +125,7 @@ async def run_machine(
     is_pooled: bool,
 ) -> Fragment:
     """Run one machine's share of the devices and of the device events."""
+    config = await _fetch_live_config(config)
     plan = phases.create_plan(workload, config, machine_count * process_count, is_pooled=is_pooled)
     settings = phases.create_settings(workload, start_time)
     drain_end_time = settings.end_time + workload.run.drain_s

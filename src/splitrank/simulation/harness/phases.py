@@ -55,7 +55,7 @@ def create_plan(
     return FleetPlan(
         workload=workload,
         gateways=tuple(config.list_gateway_addresses()),
-        gateway_weights=tuple(node.weight for node in config.nodes),
+        cluster_config=config,
         token_keys_path=secret_files.token_keys,
         ca_certificate_path=secret_files.ca_certificate,
         part_count=part_count,
