@@ -32,6 +32,10 @@ OTHER_FAULTS = [
     ("server_clock_step", "random"),
     ("process_kill", "busiest"),
     ("rolling_restart", "all"),
+    *(
+        (kind, "random")
+        for kind in ("gateway_join", "gateway_join", "store_node_addition", "store_node_replacement")
+    ),
 ]
 FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
 RELEASE_INTERVAL_SECONDS = 3
@@ -48,6 +52,8 @@ def draw_timeline(seed: int, duration_seconds: float, gap_seconds: float) -> lis
         kind, target = (rng.choice(DISK_LOSS_KINDS), "random") if is_disk_loss else pending.pop()
         # At the default gap, some faults outlast the 20 s after which a member leaves its group.
         seconds = gap_seconds * rng.choice([0.05, 0.15, 0.3] + [0.5, 0.8, 2.2] * (target != "all"))
+        if kind in ("gateway_join", "store_node_addition"):
+            seconds += gap_seconds  # So that the new node starts before the removal.
         events.append(
             TimelineEvent(
                 at_s,

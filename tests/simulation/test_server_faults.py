@@ -219,3 +219,32 @@ async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(
         assert faults.records[-1].kind == "store_override"
         async with open_operator(faults.cluster.config) as operator:
             assert not (await operator.set_controls()).is_training_enabled
+
+
+@pytest.mark.covers("gateway_join", "store_node_addition", "store_node_replacement")
+async def test_nodes_join_and_leave_the_running_cluster(tmp_path):
+    kinds, settings = {"gateway_join", "store_node_addition", "store_node_replacement"}, {"time_scale": 60}
+    async with ServerFaults(tmp_path, node_count=3, kinds=kinds, settings=settings) as faults:
+        config = faults.cluster.config
+        async with open_operator(config) as operator:
+            await operator.import_catalog([CatalogItem("item")])
+
+        async def has_voters(names):
+            statuses = await fetch_member_statuses(config)
+            return {status.node_name: status.is_voting for status in statuses} == dict.fromkeys(names, True)
+
+        async with hold_fault(faults, "gateway_join") as machine:
+            await wait_until(lambda: injector.is_gateway_ready(machine.node.config))
+            process = machine.node.process
+        assert machine.node.config.is_gateway_node and process.returncode == 0
+
+        names = {"node-1", "node-2", "node-3", "node-4"}
+        async with hold_fault(faults, "store_node_addition") as machine:
+            await wait_until(lambda: has_voters(names))
+        names.remove(machine.node.config.name)
+        await wait_until(lambda: has_voters(names))
+
+        await faults.inject(TimelineEvent(0, "store_node_replacement", duration_s=0))
+        names ^= set(faults.records[-1].node_names)
+        assert len(names) == 3 and {"node-1", "node-5"} < names
+        await wait_until(lambda: has_voters(names))

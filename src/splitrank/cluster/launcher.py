@@ -134,6 +134,7 @@ class LocalCluster:
         topology = max(map(get_topology, configs), key=lambda topology: topology.revision)
         self.nodes = [LocalNode(self._directory / node.name / CONFIG_FILE_NAME) for node in topology.nodes]
         self._removed_nodes: list[LocalNode] = []
+        self._pending_addresses: dict[str, NodeAddress] = {}  # By host.
         self._reservations = list(reservations)
 
     @classmethod
@@ -223,14 +224,20 @@ class LocalCluster:
     async def add_store_node(
         self, *, host: str = "127.0.0.1", replaced_node: LocalNode | None = None
     ) -> LocalNode:
-        """The caller starts the node, and then passes `replaced_node`, if any, to `remove_node`."""
+        """The caller starts the node, and then passes `replaced_node`, if any, to `remove_node`.
+
+        A call after a failed one uses the same address, because the failed commit may have taken effect.
+        """
+        if host not in self._pending_addresses:
+            self._pending_addresses[host] = self._reserve_address("unnamed", host)
         config_path = await add_store_node(
             self.config,
-            self._reserve_address("unnamed", host),
+            self._pending_addresses[host],
             self._directory,
             data_directory=Path("data"),
             replaced_name=replaced_node.config.name if replaced_node else None,
         )
+        del self._pending_addresses[host]
         self.nodes.insert(len(self.store_nodes), node := LocalNode(config_path))
         return node
 

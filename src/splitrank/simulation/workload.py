@@ -46,6 +46,9 @@ ServerFaultKind = Literal[
     "server_clock_step",
     "empty_disk",  # Kill the target, erase its disk, and start it after `duration_s`.
     "old_disk",  # Copy the target's store, and restart it from that copy after `duration_s`.
+    "gateway_join",  # Add a gateway node, and drain it after `duration_s`.
+    "store_node_addition",  # Add a store node, and remove the target after `duration_s`.
+    "store_node_replacement",  # Replace the target, and start the new node after `duration_s`.
 ]
 Target = Literal[
     "random",

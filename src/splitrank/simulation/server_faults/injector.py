@@ -5,16 +5,16 @@ import contextlib
 import random
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self, get_args
+from typing import Any, Self, TypeVar, get_args
 
 import psutil
 
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting, override_waiting_members
-from splitrank.cluster.launcher import LocalCluster
+from splitrank.cluster.launcher import LocalCluster, LocalNode
 from splitrank.membership.placement import get_group_count, get_group_nodes
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.events import wait_for_event
@@ -23,6 +23,9 @@ from splitrank.simulation.server_faults.machine import Machine
 from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError, Namespace
 from splitrank.simulation.server_faults.network import PrivateNetwork
 from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
+from splitrank.store.interface import StoreUnavailableError
+
+ResultT = TypeVar("ResultT")
 
 __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
 
@@ -30,10 +33,14 @@ SERVER_FAULT_KINDS = frozenset(get_args(ServerFaultKind))
 _NETWORK_KINDS = {"partition", "partition_one_way", "power_loss"}
 _DISK_KINDS = {"power_loss", "disk_full", "disk_slow"}
 _DISK_LOSS_KINDS = {"empty_disk", "old_disk"}
-_REPLICA_KINDS = {"partition", "partition_one_way", *_DISK_LOSS_KINDS}
+_STORE_CHANGE_KINDS = {"store_node_addition", "store_node_replacement"}
+_NODE_CHANGE_KINDS = {"gateway_join", *_STORE_CHANGE_KINDS}
+_REPLICA_KINDS = {"partition", "partition_one_way", *_DISK_LOSS_KINDS, *_NODE_CHANGE_KINDS}
+_MAX_ADDED_MACHINE_COUNT = 32
 _NOMINAL_WRITE_SECONDS = 0.001  # `disk_slow` multiplies this latency.
 _DEFAULT_FACTORS = {"disk_slow": 50.0, "server_clock_step": 3600.0}
 _REJOIN_TIMEOUT_SECONDS = 60.0
+_NODE_CHANGE_TIMEOUT_SECONDS = 300.0
 
 
 @dataclass(slots=True)
@@ -48,6 +55,15 @@ def _measure_cpu_seconds(machine: Machine) -> float:
     with contextlib.suppress(psutil.NoSuchProcess):
         return sum(sum(process.cpu_times()[:2]) for process in machine.node.list_processes())
     return 0.0
+
+
+async def _retry_while_unavailable(action: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    deadline = time.monotonic() + _NODE_CHANGE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(StoreUnavailableError):
+            return await action()
+        await asyncio.sleep(0.5)
+    return await action()
 
 
 class ServerFaults:
@@ -78,10 +94,11 @@ class ServerFaults:
         )
         self._is_draining = asyncio.Event()
         self._fault_tasks: set[asyncio.Task[object]] = set()
-        self._disk_loss_lock = asyncio.Lock()
+        self._disk_loss_lock, self._store_change_lock = asyncio.Lock(), asyncio.Lock()
         self._rebuilding_machines: list[Machine] = []
+        self._machine_indexes = iter(range(node_count, node_count + _MAX_ADDED_MACHINE_COUNT))
         self._lost_names: set[str] = set()
-        self._stack = contextlib.AsyncExitStack()
+        self._stack, self._disk_stack = contextlib.AsyncExitStack(), contextlib.AsyncExitStack()
 
     async def __aenter__(self) -> Self:
         async with contextlib.AsyncExitStack() as stack:
@@ -93,14 +110,10 @@ class ServerFaults:
             self.cluster = LocalCluster.create(
                 self._directory, node_count=self._node_count, hosts=hosts, settings=self._settings
             )
+            await stack.enter_async_context(self._disk_stack)
             for index, node in enumerate(self.cluster.nodes):
                 node.cores = self._cores[index] if self._cores else ()
-                self.machines.append(machine := Machine(index, node, self._network))
-                if self._kinds & _DISK_KINDS:
-                    await self._create_disks(machine, stack)
-                if "server_clock_step" in self._kinds:
-                    machine.install_clock_hook()
-                machine.update_command_prefix()
+                await self._add_machine(index, node)
             await stack.enter_async_context(self.cluster)
             stack.push_async_callback(self.repair_all)
             self._stack = stack.pop_all()
@@ -110,7 +123,7 @@ class ServerFaults:
         await self._stack.aclose()
 
     async def _create_network(self, stack: contextlib.AsyncExitStack) -> None:
-        network = PrivateNetwork(self._node_count)
+        network = PrivateNetwork(self._node_count + _MAX_ADDED_MACHINE_COUNT)
         try:
             await network.create()
         except FaultNotExercisedError as error:
@@ -122,10 +135,22 @@ class ServerFaults:
             self._network = network
             self._settings |= {"listen_host": "0.0.0.0", "admin_listen_host": "0.0.0.0"}
 
-    async def _create_disks(self, machine: Machine, stack: contextlib.AsyncExitStack) -> None:
+    async def _add_machine(self, index: int, node: LocalNode) -> Machine:
+        machine = Machine(index, node, self._network)
+        if self._kinds & _DISK_KINDS:
+            await self._create_disks(machine)
+        if "server_clock_step" in self._kinds:
+            machine.install_clock_hook()
+        if self._network:
+            await self._network.connect_machine(index)
+        machine.update_command_prefix()
+        self.machines.append(machine)
+        return machine
+
+    async def _create_disks(self, machine: Machine) -> None:
         try:
             disks = MachineDisks(await Namespace.create("mount"), machine.node.config.data_directory)
-            stack.push_async_callback(disks.close)
+            self._disk_stack.push_async_callback(disks.close)
             await disks.create()
             machine.disks = disks
         except FaultNotExercisedError as error:
@@ -136,20 +161,24 @@ class ServerFaults:
         disks = self.machines[0].disks
         return disks.namespace.command_prefix if disks and self._node_count == 1 else ()
 
-    def _select_machines(self, target: str, fraction: float | None) -> list[Machine]:
+    def _select_machines(self, event: TimelineEvent) -> list[Machine]:
         """Every node receives uploads, aggregates and can publish, so those targets are random too."""
         machines = [machine for machine in self.machines if not machine.is_lost]
+        if event.kind in _DISK_LOSS_KINDS | _STORE_CHANGE_KINDS:
+            machines = [machine for machine in machines if not machine.node.config.is_gateway_node]
+        if event.kind in _STORE_CHANGE_KINDS:  # The operator and new installations rely on the first node.
+            machines = [machine for machine in machines if machine.index]
         if not machines:
             raise FaultNotExercisedError("every machine is lost")
-        if target == "all":
+        if event.target == "all":
             return machines
-        if target == "busiest":
+        if event.target == "busiest":
             machines.sort(key=_measure_cpu_seconds, reverse=True)
         else:  # Random without replacement, so that successive faults select each machine in turn.
             counts = Counter(name for record in self.records for name in record.node_names)
             machines.sort(key=lambda machine: (counts[machine.node.config.name], self._rng.random()))
         machines.sort(key=lambda machine: machine.fault_count > 0)
-        return machines[: max(round((fraction or 0) * len(machines)), 1)]
+        return machines[: max(round((event.fraction or 0) * len(machines)), 1)]
 
     async def inject(self, event: TimelineEvent) -> None:
         """Apply `event` now, and return once it is repaired. Without `duration_s`, it lasts until the drain.
@@ -159,9 +188,10 @@ class ServerFaults:
         if event.kind in self._unsupported_reasons:
             raise FaultNotExercisedError(self._unsupported_reasons[event.kind])
         is_repaired_loss = event.kind == "machine_loss" and event.duration_s is not None
-        run_fault = (
-            self._run_disk_loss if is_repaired_loss or event.kind in _DISK_LOSS_KINDS else self._run_fault
-        )
+        is_disk_loss = is_repaired_loss or event.kind in _DISK_LOSS_KINDS
+        run_fault = self._run_disk_loss if is_disk_loss else self._run_fault
+        if event.kind in _NODE_CHANGE_KINDS:
+            run_fault = self._run_gateway_join if event.kind == "gateway_join" else self._run_store_change
         task = asyncio.create_task(run_fault(event))
         self._fault_tasks.add(task)
         task.add_done_callback(self._fault_tasks.discard)
@@ -207,6 +237,46 @@ class ServerFaults:
                     await asyncio.sleep(0.2)
             self._rebuilding_machines = await self._run_fault(event)
 
+    async def _create_machine(self, add_node: Callable[[str], Awaitable[LocalNode]]) -> Machine:
+        """Call `add_node` with an unused host. The caller starts the machine."""
+        if (index := next(self._machine_indexes, None)) is None:
+            raise FaultNotExercisedError(f"a run adds at most {_MAX_ADDED_MACHINE_COUNT} machines")
+        host = self._network.get_host(index) if self._network else "127.0.0.1"
+        return await self._add_machine(index, await _retry_while_unavailable(lambda: add_node(host)))
+
+    async def _remove_machine(self, machine: Machine) -> None:
+        machine.is_lost |= machine.node.config.is_gateway_node  # So that no fault restarts it in its drain.
+        await _retry_while_unavailable(lambda: self.cluster.remove_node(machine.node))
+        machine.is_lost = True
+
+    async def _run_gateway_join(self, event: TimelineEvent) -> None:
+        machine = await self._create_machine(lambda host: self.cluster.add_gateway_node(host=host))
+        self.records.append(record := FaultRecord(event.kind, [machine.node.config.name], time.time()))
+        await machine.start_if_due()
+        await self._sleep_until_repair(event.duration_s)
+        await self._remove_machine(machine)
+        record.end_time = time.time()
+
+    async def _run_store_change(self, event: TimelineEvent) -> None:
+        """Change one store node at a time. Any other fault may overlap the change."""
+        async with self._store_change_lock:
+            if self._is_draining.is_set():
+                raise FaultNotExercisedError("an earlier change of store nodes did not end before the drain")
+            old_machine = self._select_machines(event)[0]
+            replaced_node = old_machine.node if event.kind == "store_node_replacement" else None
+            new_machine = await self._create_machine(
+                lambda host: self.cluster.add_store_node(host=host, replaced_node=replaced_node)
+            )
+            new_machine.node.cores = old_machine.node.cores
+            names = [machine.node.config.name for machine in (old_machine, new_machine)]
+            self.records.append(record := FaultRecord(event.kind, names, time.time()))
+            if replaced_node is None:
+                await new_machine.start_if_due()
+            await self._sleep_until_repair(event.duration_s)
+            await new_machine.start_if_due()
+            await self._remove_machine(old_machine)
+            record.end_time = time.time()
+
     def _reserve_permanent_loss(self, names: Sequence[str]) -> None:
         """Without a majority the store never commits again, so the run could neither drain nor be checked."""
         config, lost_names = self.cluster.config, {*self._lost_names, *names}
@@ -217,7 +287,7 @@ class ServerFaults:
         self._lost_names = lost_names
 
     async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
-        machines = self._select_machines(event.target, event.fraction)
+        machines = self._select_machines(event)
         record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
         if is_permanent := event.kind == "machine_loss" and event.duration_s is None:
             self._reserve_permanent_loss(record.node_names)

@@ -47,8 +47,6 @@ class PrivateNetwork:
         commands += [f"address add {self._prefix}.{octet}/32 dev {link_name}" for octet in DEVICE_OCTETS]
         await run_command("ip", "-batch", "-", input_text="\n".join(commands))
         await self._run_on_switch(f"link set port{_HARNESS_INDEX} up master switch")
-        for index in range(self._machine_count):
-            await self.connect_machine(index)
 
     def _format_neighbour(self, source: int, destination: int, link_name: str = "eth0") -> str:
         address = _format_hardware_address(
