@@ -29,7 +29,7 @@ from splitrank.protocol.tables import MAX_SLOT_COUNT
 
 MAX_LIBRARY_BYTES = 2_400_000  # On the wire, over the life of an installation.
 # Text is paid for again whenever a title, an image or the item itself is replaced.
-_TEXT_DOWNLOAD_COUNT = 2.25
+_TEXT_DOWNLOAD_COUNT = 1.5
 MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
 _ROW_BYTES = 24  # Besides the display fields and related slots.
