@@ -94,4 +94,6 @@ $(RELEASE_DIRECTORY)/installed:
 .venv-peers/installed: benchmarks/peers/requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv-peers
 	.venv-peers/bin/pip install --quiet --requirement benchmarks/peers/requirements.txt --editable .
+	$(PYTHON) -m venv .venv-peers/flower  # Its pinned dependencies conflict with this project's.
+	.venv-peers/flower/bin/pip install --quiet flwr==1.42.0
 	touch $@

@@ -33,6 +33,7 @@ from splitrank.catalog.encoder import encode_catalog
 from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
+_FLOWER_PYTHON = REPOSITORY / ".venv-peers" / "flower" / "bin" / "python"
 _RELEASE_PYTHON = REPOSITORY / ".tools" / "release" / ".venv" / "bin" / "python"
 _LAST_TRIAL_START_SECONDS = 36 * 60
 _INITIAL_DEVICES_PER_CORE = {"current": 28_000, "release": 21_000}
@@ -160,7 +161,7 @@ async def main() -> None:
                 "splitrank_uploads", await measure_splitrank_uploads(directory, arguments.seconds)
             )
             measurements.add_rate(
-                "flower_uploads", await measure_flower_updates(PEER_PYTHON, arguments.seconds)
+                "flower_uploads", await measure_flower_updates(_FLOWER_PYTHON, arguments.seconds)
             )
         medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
         ratios = {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()}
