@@ -257,6 +257,7 @@ class Operators:
 
     @contextlib.asynccontextmanager
     async def suspend_commands(self, *names):
+        commands = []
         async with contextlib.AsyncExitStack() as stack:
             for name in names:
                 if name not in self._active_seconds:
@@ -268,9 +269,12 @@ class Operators:
                     await stack.enter_async_context(
                         self.suspend_command(command, self._active_seconds[name] / divisor, record_result)
                     )
+                    commands.append(command)
                     if command.was_interrupted:
                         break
             yield
+            for command in commands:  # Together, since one may hold a lock of SQLite that another awaits.
+                command.may_resume.set()
 
     async def perform_action(self, name):
         with contextlib.suppress(SplitRankError):
