@@ -87,7 +87,7 @@ def test_kill_or_full_disk_at_any_write_loses_and_doubles_nothing(error, is_appl
         storage = FaultyStorage(failing_index, is_applied, error)
         try:
             phone = VirtualPhone(storage)
-        except AppKilledError:  # Commit 0 is the preallocation at start-up.
+        except AppKilledError:  # The first commits are those of the start-up.
             phone = VirtualPhone(storage)
         run_two_sessions_and_drain(phone)
         check_rankings(phone)
@@ -140,6 +140,12 @@ def test_restart_before_the_first_sync_keeps_the_whole_budget():
     phone.restart()
     phone.run_session()
     assert len(phone.observer.trained) == 1
+
+
+def test_backup_from_before_the_first_sync_does_not_refill_the_budget():
+    phone = VirtualPhone(MemoryStorage(VirtualPhone().storage.create_backup()))
+    phone.run_session()
+    assert phone.observer.trained == []
 
 
 def test_model_with_an_empty_tag_never_reranks():

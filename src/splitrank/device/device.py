@@ -15,11 +15,12 @@ from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpend
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.records import RecordStore, read_record
-from splitrank.device.storage import Storage
+from splitrank.device.storage import BUDGET_KEY, Storage
 from splitrank.device.tiles import Tile
 from splitrank.device.trainers import LearningState, SessionExamples
 from splitrank.model.history import EventKind, join_events
 from splitrank.model.training_log import TrainingLog
+from splitrank.privacy.budget import PrivacyBudget
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.items import create_external_item, normalize_category
@@ -57,6 +58,8 @@ class Device:
         self._device_id = get_device_id(parse_token(token))
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
+            if not records:  # First, so that any other record without a budget indicates a restore.
+                store.try_commit(BUDGET_KEY, encode_frame(PrivacyBudget()))
             behaviour, self._learning = load_behaviour(store, records, self._device_id)
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending

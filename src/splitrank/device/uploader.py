@@ -9,10 +9,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitrank.device.behaviour import BEHAVIOUR_KEY
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
-from splitrank.device.images import IMAGE_SPENDING_KEY
 from splitrank.device.observer import Observer
 from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
@@ -66,7 +64,7 @@ class Uploader:
         stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
         if stored_budget is not None:
             self.budget = stored_budget
-        elif records.keys() - {BEHAVIOUR_KEY, IMAGE_SPENDING_KEY}:  # These two are committed alone.
+        elif records:
             self.budget = create_exhausted_budget(limits, clock.get_unix_time())
         else:
             self.budget = PrivacyBudget()
