@@ -216,7 +216,6 @@ function addAnchorFeatures(
   { columns, rows }: Candidates,
   item: Item,
   share: number,
-  pool: Pool,
 ): void {
   const { identifierCode: codes, priceBucket: prices, category: categories } = columns;
   const { identifierCode, priceBucket, category, brand } = item;
@@ -245,6 +244,15 @@ function addAnchorFeatures(
     if (priceKernel > 0) categoryPrice.values[index] += categoryPrice.factor * priceKernel;
     if (popularity > 0) categoryPopularity.values[index] += categoryPopularity.factor * popularity;
   }
+}
+
+function addRelatedFeature(
+  targets: Target[],
+  { columns, rows }: Candidates,
+  item: Item,
+  share: number,
+  pool: Pool,
+): void {
   const { relatedNumbers } = findRelatives(pool, item);
   for (let index = relatedNumbers.size > 0 ? rows.length - 1 : -1; index >= 0; index--)
     if (relatedNumbers.has(columns.itemNumber[rows[index]])) addValue(targets[42], index, share);
@@ -256,9 +264,16 @@ function addDirectFeatures(targets: Target[], candidates: Candidates, history: H
   addItemFeatures(targets, candidates, history);
   if (interests.length === 0) return;
   addLatestFeatures(targets, candidates, interests[interests.length - 1]);
-  const anchors = findAnchors(interests);
-  const shares = anchors.map(({ strength }, age) => ANCHOR_SCALE * ANCHOR_DECAY ** age * strength);
-  anchors.forEach(({ item }, age) => addAnchorFeatures(targets, candidates, item, shares[age], pool));
+  const computeShare = ({ strength }: BehaviourEvent, age: number) =>
+    ANCHOR_SCALE * ANCHOR_DECAY ** age * strength;
+  findAnchors(interests).forEach((event, age) =>
+    addRelatedFeature(targets, candidates, event.item, computeShare(event, age), pool),
+  );
+  // An anchor from the feed could displace a stronger one of its category, and so lower that category.
+  const anchors = findAnchors(interests.filter(({ kind }) => kind === "view"));
+  if (anchors.length === 0) return;
+  const shares = anchors.map(computeShare);
+  anchors.forEach(({ item }, age) => addAnchorFeatures(targets, candidates, item, shares[age]));
   const addAnchorKernel = ({ values, factor }: Target, name: keyof Item, radius: number) =>
     addKernel(
       values,

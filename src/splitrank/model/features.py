@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.arrays import FloatArray, IndexArray, create_triangular_kernel
-from splitrank.model.history import MAX_ANCHOR_COUNT, EventArray, find_anchors, join_events
+from splitrank.model.history import MAX_ANCHOR_COUNT, EventArray, EventKind, find_anchors, join_events
 from splitrank.model.library_index import EMPTY_LIBRARY, IDENTIFIER_CLOSENESS, MAX_CLOSENESS, LibraryIndex
 from splitrank.model.weights import CATEGORY_BIAS_COUNT, FEATURE_COUNT, FEATURE_INDEXES, Weights
 from splitrank.protocol.items import (
@@ -152,14 +152,29 @@ def compute_features(
         values |= {
             name: strength * kernel.take(offsets, mode="clip") for name, kernel in _OFFSET_KERNELS.items()
         }
-        values |= _compute_anchor_features(candidates, interests, matches, library)
+        values["anchor_related"] = _compute_related_feature(candidates, interests, library)
+        # An anchor from the feed could displace a stronger one of its category, and so lower that category.
+        if len(view_indexes := np.flatnonzero(interests["kind"] == EventKind.VIEW)):
+            views, view_matches = interests.take(view_indexes), matches.take(view_indexes, axis=1)
+            values |= _compute_anchor_features(candidates, views, view_matches)
     for name, row in values.items():
         features[FEATURE_INDEXES[name]] = row
     return features[:FEATURE_COUNT]
 
 
+def _compute_related_feature(
+    candidates: Candidates, interests: EventArray, library: LibraryIndex
+) -> FloatArray:
+    related = np.zeros(len(candidates.items), np.float32)
+    for (key, index), scale in zip(find_anchors(interests).items(), _ANCHOR_SCALES, strict=False):
+        if slots := library.find_related_slots(*key):
+            is_related = (library.items["item_number"][slots, None] == candidates.item_numbers).any(axis=0)
+            related[is_related] += scale * interests["strength"][index]
+    return related
+
+
 def _compute_anchor_features(
-    candidates: Candidates, interests: EventArray, matches: FloatArray, library: LibraryIndex
+    candidates: Candidates, interests: EventArray, matches: FloatArray
 ) -> dict[str, FloatArray]:
     anchors, items = find_anchors(interests), candidates.items
     indexes = np.array(list(anchors.values()), np.intp)
@@ -172,12 +187,6 @@ def _compute_anchor_features(
     identifier = _IDENTIFIER_KERNEL.take(np.abs(offsets), mode="clip")
     price = _PRICE_KERNEL.take(anchor_items["price_bucket"], axis=0).take(prices, axis=1)
     category, _, brand = matches.take(indexes, axis=1)
-    related = np.zeros(len(items), np.float32)
-    for key, share in zip(anchors, shares.tolist(), strict=True):
-        if slots := library.find_related_slots(*key):
-            related[(library.items["item_number"][slots, None] == candidates.item_numbers).any(axis=0)] += (
-                share
-            )
     return {
         "anchor_identifier": shares.dot(identifier),
         "anchor_identifier_price": shares.dot(identifier * price),
@@ -190,7 +199,6 @@ def _compute_anchor_features(
         "anchor_price_range": shares.dot(_PRICE_RANGE_KERNEL.take(anchor_items["price_bucket"], axis=0)).take(
             prices
         ),
-        "anchor_related": related,
     }
 
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.history import EventArray, History, decode_history
+from splitrank.model.history import EventArray, EventKind, History, decode_history
 from splitrank.model.weights import FEATURE_SPECS, WEIGHT_COUNT
 from splitrank.protocol.items import ItemArray
 from splitrank.protocol.versions import Model
@@ -164,7 +164,10 @@ def compute_scores(
         "revisit": np.isin(items["item_number"], history.interests["item"]["item_number"]),
         "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3)
         & (items["category"] != 0),
-        **_compute_anchor_features(items, history.interests, pool),
+        **_compute_anchor_features(
+            items, history.interests[history.interests["kind"] == EventKind.VIEW], pool
+        ),
+        "anchor_related": _compute_anchor_features(items, history.interests, pool)["anchor_related"],
         **_compute_newest_interest_features(items, history.interests),
         **_compute_attention_features(items, history.interests, "_"),
         **_compute_attention_features(items, history.skips, "_skipped_"),
