@@ -89,3 +89,23 @@ could change nothing. Instead, one device in ten gets the reference and sends al
 The network takes about 16% of the time from an event to the new order in Python, and 15% in Hermes. Neither meets its target. In Python, about 1% came from
 cheaper anchors and 16-bit comparisons, which were dropped; no line has a twentieth of the time. In Hermes, the linear scores take 43%, and retrieval 11%. Reaching
 the targets needs fewer features or candidates, or compiled code.
+
+## Training made a new shop worse
+
+In the demo, the first 1,500 uploads cost simulated shoppers 8% to 14% of their taps. Real logs of views could not show it. These are expected tap
+rates of 1,000 whole sessions, to within about 0.0015, after 0, 1,000 and 5,000 uploads. Each row includes those above it.
+
+| Change | Synthetic, 20,000 items | A Shopify export, 997 items |
+|---|--:|--:|
+| None (220 sessions; 0 and 3,000 uploads) | 0.102, 0.092 | 0.080, 0.065 |
+| `price_deviation` at least 0 | 0.099, 0.090, 0.094 | 0.078, 0.077, 0.081 |
+| Labels are cubed | 0.099, 0.097, 0.100 | 0.078, 0.079, 0.082 |
+| Three anchor weights at least at their prior | 0.099, 0.099, 0.101 | 0.078, 0.079, 0.081 |
+| Anchor features from views outside the feed only | 0.097, 0.099, 0.109 | 0.075, 0.079, 0.082 |
+
+The likely causes: an item in a category of one or two has no price deviation, so a negative weight favours tiny categories; and short dwells flatten the scores
+until the diversity penalty dominates. A catalog-wide median for small categories also fixed the first, and was not needed beside the bound.
+
+The last change was made for another defect. A dwell could displace a stronger anchor of its own category, so only 73% of strong signals moved their
+category the right way. Ignoring the strength gave 87%, equal shares 88%, anchors from taps and views 90%, and from views only 96%. The price is that a tap
+in the feed no longer gets features 35 to 41, and no real log of a shopping feed was available to measure that.

@@ -1,6 +1,6 @@
 # The update rule: step size, late deltas and poisoning
 
-Current figures are in `docs/evaluation.md`. Lifts here are one-step lifts on recorded states of simulated shoppers.
+Lifts here are one-step lifts on recorded states of simulated shoppers.
 
 ## Step size
 
@@ -34,3 +34,22 @@ direction cost 15%, and 33% if they know the most harmful one. An attacker's cod
 always in the same direction, while honest deltas restore a rarely used weight very weakly. The bounds keep the model above
 version 1. Not tried: stronger decay on the category biases, which would limit the displacement and also what they can learn.
 A dense Gaussian payload may have 55 times the clip norm, and 5% of those destroy the model.
+
+## Late deltas on real logs
+
+With a library, the one-step lift fell to about 1.01, so ratios of it became noise. `benchmarks/learning/robustness.py` uses real logs instead, and
+gives compared runs the same noise; without that, a ratio moved by 0.1. The square root was wrong at both ends: too strict for a lag of 3, and too
+lenient for one of 200. The weight is now min(2 d / (1 + lag), 1), and only weighted uploads anneal the step (not measured apart).
+
+| Gain kept on `rees46_multicategory`, 60,000 uploads, two seeds | Square root | Now |
+|---|--:|--:|
+| 30% at N-3 | 0.92, 0.94 | 0.97, 0.97 |
+| 90% at N-3 | 0.90, 0.90 | 0.96, 0.99 |
+| 90% hours late | 0.88, 0.97 | 0.86, 0.99 |
+
+## Poisoning on real logs: a worse miss
+
+With 5% of devices taking the steepest loss, that log keeps -1.18 to -0.30 of its gain, `kuairand_random` -1.87, and `uci_clothing` 0.89. Honest deltas mostly
+cancel or are zero, while attackers all point one way. One byte of an attacker looks like that of an honest shopper with a strong taste, so nothing can be trimmed.
+On simulated shoppers that attack cost 5 to 6 points of one-step lift. Five times the decay left 3.6 to 4.5 points, and summing three sessions in an upload 2.6 to 3.3.
+More decay on the biases alone, a smaller clip norm and other dampings did not help. Detecting attackers from higher moments of the codewords was not tried.
