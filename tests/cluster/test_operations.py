@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import aiohttp
 import pytest
 
 from fixtures.cluster import run_cluster
@@ -18,7 +19,9 @@ from splitrank.cluster import key_rotation
 from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.supervisor import run_node
 from splitrank.errors import SplitRankError
-from splitrank.protocol.messages import OutcomeStatus
+from splitrank.protocol.messages import UPLOADS_PATH, OutcomeStatus, UploadKind, UploadRequest
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
 
 pytestmark = pytest.mark.slow
 
@@ -80,3 +83,22 @@ async def test_processes_restart_after_the_metrics_directory_is_deleted(tmp_path
             process.send_signal(signal.SIGKILL)
         await wait_until(lambda: node.log_path.read_text().count("exited with code -9") == 4)
         await cluster.wait_until_ready(30)
+
+
+async def test_restarted_gateway_accepts_no_upload_before_it_has_read_the_revoked_devices(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator):
+        await operator.revoke_devices(["phone"], 1)
+        processes = {process.cmdline()[4]: process for process in cluster.nodes[0].list_processes()}
+        processes["follower"].suspend()
+        processes["gateway"].kill()
+        token = parse_token(operator.issue_token("phone"))
+        body = encode_message(UploadRequest(token, bytes(16), 1, UploadKind.DELTA, b"\0"))
+
+        async def send_upload():
+            with contextlib.suppress(aiohttp.ClientError):
+                async with aiohttp.request(
+                    "POST", cluster.gateway_urls[0] + UPLOADS_PATH, data=body
+                ) as response:
+                    return response.status
+
+        assert await wait_until(send_upload) in (401, 503)

@@ -6,6 +6,7 @@ import re
 import time
 from http import HTTPStatus
 
+from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.encoding_budget import EncodingPendingError
 from splitrank.gateway import metrics
@@ -76,7 +77,7 @@ class DeviceApi:
         versions: VersionFollower,
         load_monitor: LoadMonitor,
         rate_limiter: DeviceRateLimiter,
-        revoked_device_ids: set[bytes],
+        revocations: RevocationFollower,
     ) -> None:
         self.token_verifier = token_verifier  # Replaced when the key file changes.
         self.unready_reason = ""  # If set, /readyz fails although requests are answered.
@@ -85,7 +86,7 @@ class DeviceApi:
         self._versions = versions
         self._load_monitor = load_monitor
         self._rate_limiter = rate_limiter
-        self._revoked_device_ids = revoked_device_ids
+        self._revocations = revocations
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
@@ -102,7 +103,7 @@ class DeviceApi:
 
     def _authenticate_device(self, token: bytes) -> TokenClaims:
         claims = self.token_verifier.verify_token(token, time.time())
-        if claims.device_id in self._revoked_device_ids:
+        if claims.device_id in self._revocations.device_ids:
             raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)
         self._rate_limiter.admit_request(claims.device_id)
         return claims
@@ -133,6 +134,8 @@ class DeviceApi:
         if (shed_level := self._load_monitor.shed_level) >= ShedLevel.UPLOADS:
             retry_after_ms = shed_level * _UPLOAD_RETRY_MS_PER_SHED_LEVEL
             raise RefusalError(RefusalCode.OVERLOADED, "uploads are being shed", retry_after_ms)
+        if not self._revocations.has_polled:
+            raise RefusalError(RefusalCode.RETRY_ELSEWHERE, "this gateway is catching up with the store")
         try:
             request = decode_request(body, UploadRequest)
         except ProtocolError as error:

@@ -104,7 +104,7 @@ class GatewayWorker:
             versions=self._versions,
             load_monitor=self.load_monitor,
             rate_limiter=self._rate_limiter,
-            revoked_device_ids=self._revocations.device_ids,
+            revocations=self._revocations,
         )
 
     async def run_services(self) -> None:
