@@ -10,6 +10,7 @@ import pytest
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.demo.scene import DemoPhone, choose_groups
 from splitrank.simulation.fleet.plan import create_catalog
+from splitrank.simulation.harness import distributed
 from splitrank.simulation.harness.local import LocalOptions, open_simulation
 from splitrank.simulation.harness.phases import create_plan
 from splitrank.simulation.workload import MisbehaviourConfig, load_workload
@@ -239,6 +240,23 @@ async def test_parts_against_an_existing_cluster_merge_into_one_report(tmp_path)
     (tmp_path / "2.fragment").unlink()
     status, output = await run_simulate(workload_path, "--merge", tmp_path)
     assert status == 1 and "none of the parts [2]" in output
+
+
+async def test_machine_that_ends_after_the_last_publication_publishes_again(tmp_path, monkeypatch):
+    workload = load_workload(write_workload(tmp_path, SMALL_RUN))
+    monkeypatch.setattr(distributed, "_PUBLICATION_FRACTION", 0.0)
+    async with LocalCluster.create(tmp_path / "cluster", settings={"time_scale": 20}) as cluster:
+        await distributed.import_catalog(workload, cluster.config)
+        await cluster.wait_until_ready()
+        arguments = workload, cluster.config, time.time() + 25
+        fragments = await asyncio.gather(
+            distributed.run_operator(*arguments),
+            distributed.run_machine(
+                *arguments, machine_index=0, machine_count=1, process_count=1, is_pooled=False
+            ),
+        )
+    report = distributed.merge_fragments(workload, fragments)
+    assert report.details["acknowledged_upload_count"] > 0 == report.metrics["unresolved_upload_count"]
 
 
 @pytest.mark.covers("run.setup_timeout_s")

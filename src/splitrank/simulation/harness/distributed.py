@@ -125,8 +125,8 @@ async def run_machine(
     is_pooled: bool,
 ) -> Fragment:
     """Run one machine's share of the devices and of the device events."""
-    config = await _fetch_live_config(config)
-    plan = phases.create_plan(workload, config, machine_count * process_count, is_pooled=is_pooled)
+    live_config = await _fetch_live_config(config)
+    plan = phases.create_plan(workload, live_config, machine_count * process_count, is_pooled=is_pooled)
     settings = phases.create_settings(workload, start_time)
     drain_end_time = settings.end_time + workload.run.drain_s
     first_index = machine_index * process_count
@@ -144,6 +144,10 @@ async def run_machine(
             for part in parts:
                 tasks.create_task(part.call(FleetPart.run_traffic, settings))
             await timeline.run()
+        if time.time() > settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s:
+            # Replayed uploads may have been acknowledged after the operator's last publication.
+            async with open_operator(config) as operator:
+                await operator.publish()
         await asyncio.sleep(drain_end_time - time.time())
         await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
         manifests = await phases.fetch_lineage(plan)
