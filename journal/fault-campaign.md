@@ -94,3 +94,17 @@ simulator lagged by 3 to 161 s at p99 in the last 17.
 
 The soak was repeated too. Memory is flat once retention starts, at about 3,030 MiB against 1,880 in the first soak
 (9f3c280), and started at 1,873 against 1,239. The cause of that difference was not measured; the gateways' heap is now on huge pages.
+
+## Joins, drains and changes of store nodes
+
+The campaign now also draws `gateway_join`, `store_node_addition` and `store_node_replacement`. Other faults overlap them and hit
+the new nodes too. The first node is never removed, because the operator's configuration and the devices' initial addresses name it.
+
+| Where | Faults | Of which gateway joins with a drain, store node changes | Acknowledged uploads | Violations |
+|---|--:|--:|--:|--:|
+| One host, `--seeds 101 102 103 104 105 106 108 --gap 10 --uploads 2400 --processes 4` | 208 | 21, 17 | 564,252 | 0 |
+| Separate machines: power losses, kills, pauses, erased disks, clock steps | 28 | 3, 3 | 142,025 | 0 |
+| Separate machines: partitions and slow disks | 12 | 0, 0 | 66,915 | 0 |
+
+No run needed the override. The target of 5 million uploads was missed: the host had a load average of 80 to 160 on 32 cores, and the
+simulator lagged by over 200 s at p99. One planned addition was not exercised, because the change before it had not ended by the drain.

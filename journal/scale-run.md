@@ -88,3 +88,30 @@ to 70 ms over the last 40 s, and was 111 ms in the last one; the cause is not kn
 - The tunnels took 42% of the busy time. A real network interface would take less; how much less was not measured,
   so no figure is extrapolated.
 - Equally loaded servers were between 1.9 and 3.2 cores busy. Weights that follow measured load would use that spread.
+
+## The reference fleet
+
+The workload is now harder: half of the devices reconnect for each request, each refills its library's vectors after the release,
+and both the busiest gateway and the store's leader are lost. A returning simulated device now starts with the list of gateways that
+the directory gives it. It used to draw one store node, which ignored gateway nodes.
+
+| Run | Devices | Server cores | Slate p50, p99 (ms) | Adoption p99 | Uploads unresolved at the end |
+|---|--:|--:|--:|--:|--:|
+| A tenth, ten servers of 2 cores, with a short warm-up and drain | 301,000 | 20 | 93, **8,935** | no samples | **479** |
+| Full, default settings | 3,016,000 | 212 | 52, **538** | 71 s | **226,142** |
+
+**A tenth.** Its p99 was near 400 ms before any fault. A gateway node spent 0.75 cores on 700 syncs a second, and its tunnel 0.29.
+The gateways alone would thus need 60 busy cores for 3 million devices, so 64 provisioned cores were not tried. Two nodes were paused
+instead of destroyed. The full run followed this failed one, on the guess that larger machines would have a smaller fixed share.
+
+**Full, default settings: uploads collapsed.** It had five store nodes and 43 gateway nodes of 4 cores, and ten of 2. Gateways were
+half busy during the warm-up, but already refused a fifth of the uploads. Under a limit of 20,000 open files, a node starts three
+workers a core, so 636 workers each sent their own small batches to four shards. The store nodes also served devices, and were 90%
+busy. Aggregators missed their deadline of 1.5 s, gateways moved on, and up to four aggregators competed for one shard: one
+standby counted 1,136 conflicts for 139 appends. Devices retried, half of them with a handshake each time, which took the gateways
+to 87%. This is the loop of [scaling.md](scaling.md#the-collapse), which `gateway.niceness` did not prevent here. The gateway was
+destroyed at 143 s and the leader at 160 s. The next run's idle gateways started on the same machines in the last seconds.
+
+**The unresolved uploads were not lost.** The checker reported each as a violation of U2. After the drain, it replays the uploads
+that got no answer, and in both runs that replay outlasted the operator's last publication. One more `splitrank publish` counted
+exactly 479 and 226,142 uploads. A simulator machine that ends late now publishes again.

@@ -105,3 +105,46 @@ probably because each of their machines also runs etcd and aggregators, and a sl
 Past capacity the large cluster still degrades sharply. At 140,000, 12% more than it serves well, it delivered 41,600 slates a second
 but with a median of 0.3 s, and acknowledged 4,500 of 9,000 uploads a second out of 21,300 attempts. Recovery from that state was not
 measured. A pooled request costs a gateway too little for a refusal to help, so the limit has to be the balancer's.
+
+## Gateway nodes, from 4 to 64
+
+These runs used `benchmarks.remote_load` with the reference fleet, TLS and 1M items that did not change. Each is one run, on
+one-core gateway nodes and three store nodes. The generator checks each response and found no wrong answer; the history checker
+did not run.
+
+**A mistake in the set-up.** I gave the store nodes a weight of 0.001 to keep devices off them. A gateway node derives its weight
+from a store node's, so all got 0.001, and each store node served a full share with its one worker. "4", "16" and "64" below
+are thus 7, 19 and 67 serving nodes. Only the capacity of 4 was repeated, with `--set gateway_node.weight=1`.
+
+| Phase, under 32,000 devices | Slate p99 of 10 s windows | Failed requests |
+|---|--:|--:|
+| 4 nodes | 31 to 38 ms | 0 |
+| 60 join at once | 28 to 42 ms | 0 |
+| 480,000 more devices connect in 55 s: their first 20 s | 7.8 s, then 244 ms | 12,639, and 323 of the 32,000 |
+| The remaining 80 s with 512,000 | 61 to 87 ms | 0 |
+| Those devices all disconnect | 844 ms | 21 |
+| 60 drain on SIGTERM, and exit with status 0 after 95 s | 24 to 58 ms; 102 ms as they exit | 0 |
+
+The 60 nodes were ready after 16 to 33 s, with a median of 26 s, and 12 missed the target of 30 s. They all read the catalog from
+three store nodes at once; one node alone takes 4 s on one host.
+
+**A gateway that has served little is slow under a sudden load.** All four runs that started 4,500 or more devices on
+each such node began with a p99 of 3 to 17 s. The two that started on nodes that had just carried load began with 32 and
+39 ms. The likely cause is that each worker encodes an overlay for each catalog revision on first use. I did not profile it.
+
+| Devices a serving node | Slate p99, 4 nodes | Slate p99, 67 nodes |
+|--:|--:|--:|
+| 7,600 | 56 ms | 66 ms |
+| 10,500 | 81 ms | 104 ms |
+| 13,400 | 126 ms | 221 ms |
+| 16,200 | 527 ms | 492 ms |
+
+Each row is 20 s after a ramp of 20 s, measured on the devices of the first row. Interpolated to 100 ms, capacity is 11,900 and
+10,200 a node, or about 86% of linear against a target of 90%. Four machines are a small sample of processors that differ by 2x, and
+the large run's generators lagged by 128 ms at p99 over all steps, so the figure is rough.
+
+**Overload.** Sixteen nodes held 128,000 devices, and 24,000 more sessions a second arrived for 20 s. That is 2.8 times the 9,500
+slates a second that they later sustained. Goodput was 6,900 to 8,300 a second. The p99 of new requests was below 100 ms again 55 s
+after the surge, against a target of 5 s. Until then the refused sessions' retries kept the nodes saturated, with up to 74,000 failed
+connections a second, each of which also costs the tunnel's time. From 5 s after the surge, new requests had a median of at most
+126 ms and a p99 of at most 631 ms.
