@@ -58,11 +58,13 @@ Coverage and lift are from `workloads/many-categories.toml`, and KiB per scrolli
 |---|--:|--:|--:|--:|--:|--:|
 | 0.1.0, no library | 0.656 to 0.673 | 1.70 to 1.73 | | | | |
 | 29,400 items, 2.4 MB | 0.962 to 0.965 | 2.41 to 2.74 | 14.2 | 6.4 | 4.7 | 1.5 |
+| 21,800 items | 0.952, 0.952 | 2.42, 2.68 | 10.3 | 5.0 | 2.6 | 1.3 |
 | 18,900 items | 0.947, 0.947 | 2.37, 2.65 | not measured | | | |
 | 15,600 items, 1.3 MB | 0.936 | 2.21 | 7.4 to 8.1 | 3.1 to 3.5 | 2.0 to 2.2 | 1.1 |
 
 The 14.2 is from six simulated hours, with rounds of 12 and the overstated set-up churn. The last row is three seeds of
-three days. The overloaded machine completed only three quarters of their syncs; the rest would add about 0.3 KiB.
+three days. The overloaded machine completed only three quarters of their syncs; the rest would add about 0.3 KiB. The
+10.3 is one run of 18 simulated hours, whose 54 or so fills leave an error of about 0.7. No size met both 0.95 and 10 KiB.
 
 The byte budget had overlooked whole rows. Image changes and removals are 7% of this workload's changes, but cost twice
 what prices and stock do. That mix, and its Zipf exponent of 0.5, are assumptions that were fixed before the first run.
