@@ -109,3 +109,10 @@ until the diversity penalty dominates. A catalog-wide median for small categorie
 The last change was made for another defect. A dwell could displace a stronger anchor of its own category, so only 73% of strong signals moved their
 category the right way. Ignoring the strength gave 87%, equal shares 88%, anchors from taps and views 90%, and from views only 96%. The price is that a tap
 in the feed no longer gets features 35 to 41, and no real log of a shopping feed was available to measure that.
+
+## Rejected: a warm-up for the category biases
+
+On a Shopify catalog without sales ranks, one trained model lost 12.4% of the tap rate, and gained 3.2% with its category
+biases zeroed. Random biases of the same size lost 1% to 12%. We therefore scaled the biases' step by
+`(d - 1) / (max_step_divisor - 1)`. Once anchors came from views only, that made the demo's gain worse: -2.9, 0.1, 0.6, 0.7,
+2.0 and 6.1% with the warm-up, against 3.0, 6.1, 6.6 and 10.2% without it. The biases carry signal as well as noise.

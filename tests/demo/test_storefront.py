@@ -1,6 +1,7 @@
 """The storefront in a real browser, against a real node."""
 
 import asyncio
+import contextlib
 import re
 import signal
 import sys
@@ -278,4 +279,7 @@ async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
     finally:
         process.send_signal(signal.SIGINT)
     assert await process.wait() == 0
-    assert children and not any(child.is_running() for child in children)
+    assert children
+    for child in children:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            assert child.status() == psutil.STATUS_ZOMBIE  # It has exited, and init has yet to reap it.
