@@ -22,6 +22,7 @@ from splitrank.cluster.deployment import add_authority
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.etcd.status import is_node_voting
 from splitrank.cluster.joining import follow_store_nodes, format_join_credential, join_cluster
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.config.node import NodeAddress, load_node_config
 from splitrank.device.transport import Transport
@@ -228,3 +229,12 @@ async def test_cluster_without_an_authority_key_is_upgraded_in_a_rolling_restart
         await stores.close()
         cluster.start(await cluster.add_node())
         await wait_until(lambda: is_node_voting(cluster.configs[3]))
+
+
+async def test_gateway_node_does_not_inherit_a_reduced_weight(tmp_path):
+    cluster = LocalCluster.create(tmp_path, settings={"store": {"backend": "etcd"}})
+    path = cluster.nodes[0].config_path
+    path.write_text(path.read_text().replace("base_port =", "weight = 0.001, base_port ="))
+    assert load_node_config(path).address.weight == 0.001
+    async with cluster:
+        assert (await cluster.add_gateway_node()).config.address.weight == 1

@@ -123,7 +123,8 @@ def _admit_node(config: NodeConfig, request: _JoinRequest) -> _JoinResponse:
     settings = replace(config, nodes=topology.nodes, name=topology.nodes[0].name, gateway=gateway_settings)
     return _JoinResponse(
         settings=msgspec.to_builtins(settings, enc_hook=str),
-        weight_per_core=config.address.weight / len(get_available_cores()),
+        # A weight below 1 keeps devices off this store node, so gateway nodes must not inherit it.
+        weight_per_core=max(config.address.weight, 1.0) / len(get_available_cores()),
         topology=topology,
         secret_files={path.name: content for path, content in contents.items()},
     )
