@@ -102,7 +102,7 @@ the new nodes too. The first node is never removed, because the operator's confi
 
 | Where | Faults | Of which gateway joins with a drain, store node changes | Acknowledged uploads | Violations |
 |---|--:|--:|--:|--:|
-| One host, `--seeds 101 102 103 104 105 106 108 --gap 10 --uploads 2400 --processes 4` | 208 | 21, 17 | 564,252 | 0 |
+| One host, `--seeds 101 102 103 104 105 106 107 108 --gap 10 --uploads 2400 --processes 4` | 239 | 24, 20 | 682,126 | 0 |
 | Separate machines: power losses, kills, pauses, erased disks, clock steps | 28 | 3, 3 | 142,025 | 0 |
 | Separate machines: partitions and slow disks | 12 | 0, 0 | 66,915 | 0 |
 

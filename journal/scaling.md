@@ -112,9 +112,10 @@ These runs used `benchmarks.remote_load` with the reference fleet, TLS and 1M it
 one-core gateway nodes and three store nodes. The generator checks each response and found no wrong answer; the history checker
 did not run.
 
-**A mistake in the set-up.** I gave the store nodes a weight of 0.001 to keep devices off them. A gateway node derives its weight
+**A mistake in the set-up.** I gave the store nodes a weight of 0.001 to keep devices off them. A gateway node then derived its weight
 from a store node's, so all got 0.001, and each store node served a full share with its one worker. "4", "16" and "64" below
 are thus 7, 19 and 67 serving nodes. Only the capacity of 4 was repeated, with `--set gateway_node.weight=1`.
+A gateway node no longer inherits a weight below 1.
 
 | Phase, under 32,000 devices | Slate p99 of 10 s windows | Failed requests |
 |---|--:|--:|
