@@ -240,12 +240,15 @@ Each fix has a regression test. All but that of finding 14 were seen to fail wit
 | 14 | A backend drops its change during a restore | The admin API answered 400 | 503 | 5 nodes, seed 73 |
 | 15 | **A server learns who hid or ordered an item**, in Python | With 64,000 copies of its `item_id`, those devices ranked again for each few copies: 10.6 s instead of 2 ms | The second copy removes them all: 6 ms | Reading |
 | 16 | A truncated CSV file makes an item visible in every region | The cells that its last row lacked counted as empty | After 20 complete rows, a short last row without a line break is refused | A variant of partial updates |
+| 17 | **Three uploads in a day**, in Python | A phone backup from before the first sync held only the behaviour record, and counted as a new installation | The budget is stored first | 3 nodes, seed 82 |
+| 18 | **An erased device's identifier returns** to the log | A restarted gateway accepted uploads before it had read the revoked devices | It answers `retry_elsewhere` until then | 5 nodes, seed 83 |
 
 One result is a limit and not a defect. Four of five members resume safely beside one old disk, which a fault now tests. With
 **two** old disks and the third holder of a write silent for `absent_member_timeout_seconds`, real etcd lost that write.
 Release 0.1.0 would have waited. Assumption 2 of guarantees.md now gives this case.
 
-Two gaps remain. After an override without a reseed, a paused writer can commit in the half second before the fence. And a
+Some gaps remain. A gateway that is paused across an erasure can still accept an upload, and may be what seed 83 saw. A command
+that is suspended inside a SQLite transaction blocks every write of its node. After an override without a reseed, a paused writer can commit in the half second before the fence. And a
 file that is cut inside its last cell, or exactly after a row, cannot be told from a complete one.
 
 ### Changes to other fault tests
@@ -260,3 +263,26 @@ file that is cut inside its last cell, or exactly after a row, cannot be told fr
 | Six slow requests may cause 8 sends instead of 7 | No, but it follows the documented hedge budget of 2 |
 | The hostile simulation need not exercise two kinds of misbehaviour | Slightly less; they have effect tests of their own |
 | The store, aggregation, backup and server fault tests | Yes: their limits, seeds and workloads are unchanged |
+
+### Results
+
+These runs had experiments, erasure and changes of shape, on a 32-core VM with a load average of 75 to 150 and etcd 3.4. None
+lost an upload or a version, counted an upload twice, or had a wrong library. Those without a violation detected 40 of 40 planted
+ones. **The full schedule was not repeated after the last two fixes**; the last three rows are subsets of it.
+
+| Nodes | Seed | Faults | Acknowledged uploads | Versions recomputed | Library states | Result |
+|--:|--:|--:|--:|--:|--:|---|
+| 3 | 82 | 30 | 67,322 | 630 | 1,344 | 1 violation: finding 17 |
+| 5 | 83 | 31 | 61,674 | 742 | 1,439 | 1 violation: finding 18 |
+| 1 | 76 | 7 | 5,876 | 171 | 862 | 0 violations |
+| 3 | 84 | 3 | 9,248 | 145 | 279 | 0 violations, after fix 17 |
+| 3 | 85 | 3 | 2,339 | 35 | 87 | 0 violations, after fixes 17 and 18 |
+
+Earlier in the port, seeds 71 (1 node, 17 faults) and 72 (3 nodes, 7 faults) passed. Several other runs failed or were
+abandoned through the harness's own mistakes. It took the revocation list for a leak, waited for a phone in a frozen arm to
+upload, left clients revoked when a restore lost their reinstatement, and waited for a command that a suspended one blocked.
+In the row of seed 76, two suspended commands were resumed by hand for that last reason; a suspension now ends after 120 s.
+
+The hostile server found no violation in 11 of its 12 cases, with five pairs each. In the other, one of ten Python devices seemed
+to refuse a valid response. I attribute that to a hedge that crossed the response; the server now answers those, and the case
+passed. With the defect of finding 15 planted again, the run fails.

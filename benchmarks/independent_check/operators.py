@@ -25,6 +25,7 @@ ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
 _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the others get partial changes.
 _DIMENSIONS = [(0, 0, 0, 0), (8, 2, 1, 1), (3, 4, 0, 0), (32, 4, 4, 1)]
+_MAX_SUSPENSION_SECONDS = 120
 _SALE_END = 4_000_000_000
 
 
@@ -71,7 +72,8 @@ class Command:
             if suspension_delay is not None and psutil.pid_exists(process.pid):
                 self.was_interrupted = not (await asyncio.wait([first_byte], timeout=0.1))[0]
                 self.is_suspended.set()
-                await self.may_resume.wait()
+                with contextlib.suppress(TimeoutError):  # In a SQLite transaction, it blocks every writer.
+                    await asyncio.wait_for(self.may_resume.wait(), _MAX_SUSPENSION_SECONDS)
                 with contextlib.suppress(ProcessLookupError):
                     process.send_signal(signal.SIGCONT)
             output = await first_byte
