@@ -180,7 +180,7 @@ One run of `workloads/three-million.toml` at commit 593c4b5, over 240 s of real 
 catalog had 1M items and changed every second. Its re-encoding began at 5 s, and the new feature space was published
 at 74 s. At 90 s, while devices were adopting it, a machine with a gateway and an etcd member was destroyed. It held
 half of a normal share of the devices, or 1.3%, and neither the etcd leader nor an active aggregator. The full
-report is `benchmarks/scale/report.json`.
+report is `benchmarks/scale/report.json` of release 0.1.0.
 
 | Metric | Measured | Bound |
 |---|--:|--:|

@@ -99,6 +99,7 @@ the directory gives it. It used to draw one store node, which ignored gateway no
 |---|--:|--:|--:|--:|--:|
 | A tenth, ten servers of 2 cores, with a short warm-up and drain | 301,000 | 20 | 93, **8,935** | no samples | **479** |
 | Full, default settings | 3,016,000 | 212 | 52, **538** | 71 s | **226,142** |
+| Full, store nodes without devices | 3,017,000 | 240 | 31, **206** | 70 s | 0 |
 
 **A tenth.** Its p99 was near 400 ms before any fault. A gateway node spent 0.75 cores on 700 syncs a second, and its tunnel 0.29.
 The gateways alone would thus need 60 busy cores for 3 million devices, so 64 provisioned cores were not tried. Two nodes were paused
@@ -115,3 +116,21 @@ destroyed at 143 s and the leader at 160 s. The next run's idle gateways started
 **The unresolved uploads were not lost.** The checker reported each as a violation of U2. After the drain, it replays the uploads
 that got no answer, and in both runs that replay outlasted the operator's last publication. One more `splitrank publish` counted
 exactly 479 and 226,142 uploads. A simulator machine that ends late now publishes again.
+
+**Full, store nodes without devices.** Five store nodes had `weight = 0.001`, and 55 gateway nodes had a weight of 1, all with 4 cores.
+I also meant to cut the workers to four a node, but a gateway node does not inherit `gateway.worker_count`, so each still ran twelve.
+The collapse was gone nevertheless, which points to the store nodes' load and not to the number of workers; the run also had 15%
+more gateway node cores. The new space was published at 34 s. The gateway with the most syncs in the warm-up was destroyed at 79 s, and the
+leader at 114 s. All 2,302,663 acknowledged uploads were resolved, their p99 was 1.5 s and they recovered in 9 s. There was no
+violation, and 99.99% of tiles were valid. `benchmarks/scale/report.json` is this run's report.
+
+It missed only the slate p99, so **no size is known at which the reference fleet is well served**. The p99 was about 135 ms before
+the release too, with a simulator lag of 5 ms. Two causes are likely, and neither was isolated. Slow machines were 80% busy while fast
+ones were at 50%, partly because devices start from lists saved with equal weights. And the tunnels delay packets on idle links in
+a network of this many machines. 0.13% of the sessions were full clients, and a library had about 16,000 items; the default is now larger.
+
+| Work on 41 of the gateway nodes, 164 cores | Mean busy cores |
+|---|--:|
+| Gateways | 63.7 |
+| The network tunnels' two processes | 37.1 |
+| Other, such as kernel threads | 18.0 |
