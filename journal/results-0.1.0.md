@@ -174,6 +174,8 @@ space change and the loss of a server machine. Every device was well served and 
 **160 server cores, or 18,800 devices per core**. The design target of 64 cores (47,000 per core) was missed by a
 factor of 2.5 on these machines.
 
+![Slate latency and throughput through the release](scale-run-0.1.0.svg)
+
 ### Result
 
 One run of `workloads/three-million.toml` at commit 593c4b5, over 240 s of real time after a warm-up of 280 s. The
