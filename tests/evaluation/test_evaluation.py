@@ -196,19 +196,19 @@ def test_sessions_over_the_daily_budget_join_the_next_upload():
 def test_projection_agrees_with_the_randomizer_on_impressions_that_only_item_reports_explain(tmp_path):
     generator, rows = np.random.default_rng(0), []
     (tmp_path / "catalog.csv").write_text("item_id\n" + "".join(f"{index}x{index}\n" for index in range(24)))
-    for session in range(1500):
+    for session in range(6000):
         for index in generator.permutation(24)[:6]:
             events = ["impression", "tap"][: 1 + (generator.random() < (0.7 if index % 3 == 0 else 0.05))]
-            rows += [f"{session % 500},{session},{index}x{index},{event}\n" for event in events]
+            rows += [f"{session % 2400},{session},{index}x{index},{event}\n" for event in events]
     (tmp_path / "events.csv").write_text("user_id,session_id,item_id,event\n" + "".join(rows))
     options = ["--json", "--max-targets", 200, "--buffer-size", 100, "--dimensions", 2, 1, 1, 1]
     real, projected = (
         json.loads(run_evaluate(tmp_path, *options, *each).stdout)
-        for each in (["--user-history"], ["--uploads", 1200])
+        for each in (["--user-history"], ["--uploads", 4800])
     )
     assert (real["is_projection"], projected["is_projection"]) == (False, True)
-    assert real["tap_auc"]["initial_weights"] < 0.6 < 0.7 < real["tap_auc"]["federated"]
-    assert projected["tap_auc"] == pytest.approx(real["tap_auc"], abs=0.1)  # Seeds differ by as much.
+    assert real["tap_auc"]["initial_weights"] < 0.6 < 0.75 < real["tap_auc"]["federated"]
+    assert projected["tap_auc"] == pytest.approx(real["tap_auc"], abs=0.05)
     assert real["hit_rate_at_10"]["returning_user"] > 0.5
 
 
