@@ -25,7 +25,7 @@ Three races shaped the commit:
 The first plan was to call the decoded sum anonymous. It is not: the codeword follows from the identity, so whoever knows
 the identity can test for it. Any record that keeps the audit exact has this property, because the version's total minus the
 other uploads is that sum. Hiding it would take merging hundreds of other devices' rows, which the audit could then no
-longer check. docs/privacy.md states the limit.
+longer check. docs/app/privacy.md states the limit.
 
 ## Cost
 

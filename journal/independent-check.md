@@ -12,7 +12,7 @@ python -m benchmarks.independent_check.hostile_server   # both SDKs, about 8 min
 
 It exits with 1 on a violation or an undetected planted violation, and then keeps the history and the nodes' logs.
 The seed fixes the order of the faults, not their timing. `arithmetic.py` reads the priors and bounds from
-`docs/model.md`, so a manual that disagrees with the code fails the check too.
+`docs/contributor/model.md`, so a manual that disagrees with the code fails the check too.
 
 ## Promises and their checks
 

@@ -9,7 +9,7 @@ it. A library fixes that, but a phone without a JIT compiler can score only a fe
 Unless marked otherwise, figures are hit rates at 10 on **validation** sessions, from a throwaway prototype with 40,000 items,
 50,000 uploads, Gaussian noise of the codebook's variance, and one seed. Seeds differ by about 0.001. To guard against fitting
 one shop, the log was also run with shuffled identifiers, without purchases, and with only fine categories (made from
-identifier prefixes; shuffled identifiers, no brands, no prices). Test figures of the product are in `docs/evaluation.md`.
+identifier prefixes; shuffled identifiers, no brands, no prices). Test figures of the product are in `docs/backend/evaluation.md`.
 
 ## What each part gains
 

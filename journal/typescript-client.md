@@ -8,7 +8,7 @@ in all. The platform's `DecompressionStream` cannot take a preset dictionary, an
 ## Conformance
 
 The vectors hold inputs and Python's results. The Python test evaluates the committed inputs instead of regenerating them, since
-another zlib may compress differently. The TypeScript model was written from `docs/model.md` and the Python source, and matched on its
+another zlib may compress differently. The TypeScript model was written from `docs/contributor/model.md` and the Python source, and matched on its
 first run; one later change of features and one of the group layout were each ported against the vectors.
 
 ## Event to new order at 4x CPU throttling

@@ -1,4 +1,4 @@
-"""Each version's weights, from docs/model.md and docs/randomizers.md. It imports no product code."""
+"""Each version's weights, from the specifications in docs/contributor/. It imports no product code."""
 
 import hashlib
 import math
@@ -16,7 +16,7 @@ _LINEAR_COUNT = 171
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
-_MODEL_PAGE = Path(__file__).parents[2] / "docs" / "model.md"
+_MODEL_PAGE = Path(__file__).parents[2] / "docs" / "contributor/model.md"
 
 
 def _read_feature_table():

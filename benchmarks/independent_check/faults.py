@@ -1,6 +1,6 @@
 """Faults on the harness's own nodes and commands.
 
-As docs/guarantees.md requires, only a minority of the disks is damaged between two healthy states.
+As docs/operator/guarantees.md requires, only a minority of the disks is damaged between two healthy states.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The promises about the library. A client's state is rebuilt by the rules of docs/protocol.md."""
+"""The promises about the library. A client's state is rebuilt as docs/contributor/protocol.md says."""
 
 import math
 from bisect import bisect_right

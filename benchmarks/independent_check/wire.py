@@ -1,4 +1,4 @@
-"""The wire format, from docs/protocol.md and the compiled splitrank.proto. It imports no product code."""
+"""The wire format, from docs/contributor/protocol.md and splitrank.proto. It imports no product code."""
 
 import base64
 import json

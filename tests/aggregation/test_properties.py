@@ -37,7 +37,7 @@ PAYLOAD_FORMAT = PayloadFormat(DEFAULT_PRIVACY, weight_count=10)
 
 
 def classify_by_model(device_id, request, log, policy):
-    """Return the verdict by the table in docs/aggregation.md. `log` holds (sequence, device_id, request)."""
+    """Return the verdict by docs/contributor/aggregation.md. `log` holds (sequence, device_id, request)."""
     head = policy.head
     if 1 <= request.base_version < head.expiry_floor:
         return Verdict.EXPIRED, None

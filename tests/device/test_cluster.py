@@ -65,7 +65,10 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
 
 @pytest.mark.parametrize(
     ("guide_name", "command"),
-    [("device-sdk.md", [sys.executable, "example.py"]), ("typescript-sdk.md", ["node", "example.mjs"])],
+    [
+        ("app/python-sdk.md", [sys.executable, "example.py"]),
+        ("app/typescript-sdk.md", ["node", "example.mjs"]),
+    ],
     ids=["python", "typescript"],
 )
 async def test_example_in_the_guide_runs(tmp_path, guide_name, command):

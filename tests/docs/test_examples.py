@@ -55,10 +55,10 @@ def fetch_prices(gateways, token):
 
 async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
     async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
-        script = read_example("backend.md", "sh")
+        script = read_example("backend/admin-api.md", "sh")
         output = await asyncio.to_thread(run_script, script, tmp_path, ADMIN_URL=cluster.config.admin_url)
         monkeypatch.chdir(cluster.config.secrets_directory)
-        exec(read_example("backend.md", "python"), namespace := {})
+        exec(read_example("backend/admin-api.md", "python"), namespace := {})
         for token in (json.loads(output.splitlines()[-1])["token"], namespace["token"]):
             prices = await asyncio.to_thread(fetch_prices, cluster.gateways, token)
             assert prices == {"jacket": "69.00", "boots": "120.00"}
@@ -67,7 +67,7 @@ async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
 async def test_contributor_example_counts_one_upload(tmp_path):
     (tmp_path / "products.csv").write_text("item_id,title\njacket,Rain jacket\nboots,Hiking boots\n")
     async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
-        example = read_example("architecture.md", "python")
+        example = read_example("contributor/architecture.md", "python")
         program, replacement_count = re.subn(r"http://127\.0\.0\.1:\d+", cluster.gateway_urls[0], example)
         assert replacement_count == 1
         (tmp_path / "example.py").write_text(program)
@@ -86,7 +86,7 @@ def test_operator_example_replaces_a_lost_node(tmp_path):
             reservations.enter_context(reservation)
             return f"127.0.0.1:{base_port}"
 
-        script = re.sub(r"127\.0\.0\.1:\d+", reserve_address, read_example("operations.md", "sh"))
+        script = re.sub(r"127\.0\.0\.1:\d+", reserve_address, read_example("operator/operations.md", "sh"))
         output = run_script(script, tmp_path)
     states = dict(re.findall(r"(node-\d) +(\w+)", output.rpartition("state")[2]))
     assert sorted(states) == ["node-1", "node-2", "node-4"]

@@ -12,7 +12,7 @@ from splitrank.config.gateway import GatewayConfig
 from splitrank.config.store import StoreConfig
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/**/*.md"))]
 
 for_each_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 
@@ -57,5 +57,5 @@ def test_commands_and_their_options_exist(page, root_command):
 
 @pytest.mark.parametrize("section", [AggregationConfig, GatewayConfig, StoreConfig])
 def test_every_setting_is_documented(section):
-    text = (ROOT / "docs/configuration.md").read_text()
+    text = (ROOT / "docs/operator/configuration.md").read_text()
     assert [name for name in section.__struct_fields__ if f"`{name}`" not in text] == []

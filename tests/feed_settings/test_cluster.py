@@ -22,7 +22,7 @@ from splitrank.model.weights import carry_over_weights
 from splitrank.simulation.checker.observer import describe_model
 from splitrank.versions.manifests import require_manifest
 
-GUIDE = (Path(__file__).parents[2] / "docs" / "experiments-and-merchandising.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs" / "backend/experiments.md").read_text()
 SETTINGS = {"gateway": {"device_request_limit": 10_000}}
 
 pytestmark = pytest.mark.slow

@@ -59,7 +59,7 @@ def test_invalid_workload_is_refused_with_the_parameter(tmp_path, text, expected
 
 
 def test_documentation_names_every_parameter_event_and_metric():
-    documentation = (ROOT / "docs" / "workloads.md").read_text()
+    documentation = (ROOT / "docs" / "contributor/simulation.md").read_text()
     tables = [getattr(schema, name) for name in dir(schema) if name.endswith(("Config", "TimelineEvent"))]
     literals = (schema.DeviceEventKind, schema.OperatorEventKind, schema.ServerFaultKind, schema.Trigger)
     names = [

@@ -1,4 +1,4 @@
-"""Clusters and device storage that the previous release wrote, upgraded as docs/deployment.md says."""
+"""Clusters and device storage that the previous release wrote, upgraded as CHANGELOG.md says."""
 
 import itertools
 import os

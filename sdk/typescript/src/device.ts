@@ -1,4 +1,4 @@
-/** The app's interface. docs/typescript-sdk.md is the guide. */
+/** The app's interface. docs/app/typescript-sdk.md is the guide. */
 
 import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
 import { type DeviceStatus, ProtocolClient } from "./client.js";

@@ -1,4 +1,4 @@
-/** The messages of splitrank.proto. docs/protocol.md is the specification. */
+/** The messages of splitrank.proto. docs/contributor/protocol.md is the specification. */
 
 import {
   BOOL,

@@ -1,4 +1,4 @@
-/** Features and scores. docs/model.md is the specification. The loops are written for Hermes, which has no JIT. */
+/** Features and scores; see docs/contributor/model.md. The loops are written for Hermes, which has no JIT. */
 
 import { type BehaviourEvent, type History, findAnchors, listEvents } from "./history.js";
 import {

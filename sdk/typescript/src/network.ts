@@ -1,4 +1,4 @@
-/** The attention network, which adjusts the scores of the best candidates. docs/model.md is the specification. */
+/** The attention network, which adjusts the scores of the best candidates. splitrank/model/network.py specifies it. */
 
 import { type BehaviourEvent, type History, findAnchors } from "./history.js";
 import { type Candidates, addSimilarities, computeScores, listRepeatedSkips } from "./model.js";

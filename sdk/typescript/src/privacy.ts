@@ -1,4 +1,4 @@
-/** Clipping, the local randomizers and the privacy budget. docs/privacy.md is the specification. */
+/** Clipping, the local randomizers and the privacy budget. docs/contributor/ has the specifications. */
 
 import { MECHANISMS, type PrivacyParameters } from "./messages.js";
 import { computeDotProduct } from "./model.js";

@@ -1,4 +1,4 @@
-/** Choosing the few hundred rows that the model scores. docs/model.md is the specification. */
+/** Choosing the few hundred rows that the model scores. splitrank/model/retrieval.py specifies it. */
 
 import { COLUMNS, TEXT_COLUMNS, readValues } from "./blocks.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";

@@ -1,4 +1,4 @@
-/** Selecting a varied set of next tiles from scored candidates. docs/model.md is the specification. */
+/** Selecting a varied set of next tiles from scored candidates. splitrank/model/ranking.py specifies it. */
 
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH } from "./history.js";
 

@@ -1,4 +1,4 @@
-/** Item tables and display fields as they travel. docs/protocol.md is the specification. */
+/** Item tables and display fields as they travel. splitrank.proto is the specification. */
 
 import {
   ZStream,

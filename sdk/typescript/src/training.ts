@@ -1,4 +1,4 @@
-/** Local training on one session, and the comparison of two versions. docs/model.md is the specification. */
+/** Local training on one session, and the comparison of two versions. splitrank/model/training.py specifies it. */
 
 import { type BehaviourEvent, type History, addEvents } from "./history.js";
 import { NO_ITEM_NUMBER, createColumns } from "./items.js";

@@ -169,7 +169,7 @@ class ShardAggregator:
         if head.sequence < self._indexed_sequence:
             raise SplitRankError(
                 f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
-                "the store lost acknowledged data, see docs/recovery.md"
+                "the store lost acknowledged data, see docs/operator/recovery.md"
             )
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_erasures()).count

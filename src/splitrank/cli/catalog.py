@@ -41,7 +41,7 @@ app = typer.Typer(
     no_args_is_help=True,
 )
 
-FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/catalog-files.md.")]
+FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/backend/catalog-files.md.")]
 
 _SAMPLE_SIZE = 10
 _TYPICAL_LIBRARY_SIZE = 30_000

@@ -278,4 +278,6 @@ def initialize_cluster(
     for address, config_path in zip(addresses, config_paths, strict=True):
         write_unit_file(config_path.parent, executable)
         console.print(f"Copy {config_path.parent} to {address.host}:{CONFIG_DIRECTORY}")
-    console.print(f"Then follow docs/deployment.md. {output_directory} holds private keys: keep it safe.")
+    console.print(
+        f"Then follow docs/operator/deployment.md. {output_directory} holds private keys: keep it safe."
+    )

@@ -82,7 +82,7 @@ def _run_role(
 @app.command("simulate")
 def simulate_workload(
     workload_path: Annotated[
-        Path, typer.Argument(metavar="WORKLOAD", help="A TOML file; see docs/workloads.md.")
+        Path, typer.Argument(metavar="WORKLOAD", help="A TOML file; see docs/contributor/simulation.md.")
     ],
     report_path: Annotated[
         Path | None, typer.Option("--report", help="Write the JSON report, or a role's fragment.")

@@ -53,7 +53,7 @@ def convert_settings(settings: Mapping[str, Any]) -> NodeConfig:
     try:
         return msgspec.convert(settings, NodeConfig, dec_hook=lambda _, value: Path(value))
     except msgspec.ValidationError as error:
-        raise ConfigError(f"invalid setting: {error}; see docs/configuration.md") from error
+        raise ConfigError(f"invalid setting: {error}; see docs/operator/configuration.md") from error
 
 
 def parse_address(entry: str, name: str, default_base_port: int) -> NodeAddress:

@@ -147,7 +147,7 @@ def load_node_config(path: Path) -> NodeConfig:
             f"cannot read {path}: {error.strerror}; name a node's file, or run `splitrank up`"
         ) from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ConfigError(f"{path}: {error}; see docs/configuration.md") from error
+        raise ConfigError(f"{path}: {error}; see docs/operator/configuration.md") from error
 
 
 def format_node_config(config: NodeConfig) -> str:

@@ -1,4 +1,4 @@
-"""The device SDK: on-device re-ranking, private uploads and offline storage. See docs/device-sdk.md."""
+"""The device SDK: on-device re-ranking, private uploads and offline storage. See docs/app/python-sdk.md."""
 
 from splitrank.device.device import Device
 from splitrank.device.observer import Observer

@@ -45,7 +45,7 @@ def create_group_client(config: NodeConfig, group_index: int, *, is_member: bool
 def require_etcd(config: NodeConfig) -> None:
     if config.store.backend != "etcd":
         raise ConfigError(
-            'a cluster on SQLite has exactly one node; see "Backup and restore" in docs/recovery.md'
+            'a cluster on SQLite has exactly one node; see "Backup and restore" in docs/operator/recovery.md'
         )
 
 

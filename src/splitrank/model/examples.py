@@ -1,4 +1,19 @@
-"""Turning one session into ranking examples: lists of candidates with features and labels."""
+"""Turning one session into ranking examples: lists of candidates with features and labels.
+
+Training uses the history from the start of the session, and the session's first 512 events. If earlier
+sessions ended without an upload, their last 192 events come first, and the training log before those gives
+the history.
+
+Impression lists exist if the session has a skip or a dwell. Take the first event in the feed on each item, in
+order, and cut that sequence into lists of 8. The features of a list use the history before its first event. A
+label is the cube of the greatest strength of any event on the item.
+
+A retrieval list has one target. A target is the first event on an item that has an item number, if an
+interest precedes it and it is a view outside the feed, or a tap in a session without impression lists. For
+each of the first 8 targets, retrieve 192 items with the history before it, from the final library and slate,
+counting every item in stock as available. Remove the items of the session's earlier events. If the target's
+item is there, it has label 1 and the others have 0. Otherwise there is no list.
+"""
 
 from dataclasses import dataclass
 from typing import NamedTuple

@@ -1,4 +1,4 @@
-"""Features of candidates given a history. docs/model.md is the specification.
+"""Features of candidates given a history. docs/contributor/model.md is the specification.
 
 Ranking and training share this one definition. Its time is that of its array calls, not of their arithmetic,
 so it prefers table lookups and stacked operands. See journal/library-retrieval.md.

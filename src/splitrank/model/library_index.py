@@ -1,4 +1,21 @@
-"""Inverted indexes over the library, and the neighbours of an item. docs/model.md is the specification."""
+"""Inverted indexes over the library, and the neighbours of an item.
+
+Popularity order lists all slots by descending `popularity`, and identifier order lists them by ascending
+`identifier_code`. The lower slot wins a tie. Both orders include unavailable items, and empty slots, whose
+fields are 0. The closeness of two identifier codes is 16 minus the bit length of their absolute difference,
+or 0 if that is negative.
+
+The neighbours of an item are the union of three scans:
+
+- The first 256 slots of its category in popularity order, if the category is known.
+- The first 128 slots of its brand in popularity order, if the brand is known.
+- In identifier order, the last 128 slots with a lower code, and the first 128 others.
+
+They are sorted by descending affinity, and then by slot. A term with an unknown field is 0.
+
+    affinity = popularity + 96 [same category] + 48 [same brand] + 8 closeness
+               + 8 max(16 - |difference of price_bucket|, 0)
+"""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable

@@ -1,4 +1,20 @@
-"""The attention network, which adjusts the scores of the best candidates. docs/model.md is the specification.
+"""The attention network, which adjusts the scores of the best candidates.
+
+It compares candidate `c` with each event `e` among the first `anchor_count` anchors and the newest
+`skip_count` skips, newest first. docs/contributor/model.md defines the kernels. The 12 inputs `x` are:
+
+    0-3  the kernels category, department and brand, and 2 * identifier
+    4    (c.price_bucket - e.price_bucket) / 16, clamped to [-1.5, 1.5]; 0 if either is unknown
+    5    (c.popularity - e.popularity) / 32
+    6-8  the absolute values of inputs 4 and 5, and the kernel similarity
+    9-11 (e.popularity - 160) / 48; 1 if e.category is unknown; and 1
+
+    output = sum over events e and units u of strength(e) * V[e][u] * max(W[u] . x, 0); a skip has strength 1
+    ramp = clamp(8 * (linear score - the 33rd best linear score), 0, 1), or 1 without 33 candidates
+    adjustment = ramp * (output - the mean output, weighted by ramp)
+
+In the weights, `W` and then `V` follow the category biases, row by row. The prior of `V` is 0. That of `W[u]`
+is (b - 127.5) / 192 for the first 12 bytes `b` of SHAKE-128("splitrank unit" || u8 u).
 
 Every function accepts leading axes of lists.
 """

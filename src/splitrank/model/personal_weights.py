@@ -1,4 +1,9 @@
-"""Offsets to the feature weights that one device learns for itself. No upload depends on them."""
+"""Offsets to the feature weights that one device learns for itself. No upload depends on them.
+
+After computing a delta, a device sets offsets = clamp(0.8 offsets + 0.125 unclipped feature delta, -1, 1).
+It ranks with the offsets added, and trains without them. They are 0 after `reset()`, for a frozen model, and
+when the model's `reset_version` changes, which it does at a rollback or a new feature space.
+"""
 
 from typing import NamedTuple
 

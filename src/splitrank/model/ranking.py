@@ -1,4 +1,16 @@
-"""Scoring candidates and selecting a varied set of next tiles."""
+"""Scoring candidates and selecting a varied set of next tiles.
+
+A candidate's score is its linear score plus the network's adjustment, plus 0.25 if its image can be
+displayed. A candidate with the feature `repeated_skips` gets the lowest adjustment of all candidates.
+
+Tiles are chosen one at a time. Each choice maximizes score - n^2 / 32, where `n` is the number of the
+session's preceding 8 tiles, displayed or just chosen, that have the candidate's known category. This penalty
+keeps one dwell from filling the feed with one category. The candidate retrieved first wins a tie.
+
+A strong interest with a known category reserves 3 tiles for that category, and replaces any earlier
+reservation. Each later tile of the category uses one. While any is left and none of the preceding 3 tiles has
+the category, the choice is made among that category's candidates, if there are any.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple

@@ -1,4 +1,18 @@
-"""Choosing the few hundred items of the library and the slate that the model scores."""
+"""Choosing the few hundred items of the library and the slate that the model scores.
+
+Each step appends the first items of a list that are available and not yet retrieved. Retrieval stops at `n`
+items, where `n` is 192, or the number of tiles requested if that is greater.
+
+1. For each anchor, append all its related slots, if the library has an item with its number and code. Then
+   append 48, 24, 12 or 12 of its neighbours (see library_index.py), for the first to the fourth anchor.
+2. Take the newest 6 distinct known categories of strong interests, newest first. For each, append 4 slate
+   items of that category in server order, and then 4 library items of it in popularity order.
+3. List the first max(320, `n`) remaining items of the slate in server order, followed by the library in
+   popularity order. Append those that are among the first 4 of their `category` value in this list, and
+   then the others.
+
+An item that is not in the slate has its `popularity` as its server score.
+"""
 
 from collections.abc import Iterable
 

@@ -1,4 +1,16 @@
-"""Local training on one session, and the comparison of two versions on it."""
+"""Local training on one session, and the comparison of two versions on it.
+
+The delta is one damped Newton step on the softmax cross-entropy of the lists of examples.py. In a list, `p`
+is the softmax of the linear scores, `y` the labels, `Y` their sum, and `z` a candidate's features minus their
+mean under `p`. The sums cover all candidates of all lists, or for bias `b`, those that have it:
+
+    g = sum (y - Y p) z        H = sum Y p z z^T      feature delta = (H + 4 I)^-1 g
+    g_b = 0.5 sum (y - Y p)    h_b = 0.25 sum Y p     delta of bias b = g_b / (h_b + 4)
+
+The network's delta is the gradient of sum y ln p, with `p` from the full scores, divided by 4 plus the sum of
+all labels, times 4 for the hidden weights and 2 for the output weights. A session without a positive label
+gives a zero delta, which is randomized and uploaded like any other.
+"""
 
 import math
 from typing import NamedTuple

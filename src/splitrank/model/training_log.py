@@ -1,4 +1,7 @@
-"""The events that a device keeps for its next uploads, and the item report that follows from them."""
+"""The events that a device keeps for its next uploads, and the item report that follows from them.
+
+A change of consent or feature space, `reset()` and a restore from a backup empty the log.
+"""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""Item tables: the unit in which blocks, overlays, vectors and slate groups travel. See docs/protocol.md.
+"""Item tables: the unit in which blocks, overlays, vectors and slate groups travel. See splitrank.proto.
 
 A table is one frame, so a gateway encodes it once and sends it to every device without reading it.
 """

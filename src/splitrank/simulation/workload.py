@@ -1,4 +1,4 @@
-"""The workload file of `splitrank simulate`. docs/workloads.md describes every parameter."""
+"""The workload file of `splitrank simulate`. docs/contributor/simulation.md describes every parameter."""
 
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -327,7 +327,7 @@ def load_workload(path: Path) -> Workload:
     except OSError as error:
         raise WorkloadError(f"cannot read the workload {path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise WorkloadError(f"{path}: {error}; see docs/workloads.md") from error
+        raise WorkloadError(f"{path}: {error}; see docs/contributor/simulation.md") from error
 
 
 def scale_to_cluster(workload: Workload) -> Workload:

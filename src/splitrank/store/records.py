@@ -30,7 +30,7 @@ def encode_record(key: str, value: bytes) -> bytes:
 def decode_record(key: str, record: bytes) -> bytes:
     body = memoryview(record)[_CHECKSUM.size :]
     if not body or record[: _CHECKSUM.size] != _compute_checksum(key, body):
-        raise CorruptRecordError(f"the record {key!r} fails its checksum; see docs/recovery.md")
+        raise CorruptRecordError(f"the record {key!r} fails its checksum; see docs/operator/recovery.md")
     if body[0] != STORE_FORMAT_VERSION:
         raise StoreFormatError(
             f"the record {key!r} has store format {body[0]}, but this release reads format "

@@ -1,4 +1,4 @@
-"""Decides whether a stopped member may start. No I/O; docs/store.md has the argument.
+"""Decides whether a stopped member may start. No I/O; docs/contributor/store.md has the argument.
 
 Raft assumes that a member remembers what it acknowledged. A stopped member may have an old disk, and
 nothing on that disk tells. So it starts only on evidence that the group is safe even if it has.

@@ -1,4 +1,4 @@
-"""The randomizers' decoding and the update rule, written again from docs/randomizers.md and docs/model.md.
+"""The randomizers' decoding and the update rule, written again from docs/contributor/.
 
 Only the table of priors and bounds is shared with the product.
 """

@@ -1,4 +1,4 @@
-"""Installing sync responses, written again from docs/protocol.md: one flat array, with no storage."""
+"""Installing sync responses, written again from docs/contributor/protocol.md, with one flat array."""
 
 import math
 import re

@@ -1,4 +1,4 @@
-"""Scores and tile selection, written again from docs/model.md: one event at a time, in double precision.
+"""Scores and tile selection, written again from the specification: one event at a time, in double precision.
 
 Features are computed by name. Only the table that gives each name its index is shared with the product.
 """

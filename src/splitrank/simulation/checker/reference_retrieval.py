@@ -1,4 +1,4 @@
-"""Retrieval, written again from docs/model.md: by scanning the library, without indexes."""
+"""Retrieval, written again from the specification: by scanning the library, without indexes."""
 
 import itertools
 from collections import Counter
