@@ -1,7 +1,7 @@
 """Write vectors.json from the Python SDK. Run: python -m sdk.conformance.generate
 
 Each section is a list of cases with an `input` and an `expected` object. Bytes are hexadecimal.
-docs/contributor/protocol.md describes the sections.
+README.md in this directory describes the sections.
 """
 
 import json

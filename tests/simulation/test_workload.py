@@ -1,7 +1,5 @@
 from pathlib import Path
-from typing import get_args
 
-import msgspec
 import pytest
 
 from splitrank.simulation import workload as schema
@@ -58,16 +56,10 @@ def test_invalid_workload_is_refused_with_the_parameter(tmp_path, text, expected
         parse_workload(tmp_path, text)
 
 
-def test_documentation_names_every_parameter_event_and_metric():
-    documentation = (ROOT / "docs" / "contributor/simulation.md").read_text()
-    tables = [getattr(schema, name) for name in dir(schema) if name.endswith(("Config", "TimelineEvent"))]
-    literals = (schema.DeviceEventKind, schema.OperatorEventKind, schema.ServerFaultKind, schema.Trigger)
-    names = [
-        *(field.name for table in tables for field in msgspec.structs.fields(table)),
-        *(name for literal in literals for name in get_args(literal)),
-        *schema.METRIC_NAMES,
-    ]
-    assert [name for name in names if f"`{name}`" not in documentation] == []
+def test_example_in_the_manual_is_a_valid_workload(tmp_path):
+    page = (ROOT / "docs/contributor/simulation.md").read_text()
+    workload = parse_workload(tmp_path, page.split("```toml\n")[1].partition("```")[0])
+    assert [(event.kind, event.list_unused_fields()) for event in workload.timeline] == [("power_loss", [])]
 
 
 @pytest.mark.covers(

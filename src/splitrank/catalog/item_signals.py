@@ -1,4 +1,8 @@
-"""From noisy sums of item reports to offsets of popularity. See journal/item-signals.md."""
+"""From noisy sums of item reports to offsets of popularity. See journal/item-signals.md.
+
+The sums have a half-life of three days. Once they hold `growth_upload_count` reports, the offsets are
+estimated hourly. At most 256 change in an hour, because every device downloads each change.
+"""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -1,4 +1,7 @@
-"""Applying the shop's campaigns. They only narrow the rows from which the feed selects a tile."""
+"""Applying the shop's campaigns. They only narrow the rows from which the feed selects a tile.
+
+The comment on CampaignRule in splitrank.proto specifies the placement.
+"""
 
 from typing import NamedTuple
 

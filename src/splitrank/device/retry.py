@@ -1,4 +1,16 @@
-"""When and where a device sends each request. It performs no I/O and reads no message body."""
+"""When and where a device sends each request. It performs no I/O and reads no message body.
+
+Both SDKs follow these rules, in addition to those of docs/contributor/protocol.md:
+
+- A device stays on the gateway that answered while that is listed, the list's first entry is unchanged and
+  the session lasts.
+- The retries of a sync use the background port from 0.5 s after its first attempt, and try the main port
+  again every 30 to 120 s.
+- The first network failure, invalid response or `retry_elsewhere` is retried at once. Otherwise the backoff
+  is 1, 2, 4, 8 and then 16 s (4 s without a slate) times 0.5 to 1, and at least `retry_after_ms` times 1 to
+  1.5. After 6 consecutive failures, uploads wait for the next sync or background opportunity.
+- After the transport reports an overload, uploads wait for 10 to 600 s, or until a sync succeeds.
+"""
 
 import math
 from collections.abc import Iterable, Sequence

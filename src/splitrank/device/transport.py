@@ -1,4 +1,18 @@
-"""The HTTP transport: keep-alive, TLS and hedging. One instance serves one device."""
+"""The HTTP transport: keep-alive, TLS and hedging. One instance serves one device.
+
+A request fails after 10 s. If it has no connection after 1.5 s, it moves to the background port, where a
+connect or handshake may take 2.8 s. A gateway counts as overloaded if it closes a connection during the TLS
+handshake, or leaves both a connect and a handshake of one request unanswered.
+
+If a connect, handshake or sync response is 40 ms later than 1.2 round trips, the transport hedges: it also
+tries the next gateway, and continues only the attempt that is furthest along. The second TCP connect may
+start up to a round trip earlier, by at most 80% of that allowance. An acknowledgment gets 0.9 s more. A step
+gets 1.5 s more (0.4 s for a first slate) if the hedge budget is spent or the request was already hedged, and
+a retry after backoff always gets those 1.5 s. At most 3 attempts are open at a time.
+
+The hedge budget starts at 2 hedges, holds up to 3, and gains 0.1 with each sync. A hedge that only connects
+is free. After a request that was on time, the budget may be overdrawn by 2. See journal/hedging.md.
+"""
 
 import asyncio
 import ssl

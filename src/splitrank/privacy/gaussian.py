@@ -1,4 +1,10 @@
-"""The baseline: dense Gaussian noise, quantized to one signed byte per weight."""
+"""The baseline: dense Gaussian noise, quantized to one signed byte per weight.
+
+`sigma` is the least multiple of 1/1024 for which the analytic Gaussian mechanism at sensitivity 2 has
+Phi(1/sigma - epsilon*sigma/2) - e^epsilon * Phi(-1/sigma - epsilon*sigma/2) <= 1e-8.
+With step = (1 + 5 sigma) / 127, a byte is round((u + N(0, sigma^2)) / step), clamped to [-127, 127].
+The server's `integer_sum` is the sum of the bytes, and its `scale` is clip_norm * step.
+"""
 
 import math
 from bisect import bisect_left

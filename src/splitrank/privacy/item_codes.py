@@ -2,6 +2,17 @@
 
 A row is the scaled sum of a few Walsh functions. A device evaluates them at its own items. The server counts
 which were chosen, and one Walsh-Hadamard transform gives the sum at every item. See journal/item-signals.md.
+
+A version with item reports changes the codebook of docs/contributor/randomizers.md in these steps:
+
+1. Clip the delta to 0.75 `clip_norm` instead. The report gets the remaining norm, s = sqrt(1 - norm(u)^2).
+2. For each key of `compute_report_keys` in the training log, take its strongest event, the newest in a tie.
+   Let `v` be their strengths, minus their mean or 0.5, whichever is less.
+3. The report is s * v / max(norm(v), 0.5), with each value limited to the magnitude 2 / (2 + age). An event's
+   age is the number of uploads since it. Events leave the log after age 255.
+4. Append the report to `u`. For row `r`, read four u32le masks from
+   SHAKE-128("splitrank items 1" || u32le base_version || device_id || u8 r). An item's coordinate adds 16 for
+   each mask that has an even number of bits in common with 2^24 + key, and -16 for each other.
 """
 
 import hashlib

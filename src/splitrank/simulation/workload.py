@@ -1,4 +1,11 @@
-"""The workload file of `splitrank simulate`. docs/contributor/simulation.md describes every parameter."""
+"""The workload file of `splitrank simulate`, and the reference of its parameters.
+
+Each class is one TOML table. docs/contributor/simulation.md has an example, and defines the terms.
+
+Names that end in `_s` or `_ms` are in wall time, and those that end in `_sim_s` are in simulated time, which
+runs `time_scale` times as fast. A `_median` with a `_sigma` is a log-normal distribution, where sigma is the
+standard deviation of the logarithm.
+"""
 
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -8,6 +15,7 @@ from msgspec.structs import replace
 
 from splitrank.config.section import Fraction, PositiveFloat, PositiveInt, Section
 from splitrank.errors import SplitRankError
+from splitrank.simulation.metric_names import METRIC_NAMES
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**40)]
 NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
@@ -15,41 +23,54 @@ Sigma = Annotated[float, msgspec.Meta(ge=0, le=10)]
 Exponent = Annotated[float, msgspec.Meta(ge=0, le=10)]
 
 DeviceEventKind = Literal[
-    "session_burst",
-    "session_end",
+    "session_burst",  # Multiplies the arrival rate by `factor`.
+    "session_end",  # Ends `fraction` of the sessions, over `duration_s` (default 1).
+    # Releases uploads at `factor` times the steady arrival rate, for `duration_s` (default 10): deferred
+    # ones, then those of sessions before the run.
     "upload_burst",
-    "demand_shift",
+    "demand_shift",  # Moves `fraction` of the current and future intents to the target category.
+    # Permanently redraws `fraction` of the preference coefficients, category appeals and users' tastes.
     "preference_drift",
-    "consent_withdrawal",
-    "offline",
-    "flapping",
+    "consent_withdrawal",  # `fraction` of the devices withdraw consent permanently.
+    "offline",  # Disconnects `fraction` of the devices. They reconnect together.
+    "flapping",  # Like `offline`, but alternates every `period_s`.
 ]
 OperatorEventKind = Literal[
-    "item_insertion",
-    "item_removal",
-    "sale",
-    "release_compatible",
-    "release_incompatible",
-    "release_defective",
+    "item_insertion",  # Adds `fraction` of the initial item count, at once or spread over `duration_s`.
+    "item_removal",  # Removes items likewise.
+    "sale",  # Discounts items likewise.
+    "release_compatible",  # Publishes now.
+    "release_incompatible",  # Re-encodes the catalog, then publishes in the new feature space.
+    "release_defective",  # Publishes the negated initial weights.
+    # Restores the version before the defective one; without one, that before the last re-encoding, or before
+    # the latest.
     "rollback",
 ]
+# Network and disk faults use Linux namespaces and loop devices. Where the host does not permit them, the event
+# is listed as not exercised. So is a partition or a lost machine or disk on a single node, and a permanent
+# `machine_loss` that would remove a majority of the store's members.
+# After a second fault within 20 s of a lost machine, the store waits for an operator. The harness then runs
+# `splitrank store recover` in the drain, and lists a `store_override` in `details.server_faults`.
 ServerFaultKind = Literal[
-    "process_kill",
-    "process_pause",
-    "power_loss",
-    "machine_loss",
-    "partition",
-    "partition_one_way",
+    "process_kill",  # Sends SIGKILL to every process of the node.
+    "process_pause",  # Sends SIGSTOP to every process of the node.
+    "power_loss",  # Kills the node without closing its connections, and drops its unsynchronized writes.
+    "machine_loss",  # Kills the node likewise, and erases its disk. With `duration_s`, it returns empty.
+    "partition",  # Drops packets between the node and the others. Devices still reach it.
+    "partition_one_way",  # Drops only the packets from the node to the others.
     "disk_full",
-    "disk_slow",
-    "rolling_restart",
-    "server_clock_step",
-    "empty_disk",  # Kill the target, erase its disk, and start it after `duration_s`.
-    "old_disk",  # Copy the target's store, and restart it from that copy after `duration_s`.
-    "gateway_join",  # Add a gateway node, and drain it after `duration_s`.
-    "store_node_addition",  # Add a store node, and remove the target after `duration_s`.
-    "store_node_replacement",  # Replace the target, and start the new node after `duration_s`.
+    "disk_slow",  # Delays each write by `factor` milliseconds.
+    "rolling_restart",  # Restarts the target nodes one after another, across `duration_s`.
+    "server_clock_step",  # Offsets the node's wall clock by `factor` seconds.
+    "empty_disk",  # Kills the target, erases its disk, and starts it after `duration_s`.
+    "old_disk",  # Copies the target's store, and restarts it from that copy after `duration_s`.
+    "gateway_join",  # Adds a gateway node, and drains it after `duration_s`.
+    # Adds a store node, and removes the target after `duration_s`. The first node is never the target.
+    "store_node_addition",
+    "store_node_replacement",  # Replaces the target, and starts the new node after `duration_s`.
 ]
+# Every store node has each role, so the three roles draw a node at random without replacement, like `random`.
+# `late_cohort` selects devices, and `hottest` and `coldest` select items or categories.
 Target = Literal[
     "random",
     "busiest",
@@ -61,6 +82,9 @@ Target = Literal[
     "hottest",
     "coldest",
 ]
+# `after_ack` and `after_publication` wait for the next one. `during_publication` races a publication that the
+# harness requests. Model and slate arrive in one response, so `between_model_and_slate` is listed as not
+# exercised: it disconnects each device after its next download, and is `after_publication` for other kinds.
 Trigger = Literal["after_ack", "during_publication", "after_publication", "between_model_and_slate"]
 
 _BURST_KINDS = {"session_burst", "upload_burst"}
@@ -80,102 +104,75 @@ _KINDS_BY_TARGET = {
     "coldest": {"item_removal", "sale", "demand_shift"},
 }
 
-METRIC_NAMES = (
-    "safety_violation_count",
-    "unresolved_upload_count",
-    "generator_lag_p99_ms",
-    "slate_p99_ms",
-    "slate_window_p99_ms",
-    "first_slate_p99_ms",
-    "rerank_p99_ms",
-    "candidate_count_p1",
-    "slate_age_p99_sim_s",
-    "valid_tile_fraction",
-    "fallback_tile_fraction",
-    "empty_feed_fraction",
-    "repeated_tile_fraction",
-    "offline_rerank_fraction",
-    "reaction_fraction",
-    "intent_coverage",
-    "feed_lift",
-    "rerank_lift",
-    "model_lift",
-    "late_cohort_lift",
-    "version_regression",
-    "control_gain_ratio",
-    "new_item_exposure_ratio",
-    "removal_p99_sim_s",
-    "change_p99_sim_s",
-    "library_fill_p99_sim_s",
-    "adoption_p99_s",
-    "rollback_p99_s",
-    "upload_ack_p99_s",
-    "upload_resolution_p99_sim_s",
-    "upload_included_fraction",
-    "late_included_fraction",
-    "undeclared_channel_auc",
-    "upload_epsilon",
-    "device_daily_epsilon",
-    "download_kib_per_scroll_minute",
-    "overload_goodput_ratio",
-    "retry_amplification",
-    "recovery_s",
-    "memory_growth_ratio",
-)
-
 
 class WorkloadError(SplitRankError):
     """A workload that cannot be run."""
 
 
 class RunConfig(Section, frozen=True):
+    # Decides the catalog, users, behaviour, network and fault targets, but never privacy noise.
     seed: int = 1
-    setup_timeout_s: PositiveFloat = 600.0
+    setup_timeout_s: PositiveFloat = 600.0  # For starting the servers and importing the catalog.
+    # Traffic before measurement. It is extended if the initial sessions cannot connect within it.
     warmup_s: NonNegativeFloat = 10.0
-    duration_s: PositiveFloat = 60.0
+    duration_s: PositiveFloat = 60.0  # The measured interval. Timeline offsets count from its start.
+    # The final interval, in which faults end, sessions stop, uploads are sent, and the harness publishes.
     drain_s: NonNegativeFloat = 20.0
+    # Simulated seconds per wall second, for device clocks and server policies.
     time_scale: PositiveFloat = 1.0
 
 
 class ServerConfig(Section, frozen=True):
+    # Nodes, each a process group with its own cores and directory. One uses SQLite, and more use etcd. With
+    # 2, three nodes share the cores.
     machine_count: PositiveInt = 1
+    # Rounded up. Catalog imports, changes and re-encoding run on these cores too.
     cores_per_machine: PositiveFloat = 1.0
 
 
 class ClusterConfig(Section, frozen=True):
-    """Applied by `scale_to_cluster`. An absent parameter keeps the single-host value."""
+    """Applies only with `--cluster`. An absent parameter keeps the single-host value."""
 
     machine_count: PositiveInt | None = None
     cores_per_machine: PositiveFloat | None = None
+    # Multiplies every `_count` of [population] and [misbehaviour].
     population_multiplier: PositiveFloat = 1.0
-    simulator_machine_count: PositiveInt = 1
+    simulator_machine_count: PositiveInt = 1  # The N of `--role I/N`, if the option gives only I.
     item_count: PositiveInt | None = None
 
 
 class PopulationConfig(Section, frozen=True):
-    registered_count: PositiveInt = 20_000
-    scrolling_count: Count = 1000
-    full_client_count: Count = 100
-    activity_zipf_exponent: Exponent = 0.5
-    empty_cache_fraction: Fraction = 0.05
-    partial_library_fraction: Fraction = 0.0
+    registered_count: PositiveInt = 20_000  # Devices from which sessions are drawn.
+    scrolling_count: Count = 1000  # Mean concurrent sessions. It sets the Poisson arrival rate.
+    full_client_count: Count = 100  # Concurrent sessions of full clients, rounded up in each process.
+    activity_zipf_exponent: Exponent = 0.5  # Skew of session frequency across devices.
+    empty_cache_fraction: Fraction = 0.05  # Sessions that start with no model, library or slate.
+    partial_library_fraction: Fraction = 0.0  # Devices that enter at a uniform point of their library's fill.
+    # Devices whose app cannot run the served model. They show server order, which check D2 verifies, and
+    # never train. Adoption, re-ranking and quality metrics leave them out; the report's
+    # `old_app_fallback_tile_fraction` is their share of all tiles.
     old_app_fraction: Fraction = 0.0
     slow_device_fraction: Fraction = 0.0
-    slow_device_factor: PositiveFloat = 4.0
-    opt_out_fraction: Fraction = 0.0
+    slow_device_factor: PositiveFloat = 4.0  # Multiplies a slow device's measured computation time.
+    opt_out_fraction: Fraction = 0.0  # Devices without consent for uploads.
+    # Additional pairs of full clients with equal orders, session times and network. One member has other
+    # tastes and scrolls twice as fast, so it gives no tile or quality samples.
     privacy_pair_count: Count = 0
 
 
 class BehaviourConfig(Section, frozen=True):
-    session_median_sim_s: PositiveFloat = 180.0
+    session_median_sim_s: PositiveFloat = 180.0  # Session duration.
     session_sigma: Sigma = 0.8
-    tiles_per_sim_s: PositiveFloat = 1.5
+    tiles_per_sim_s: PositiveFloat = 1.5  # Scroll speed, which varies across sessions.
     tile_rate_sigma: Sigma = 0.3
-    tap_probability: Fraction = 0.04
-    dwell_median_sim_s: PositiveFloat = 1.2
-    interest_count: NonNegativeFloat = 4.0
-    intent_shift_probability: Fraction = 0.01
+    tap_probability: Fraction = 0.04  # The mean for a tile under popularity order.
+    dwell_median_sim_s: PositiveFloat = 1.2  # Visible time of a tile under popularity order.
+    interest_count: NonNegativeFloat = 4.0  # Mean number of a user's persistent category interests.
+    intent_shift_probability: Fraction = 0.01  # That the session's intent is drawn again, for each tile.
+    # Attention is (position + 1) to the minus this, within a viewport of 4 tiles.
     position_bias_exponent: Exponent = 0.3
+    # Sessions whose upload waits for a random time up to `duration_s` later, an `upload_burst`, the device's
+    # next sync, or the drain. The SDK always trains when the session ends.
     deferred_upload_fraction: Fraction = 0.0
 
 
@@ -196,31 +193,38 @@ class ChurnWeights(Section, frozen=True):
 class CatalogConfig(Section, frozen=True):
     item_count: PositiveInt = 50_000
     category_count: PositiveInt = 100
-    item_zipf_exponent: Exponent = 1.0
-    category_zipf_exponent: Exponent = 1.0
+    item_zipf_exponent: Exponent = 1.0  # Skew of orders across a category's items.
+    category_zipf_exponent: Exponent = 1.0  # Skew of intents and interests across categories.
+    # Items changed, in one request each second or each 30 simulated seconds.
     churn_fraction_per_sim_hour: NonNegativeFloat = 0.0
     churn_weights: ChurnWeights = ChurnWeights(insertion=1, removal=1, price=1)
-    churn_zipf_exponent: Exponent = 0.0
+    churn_zipf_exponent: Exponent = 0.0  # Skew of price, stock and image changes toward best sellers.
 
 
 class ConnectivityConfig(Section, frozen=True):
-    tls_enabled: bool = True
-    idle_timeout_sim_s: NonNegativeFloat = 300.0
-    reconnect_fraction: Fraction = 0.0
+    tls_enabled: bool = True  # Each device has its own connection, and verifies the certificate.
+    idle_timeout_sim_s: NonNegativeFloat = 300.0  # A connection idle for longer must be opened again.
+    reconnect_fraction: Fraction = 0.0  # Devices that open a connection for every request.
+    # By device. A connect, a handshake and a request each take one round trip.
     rtt_median_ms: NonNegativeFloat = 60.0
     rtt_sigma: Sigma = 0.5
     downlink_median_kbit_s: PositiveFloat = 20_000.0
     uplink_median_kbit_s: PositiveFloat = 5000.0
     bandwidth_sigma: Sigma = 0.8
-    request_loss_fraction: Fraction = 0.0
-    response_loss_fraction: Fraction = 0.0
+    request_loss_fraction: Fraction = 0.0  # Lost before the server. A hedge or a timeout ends the wait.
+    response_loss_fraction: Fraction = 0.0  # Lost after the server.
+    # Requests and responses delayed by up to `reorder_delay_s`. A delayed upload still arrives after its
+    # device has given up.
     reorder_fraction: Fraction = 0.0
     reorder_delay_s: NonNegativeFloat = 2.0
-    offline_fraction: Fraction = 0.0
-    offline_median_sim_s: PositiveFloat = 45.0
+    offline_fraction: Fraction = 0.0  # Mean share of scrolling devices that are offline.
+    offline_median_sim_s: PositiveFloat = 45.0  # Duration of an offline interval.
     offline_sigma: Sigma = 0.8
+    # Devices of the late cohort, which withhold each upload until newer versions exist.
     late_upload_fraction: Fraction = 0.0
+    # Relative frequency of the lags 1, 2, 3 and so on.
     late_version_lag_weights: tuple[NonNegativeFloat, ...] = (1.0, 1.0, 1.0)
+    # Share of the late cohort's interests drawn from a permutation of category popularity.
     late_interest_skew: Fraction = 0.0
 
     def __post_init__(self) -> None:
@@ -231,38 +235,53 @@ class ConnectivityConfig(Section, frozen=True):
 
 
 class ReleaseConfig(Section, frozen=True):
-    interval_sim_s: PositiveFloat | None = None  # Default: the server's own publication policy.
-    growth_upload_count: PositiveInt | None = None  # Default: the server's own setting.
+    # Sets both the minimum and the maximum publication interval. Default: the server's own policy.
+    interval_sim_s: PositiveFloat | None = None
+    # Lower it to have the model grow during the run. Default: the server's own setting.
+    growth_upload_count: PositiveInt | None = None
 
 
 class MisbehaviourConfig(Section, frozen=True):
+    # Uploads also sent to another gateway at once, and again after `replay_delay_sim_s` or in the drain.
     duplicate_upload_fraction: Fraction = 0.0
     replay_delay_sim_s: NonNegativeFloat = 60.0
-    conflicting_retry_fraction: Fraction = 0.0
+    conflicting_retry_fraction: Fraction = 0.0  # Acknowledged uploads sent again with another payload.
+    # Requests accompanied by a copy that is truncated or oversized, or has wrong dimensions, NaN or an
+    # unpublished base version.
     malformed_fraction: Fraction = 0.0
-    unclipped_fraction: Fraction = 0.0
-    inverted_delta_fraction: Fraction = 0.0
-    ignore_backoff_fraction: Fraction = 0.0
+    unclipped_fraction: Fraction = 0.0  # Uploads accompanied by a dense one of excessive norm.
+    inverted_delta_fraction: Fraction = 0.0  # Light clients that negate their deltas before the noise.
+    ignore_backoff_fraction: Fraction = 0.0  # Devices that retry every failure after 0.1 s.
+    # Connections that stall for up to 8 s in each transfer, within the request and before the response.
     slow_reader_fraction: Fraction = 0.0
-    clock_skew_fraction: Fraction = 0.0
+    clock_skew_fraction: Fraction = 0.0  # Devices whose clock is wrong by up to `clock_skew_sim_s`.
     clock_skew_sim_s: NonNegativeFloat = 3600.0
+    # Sessions killed before a random request, or before or after a random commit, then restarted from
+    # storage.
     app_kill_fraction: Fraction = 0.0
+    # Devices restored once from a copy of their storage that holds a queued upload; half or more onto a
+    # second phone.
     backup_restore_fraction: Fraction = 0.0
-    corrupt_download_fraction: Fraction = 0.0
-    flood_device_count: Count = 0
-    flood_requests_per_s: NonNegativeFloat = 50.0
+    corrupt_download_fraction: Fraction = 0.0  # Sync responses that are truncated or have a flipped bit.
+    flood_device_count: Count = 0  # Devices that request first slates in a loop.
+    flood_requests_per_s: NonNegativeFloat = 50.0  # For each of them.
 
 
 class TimelineEvent(Section, frozen=True):
-    """An absent optional field takes the default of its `kind`."""
+    """One `[[timeline]]` entry. A field that its `kind` does not use is listed as not exercised."""
 
     at_s: NonNegativeFloat
     kind: DeviceEventKind | OperatorEventKind | ServerFaultKind
+    # Time until the event ends or the fault is repaired. Default: until the drain, unless the kind states
+    # another.
     duration_s: NonNegativeFloat | None = None
     target: Target = "random"
-    fraction: NonNegativeFloat | None = None  # Above 1 only for `item_insertion`.
+    # Default: 0.01 for items, 1 for `late_cohort`, one machine for servers, and otherwise 0.3. It may exceed
+    # 1 only for `item_insertion`.
+    fraction: NonNegativeFloat | None = None
+    # Default: 3 for bursts, 50 for `disk_slow`, and 3,600 for `server_clock_step`.
     factor: Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)] | None = None
-    period_s: PositiveFloat | None = None
+    period_s: PositiveFloat | None = None  # Default: 5.
     trigger: Trigger | None = None
 
     def __post_init__(self) -> None:

@@ -1,4 +1,9 @@
-"""The safety checks, and how often each was exercised and violated."""
+"""The safety checks, and how often each was exercised and violated.
+
+Each simulator process recomputes 200 re-ranked orders, 50 server orders and 200 slates, and tests the noise
+of 20,000 deltas. Other checks cover every record. An upload that stays unanswered may be counted once or not
+at all, so its version's weights are not checked (`unverifiable_version_count`).
+"""
 
 from enum import StrEnum
 

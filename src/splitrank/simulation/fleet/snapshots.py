@@ -1,4 +1,9 @@
-"""Libraries of several ages, which returning devices share instead of each downloading its own."""
+"""Libraries of several ages, which returning devices share instead of each downloading its own.
+
+A device's first session in a run starts from one of them, whose age is drawn from the time between a device's
+sessions. To create those ages, set-up first applies hours of the workload's price, stock and image changes,
+to at most 10% of the catalog. A light client that becomes a full one gets the copy nearest to its cursor.
+"""
 
 import asyncio
 import contextlib

@@ -19,7 +19,8 @@ from splitrank.simulation.harness.coverage import list_unexercised_events, list_
 from splitrank.simulation.harness.metrics import compute_lifts, compute_model_metrics, compute_tile_metrics
 from splitrank.simulation.harness.resources import ServerUsage
 from splitrank.simulation.harness.timeline import TimelineLog
-from splitrank.simulation.workload import METRIC_NAMES, Workload
+from splitrank.simulation.metric_names import METRIC_NAMES
+from splitrank.simulation.workload import Workload
 
 # The definition of a well-served device. Adoption applies only to a run with a release.
 WELL_SERVED_BOUNDS = {

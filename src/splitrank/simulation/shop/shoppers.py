@@ -1,6 +1,10 @@
 """The hidden preference model. Nothing outside the simulator may import it.
 
 Its parameters were fixed before the ranker was tuned, and must not be changed to reach a bound.
+
+A user has persistent category interests, a price level, favourite brands and favourite styles. A session's
+intent is one of those interests half of the time, and otherwise a popular category. Taps and dwell rise with
+each match and with an item's hidden quality, and fall with repeated skips of its category.
 """
 
 import math
