@@ -1,4 +1,4 @@
-export type { DeviceStatus, UploadBlocker } from "./client.js";
+export type { DeviceStatus } from "./client.js";
 export { Device, type ItemDescription } from "./device.js";
 export { DomTracker } from "./dom-tracker.js";
 export type { Tile } from "./feed.js";
@@ -15,4 +15,5 @@ export {
   type SharedStorage,
 } from "./storage.js";
 export type { GatewayAddress } from "./transport.js";
+export type { UploadBlocker } from "./uploader.js";
 export { ListTracker, type TileEvent, type VisibilityOptions, VisibilityTracker } from "./visibility.js";

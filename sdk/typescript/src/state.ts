@@ -5,6 +5,7 @@ import { loadCache } from "./cache-records.js";
 import { type Cache, EMPTY_CACHE } from "./cache.js";
 import { Feed } from "./feed.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
+import { getDeviceId } from "./messages.js";
 import type { Settings } from "./options.js";
 import { type Pool, createPool } from "./pool.js";
 import { Budget } from "./privacy.js";
@@ -53,10 +54,11 @@ export class DeviceState {
 
   constructor(
     readonly store: RecordStore,
-    deviceId: Uint8Array,
+    public token: Uint8Array,
     { privacyLimits, imagePolicy }: Settings,
   ) {
     const { records } = store;
+    const deviceId = getDeviceId(token);
     const format = readRecord(records, "format", uint32) ?? 1;
     check(
       format <= STORAGE_FORMAT,
@@ -83,6 +85,11 @@ export class DeviceState {
 
   get account(): Account {
     return { ...this.storedAccount, ...this.unsavedAccount };
+  }
+
+  /** False while another tab has switched the storage to another identity. This device then sends nothing. */
+  get hasCurrentIdentity(): boolean {
+    return areBytesEqual(getDeviceId(this.token), this.account.deviceId);
   }
 
   get isAccountSaved(): boolean {
