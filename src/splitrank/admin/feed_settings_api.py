@@ -12,6 +12,13 @@ from splitrank.protocol.framing import UInt32
 
 
 class ArmBody(msgspec.Struct, forbid_unknown_fields=True):
+    """An absent field keeps its value.
+
+    `fraction` is the arm's share of devices. If `is_reranking_enabled` is false, they show server order. With
+    a `frozen_version` other than 0, they rank with that version's weights and do not train. Their slates
+    leave out the `excluded_sources`.
+    """
+
     fraction: Fraction | UnsetType = UNSET
     is_reranking_enabled: bool | UnsetType = UNSET
     frozen_version: UInt32 | UnsetType = UNSET

@@ -1,4 +1,8 @@
-"""Assembling a region's slates from cached groups."""
+"""Assembling a region's slates from cached groups.
+
+Every slate has one page of the device's best sellers (see catalog/pages.py). Under overload it has nothing
+else, and a gateway that is busy encoding omits the groups that it has not cached.
+"""
 
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Sequence

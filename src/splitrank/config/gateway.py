@@ -32,8 +32,8 @@ class GatewayConfig(Section, frozen=True):
     sync_interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 60.0
     idle_timeout_seconds: PositiveFloat | None = None  # Wall time. Default: see `get_idle_timeout_seconds`.
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.
-    device_request_limit: PositiveInt = 100  # For each device and worker, in 10 s of wall time.
-    # Sent to devices, which hold them to their own bounds. 0 selects the SDK's default.
+    device_request_limit: PositiveInt = 100  # Requests from one device to one worker, in 10 s of wall time.
+    # Sent to devices; see RetryParameters in splitrank.proto for the bounds. 0 selects the SDK's default.
     initial_backoff_ms: UInt32 = 0
     max_backoff_ms: UInt32 = 0
     hedge_delay_ms: UInt32 = 0

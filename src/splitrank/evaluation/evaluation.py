@@ -51,15 +51,17 @@ class CurvePoint(msgspec.Struct, frozen=True):
 
 
 class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
-    hit_rate_at_10: dict[str, float]
+    hit_rate_at_10: dict[str, float]  # By ranker, like the next two.
     ndcg_at_10: dict[str, float]
     target_on_device_fraction: dict[str, float]
-    initial_weights: dict[str, float]  # This and the next two are results of `returning_device`.
-    shuffled_identifiers: dict[str, float]
-    learning_curve: list[CurvePoint]
-    tap_auc: dict[str, float]  # Empty for a log without impressions.
+    initial_weights: dict[str, float]  # `returning_device` with the untrained model.
+    shuffled_identifiers: dict[str, float]  # `returning_device` without the signal in the shop's numbering.
+    learning_curve: list[CurvePoint]  # `returning_device` on earlier versions, with the final slates.
+    # How often a tapped impression outscores an untapped one in the same list of 8. It is empty for a log
+    # without impressions.
+    tap_auc: dict[str, float]
     federated_weights: dict[str, float]
-    counts: dict[str, int]
+    counts: dict[str, int]  # What was read, left out and sampled.
 
 
 def compute_metrics(ranks: Sequence[Ranks]) -> dict[str, float]:

@@ -46,9 +46,9 @@ OperatorEventKind = Literal[
     # the latest.
     "rollback",
 ]
-# Network and disk faults use Linux namespaces and loop devices. Where the host does not permit them, the event
-# is listed as not exercised. So is a partition or a lost machine or disk on a single node, and a permanent
-# `machine_loss` that would remove a majority of the store's members.
+# Network and disk faults use Linux namespaces and loop devices. Where the host does not permit them, the
+# event is listed as not exercised. So is a partition or a lost machine or disk on a single node, and a
+# permanent `machine_loss` that would remove a majority of the store's members.
 # After a second fault within 20 s of a lost machine, the store waits for an operator. The harness then runs
 # `splitrank store recover` in the drain, and lists a `store_override` in `details.server_faults`.
 ServerFaultKind = Literal[

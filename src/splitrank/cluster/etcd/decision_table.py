@@ -1,8 +1,13 @@
-"""Decides whether a stopped member may start. No I/O; docs/contributor/store.md has the argument.
+"""Decides whether a stopped member may start. No I/O; docs/contributor/store.md has an overview.
 
 Raft assumes that a member remembers what it acknowledged. A stopped member may have an old disk, and
 nothing on that disk tells. So it starts only on evidence that the group is safe even if it has.
 Only an etcd that dies while its supervisor watches, with its files unchanged, restarts at once.
+
+If the others have a leader, the supervisor first commits a write through them, so that a majority holds every
+acknowledged write. Without a leader, the most recent log holds every such write, because at least one member
+of its majority is assumed to have kept its disk. That member starts first, and only enough others follow to
+make one quorum, which cannot elect a leader without the first member's vote.
 
 A rebuild removes the old member, records the others, erases its log and joins as a learner. It becomes a
 voter once it has caught up and a majority has recorded it. After a reseed, commits are refused until a
