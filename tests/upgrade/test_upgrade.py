@@ -134,6 +134,12 @@ class Shop:
         versions = self.machines[0].read_json("versions", "--json", "--limit", 10_000)
         return {version["version"]: version for version in versions}
 
+    def is_converted_model_served(self):
+        """An upgraded phone trains only on a version in this release's shape."""
+        numbers = [number for number, each in self.list_versions().items() if each["kind"] == "shape"]
+        nodes = self.machines[0].read_json("status", "--json")["nodes"]
+        return bool(numbers) and all(node["report"]["model_version"] >= min(numbers) for node in nodes)
+
     def check_store(self, expected_items):
         machine, versions = self.machines[0], self.list_versions()
         items = machine.read_json("catalog", "show", "item-1", *self.items)
@@ -179,6 +185,7 @@ class Shop:
 
     def check_upgraded_cluster(self):
         machine = self.machines[0]
+        poll_until(self.is_converted_model_served)
         run_in_parallel(self.upgrade_returning_phone, self.returning_phones)
         run_in_parallel(self.upgrade_outdated_phone, self.outdated_phones)
         machine.run_command("publish")
@@ -205,6 +212,7 @@ class Shop:
         machine.run_command("store", "restore", self.backup_path, "--version-floor", 1000)
         run_in_parallel(Machine.wait_until_ready, self.machines)
         self.check_store(self.released_items)
+        poll_until(self.is_converted_model_served)
         phone = self.upload_from_new_phone("python", is_upgraded=True)
         machine.run_command("publish")
         self.resolve_receipts(phone)
