@@ -48,7 +48,9 @@ def _compute_p99_ms(bucket_rates: dict[str, float]) -> float | None:
 
 
 class ReportBuilder:
-    def __init__(self) -> None:
+    def __init__(self, worker_count: int) -> None:
+        self._worker_count = worker_count
+        self._all_exporting_time = time.monotonic()  # Of the last report with an export from each worker.
         self._window: deque[tuple[float, _Samples]] = deque(maxlen=_WINDOW_SAMPLE_COUNT)
 
     def build_report(self, metrics: Iterable[Metric]) -> NodeReport:
@@ -68,8 +70,7 @@ class ReportBuilder:
             version_lag_rates=self._compute_rates("sync_lags_total"),
             library_rates=self._compute_rates("sync_libraries_total"),
             egress_rate=sum(self._compute_rates("bytes_total").values()),
-            has_stalled_worker=time.monotonic() - (samples["export_time_seconds"].get("") or math.inf)
-            > _STALL_SECONDS,
+            has_stalled_worker=self._detect_stalled_worker(samples["export_time_seconds"]),
             upload_rates=self._compute_rates("uploads_total"),
             refusal_rates=self._compute_rates("refusals_total"),
             outcome_counts=samples["outcomes_total"],
@@ -79,6 +80,13 @@ class ReportBuilder:
                 if count >= max(samples["splitrank_catalog_replicas"].get("", 0), 1)
             ],
         )
+
+    def _detect_stalled_worker(self, export_time_by_process: dict[str, float]) -> bool:
+        """A worker that hangs before its first export has a time of 0, or none."""
+        now, export_times = time.monotonic(), list(filter(None, export_time_by_process.values()))
+        if len(export_times) >= self._worker_count:
+            self._all_exporting_time = now
+        return now - min([self._all_exporting_time, *export_times]) > _STALL_SECONDS
 
     def _compute_rates(self, name: str) -> dict[str, float]:
         (start_time, first), (end_time, last) = self._window[0], self._window[-1]

@@ -43,12 +43,12 @@ class NodeAnnouncer:
         )
 
     def _assess_gateway(self, answer: GatewayHealth | None) -> GatewayHealth:
-        if answer is None and time.monotonic() < self._start_deadline:
+        if answer is not None and not self._has_stalled_worker:  # A probe reaches only one worker.
+            self._start_deadline = 0.0
+            return answer
+        if time.monotonic() < self._start_deadline:
             return GatewayHealth(NodeState.STARTING)
-        self._start_deadline = 0.0
-        if answer is None or self._has_stalled_worker:  # A probe reaches only one worker.
-            return GatewayHealth(NodeState.UNRESPONSIVE, "a gateway worker does not answer")
-        return answer
+        return GatewayHealth(NodeState.UNRESPONSIVE, "a gateway worker does not answer")
 
     async def announce_node(self) -> None:
         config = self._config

@@ -21,6 +21,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
+from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import FencedError, fence_store
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
@@ -64,7 +65,8 @@ async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds
 async def run_control(config: NodeConfig, stores: Stores) -> None:
     registry = CollectorRegistry()
     MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
-    report_builder = ReportBuilder()
+    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
+    report_builder = ReportBuilder(worker_count)
     announcer = NodeAnnouncer(config, stores.control)
     versions = VersionFollower(stores)
     operator = Operator(config, stores)

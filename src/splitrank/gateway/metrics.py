@@ -54,8 +54,8 @@ BYTES = BufferedCounter(
 )
 EXPORT_TIME = Gauge(
     "splitrank_gateway_export_time_seconds",
-    "The monotonic time at which the slowest worker last exported its metrics.",
-    multiprocess_mode="livemin",
+    "The monotonic time at which a worker last exported its metrics.",
+    multiprocess_mode="liveall",
 )
 UPLOADS = BufferedCounter(
     "splitrank_gateway_uploads",
