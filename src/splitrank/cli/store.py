@@ -79,7 +79,10 @@ def _add_node(
         )
     )
     write_unit_file(path.parent, executable)
-    record_change(config, "store add-node", f"{host}, replacing {replaced_name}" if replaced_name else host)
+    if replaced_name:
+        record_change(config, "store replace-node", f"{replaced_name} by {host}")
+    else:
+        record_change(config, "store add-node", host)
     console.print(f"Copy {path.parent}, which holds private keys, to {address.host}:{CONFIG_DIRECTORY}")
     console.print("Then start that node. `splitrank store status` succeeds once the change is complete.")
 
