@@ -29,7 +29,7 @@ ALLOWED_IMPORTS = {
     "catalog": SERVER_BASE | {"aggregation", "versions"},
     "feed_settings": SERVER_BASE | {"versions"},
     "candidates": SERVER_BASE | {"catalog", "feed_settings"},
-    "aggregation": SERVER_BASE | {"membership"},
+    "aggregation": SERVER_BASE | {"access", "membership"},
     "versions": SERVER_BASE | {"aggregation"},
     "gateway": SERVICES,
     "admin": SERVICES,

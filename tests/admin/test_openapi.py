@@ -46,8 +46,7 @@ INVALID_BODIES = [None, 1, "text", [[]], {"unknown_field": 1}]
 
 
 @pytest.fixture
-async def operator(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.admin.operator._UPLOAD_DRAIN_SECONDS", 0)
+async def operator(tmp_path):
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         await operator.import_catalog(create_items(40))
         yield operator

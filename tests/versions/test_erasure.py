@@ -146,8 +146,7 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
     assert reply.sequences == [1 + index // 8 for index in range(64)]
 
 
-async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.admin.operator._UPLOAD_DRAIN_SECONDS", 0)
+async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path):
     harness = await start_harness(group_count=2, with_aggregator=False)
     await erase_stores(harness.stores)
     operator = Operator(harness.config, harness.stores)
@@ -168,3 +167,27 @@ async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path
     await assert_erased(harness.stores, uploads)
     report = await audit_version(harness.stores, 101)
     assert (report.is_match, report.counted_upload_count) == (True, 1)
+
+
+@pytest.mark.parametrize("earlier_upload_count", [0, 1])
+async def test_aggregator_refuses_an_upload_that_a_gateway_held_across_the_erasure(
+    start_harness, monkeypatch, earlier_upload_count
+):
+    monkeypatch.setattr("splitrank.aggregation.shard._FOLLOW_INTERVAL_SECONDS", 600)
+    harness = await start_harness(shard_count=1, group_count=2)
+    operator = Operator(harness.config, harness.stores)
+    *earlier, held = (
+        create_upload(device_id=compute_digest(b"phone")) for _ in range(earlier_upload_count + 1)
+    )
+    positions = await harness.submit_all([create_upload(), *earlier])
+    assert (await operator.erase_devices(["phone"])).upload_count == earlier_upload_count
+
+    assert await harness.submit(held) is RefusalCode.RATE_LIMITED
+    await harness.restart_aggregator()
+    assert await harness.submit(held) is RefusalCode.RATE_LIMITED
+    assert await harness.submit_all(earlier) == positions[1:]
+    positions.append(await harness.submit(create_upload()))
+    await assert_erased(harness.stores, [*earlier, held])
+
+    await operator.reinstate_devices(["phone"])
+    await harness.assert_counted_once([*positions, await harness.submit(held)])

@@ -42,9 +42,6 @@ ProgressCallback = Callable[[str, float], None]
 _PRELOAD_TIMEOUT_SECONDS = 10.0
 _PRELOAD_TIMEOUT_SECONDS_PER_ITEM = 20e-6
 _ROLLBACK_PRELOAD_TIMEOUT_SECONDS = 5.0  # A rollback is urgent, and only a restarted node lacks its space.
-_UPLOAD_DRAIN_SECONDS = (
-    7.0  # For gateways to learn of a revocation, and to forward the uploads that they hold.
-)
 _MAX_LOGGED_NAME_COUNT = 200
 
 
@@ -209,7 +206,7 @@ class Operator:
             stores = Stores((stores.control, *[await fence_store(store) for store in stores.groups[1:]]))
             # A restore takes the control group first, so after this check no fence is that of a restore.
             await FencedStore(self.stores.control, incarnation).check_incarnation()
-            upload_count = await erase_uploads(self.config, stores, device_ids, _UPLOAD_DRAIN_SECONDS)
+            upload_count = await erase_uploads(self.config, stores, device_ids)
             return ErasureResult(len(device_ids), upload_count)
 
     async def set_campaign(self, name: str, /, **fields: object) -> list[str]:

@@ -61,7 +61,8 @@ class LogEraser:
         )
 
     async def erase_uploads(self) -> None:
-        """Erase up to the current head."""
+        """Erase up to the current head. Aggregators refuse the later uploads of revoked devices."""
+        await self._log.replace_barrier()
         through = (await self._log.read_head()).sequence
         async for segment in self._log.read_stored_segments(through):
             after = segment.first_sequence - 1 if len(self._find_rows(segment)) else segment.last_sequence

@@ -4,6 +4,7 @@ Every change to a log is one commit that compares and sets the head. A new batch
 sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low.
 """
 
+import os
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
@@ -104,10 +105,12 @@ def merge_segments(segments: Sequence[Segment]) -> Segment:
 class ShardLog:
     def __init__(self, stores: Stores, shard: int) -> None:
         self.shard = shard
+        self.control_store = stores.control
         self.store = self._unfenced_store = stores.get_shard_store(shard)
         self._prefix = f"shards/{shard:04}/"
         self._head_key = f"{self._prefix}head"
         self._erasures_key = f"{self._prefix}erasures"
+        self._barrier_key = f"{self._prefix}barrier"
 
     async def renew_fence(self) -> None:
         """Make later commits fail if the store group is erased or restored after this call."""
@@ -166,6 +169,13 @@ class ShardLog:
                 yield segment
             after = segment.last_sequence
 
+    async def read_barrier(self) -> bytes | None:
+        return await self.store.get_value(self._barrier_key)
+
+    async def replace_barrier(self) -> None:
+        """Make every append fail whose `barrier` was read before this call."""
+        await self.store.commit(expected={}, puts={self._barrier_key: os.urandom(16)})
+
     async def read_erasures(self) -> Erasures:
         value = await self.store.get_value(self._erasures_key)
         return Erasures() if value is None else decode_message(value, Erasures)
@@ -201,19 +211,26 @@ class ShardLog:
             start_key = self._get_seal_key(seal.last_sequence + 1)
 
     async def _commit(
-        self, head: Head, next_head: Head, puts: dict[str, bytes], deleted_ranges: list[tuple[str, str]]
+        self,
+        head: Head,
+        next_head: Head,
+        puts: dict[str, bytes],
+        deleted_ranges: list[tuple[str, str]],
+        expected: dict[str, bytes | None],
     ) -> Head | None:
         """Return `next_head` once it has replaced `head`, or None if `head` is out of date."""
         if next_head.deleted_sequence > head.deleted_sequence:
             deleted_ranges = deleted_ranges + self._get_key_ranges(0, next_head.deleted_sequence)
         is_committed = await self.store.commit(
-            expected={self._head_key: None if head == EMPTY_HEAD else encode_message(head)},
+            expected={self._head_key: None if head == EMPTY_HEAD else encode_message(head), **expected},
             puts={self._head_key: encode_message(next_head), **puts},
             deleted_ranges=deleted_ranges,
         )
         return next_head if is_committed else None
 
-    async def append_batch(self, head: Head, next_head: Head, uploads: UploadTable) -> Head | None:
+    async def append_batch(
+        self, head: Head, next_head: Head, uploads: UploadTable, barrier: bytes | None = None
+    ) -> Head | None:
         """Append `uploads`, if any, together with the floors and the retention of `next_head`.
 
         With nothing to write, a linearizable read establishes that `head` is current.
@@ -227,7 +244,7 @@ class ShardLog:
             puts[self._get_segment_key(sequence)] = encode_message(Segment(sequence, [len(uploads)], uploads))
         elif next_head == head:
             return head if await self.read_head() == head else None
-        return await self._commit(head, next_head, puts, [])
+        return await self._commit(head, next_head, puts, [], {self._barrier_key: barrier})
 
     async def seal_segment(self, head: Head, segment: Segment, base_sums: list[BaseSum]) -> Head | None:
         """Replace the batches of `segment` by `segment`, and store its totals."""
@@ -240,7 +257,7 @@ class ShardLog:
             [(self._get_segment_key(first), self._get_segment_key(last))] if first < last else []
         )
         next_head = msgspec.structs.replace(head, sealed_sequence=last)
-        return await self._commit(head, next_head, puts, replaced_ranges)
+        return await self._commit(head, next_head, puts, replaced_ranges, {})
 
     async def start_epoch(self, epoch: int, folded_sequence: int, folded_count: int) -> Head:
         """Reset the head of a restored log to its last contiguous batch. Every aggregator must be fenced.

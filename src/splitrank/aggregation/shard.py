@@ -23,6 +23,7 @@ from splitrank.aggregation.log import (
     ShardLog,
     merge_segments,
 )
+from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
@@ -66,6 +67,7 @@ class ShardAggregator:
         self._settings = settings
         self._log = log
         self._versions = versions
+        self._revoked_devices = RevokedDevices(log)
         self._reset_state(epoch=0)
         self._requests: deque[_Request] = deque()
         self._has_requests = asyncio.Event()
@@ -171,6 +173,7 @@ class ShardAggregator:
                 f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
                 "the store lost acknowledged data, see docs/operator/recovery.md"
             )
+        await self._revoked_devices.follow_barrier()
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_erasures()).count
         after = max(self._indexed_sequence, head.deleted_sequence)
@@ -247,7 +250,8 @@ class ShardAggregator:
             Quota(record.log_ends[self._log.shard], self._settings.max_pending_uploads_per_device),
             Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
         )
-        return Policy(head, format_by_version, quotas, self._is_store_full)
+        revoked_rows = await self._revoked_devices.find_rows(uploads)
+        return Policy(head, format_by_version, quotas, self._is_store_full, revoked_rows)
 
     async def _serve_requests(self, requests: list[_Request]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""
@@ -268,7 +272,7 @@ class ShardAggregator:
 
     async def _append_batch(self, next_head: Head, uploads: UploadTable) -> bool:
         started_at = time.monotonic()
-        head = await self._log.append_batch(self._head, next_head, uploads)
+        head = await self._log.append_batch(self._head, next_head, uploads, self._revoked_devices.barrier)
         if head is None:
             self._is_current = False
             return False

@@ -9,7 +9,7 @@ positions in the log, not rates, so they hold across failovers, and later versio
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -56,6 +56,7 @@ class Policy(NamedTuple):
     format_by_version: Mapping[int, PayloadFormat]  # Holds each published base version of the table.
     quotas: tuple[Quota, ...]
     is_store_full: bool
+    revoked_rows: Sequence[int] = ()  # Their devices have no quota.
 
 
 class Classification(NamedTuple):
@@ -137,6 +138,7 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
             for quota in policy.quotas
         ]
     )
+    allowances[list(policy.revoked_rows)] = 0
     verdicts = _classify_contents(uploads, policy)
     verdicts[(verdicts == Verdict.ACCEPTED) & policy.is_store_full] = Verdict.STORE_FULL
     verdicts[(verdicts == Verdict.ACCEPTED) & (allowances <= 0)] = Verdict.RATE_LIMITED

@@ -14,16 +14,13 @@ from splitrank.versions.quality import anonymize_reports
 from splitrank.versions.releases import publish_now
 
 
-async def erase_uploads(
-    config: NodeConfig, stores: Stores, device_ids: Collection[bytes], drain_seconds: float = 0.0
-) -> int:
-    """Return the number of erased uploads, which include those that arrive within `drain_seconds`."""
+async def erase_uploads(config: NodeConfig, stores: Stores, device_ids: Collection[bytes]) -> int:
+    """Return the number of erased uploads."""
     ids_by_shard = defaultdict(list)
     for device_id in sorted(device_ids):
         ids_by_shard[compute_shard(device_id, config.aggregation.shard_count)].append(device_id)
     records = RecordCache(stores.control)
     erasers = {shard: LogEraser(ShardLog(stores, shard), ids, records) for shard, ids in ids_by_shard.items()}
-    await asyncio.sleep(drain_seconds)
     # An unavailable shard does not interrupt the others.
     for error in await asyncio.gather(
         *map(LogEraser.erase_uploads, erasers.values()), return_exceptions=True
