@@ -1,25 +1,18 @@
 """The SDK as an app uses it, on its background thread, against a real node over TLS."""
 
 import asyncio
-import re
-import shutil
-import sys
-from pathlib import Path
 
 import pytest
 
 from fixtures.cluster import run_cluster
 from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
-from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
 from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.versions.audit import audit_version
 
 pytestmark = pytest.mark.slow
-
-DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
 async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
@@ -61,29 +54,3 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         assert {(tile.is_reranked, tile.model_version) for tile in device.get_next_tiles(4)} == {
             (True, version)
         }
-
-
-@pytest.mark.parametrize(
-    ("guide_name", "command"),
-    [
-        ("app/python-sdk.md", [sys.executable, "example.py"]),
-        ("app/typescript-sdk.md", ["node", "example.mjs"]),
-    ],
-    ids=["python", "typescript"],
-)
-async def test_example_in_the_guide_runs(tmp_path, guide_name, command):
-    if shutil.which(command[0]) is None:
-        pytest.skip(f"{command[0]} is not on PATH")
-    [example] = re.findall(
-        r"## Example.*?```\w+\n(.*?)```", (DOCS_DIRECTORY / guide_name).read_text(), re.DOTALL
-    )
-    shutil.copy(STATIC_DIRECTORY / "splitrank.js", tmp_path / "splitrank.mjs")
-    (tmp_path / command[1]).write_text(example.replace("@splitrank/device", "./splitrank.mjs"))
-    async with run_cluster(tmp_path / "cluster") as (cluster, operator):
-        process = await asyncio.create_subprocess_exec(
-            *[*command, cluster.gateway_urls[0], operator.issue_token("phone")],
-            cwd=tmp_path,
-            stdout=asyncio.subprocess.PIPE,
-        )
-        output, _ = await process.communicate()
-    assert process.returncode == 0 and output.count(b"Product ") == 4

@@ -1,10 +1,11 @@
-"""The worked examples for shop backends, operators and contributors, run as the pages print them."""
+"""The worked examples of the manual, run as the pages print them."""
 
 import asyncio
 import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,15 +15,21 @@ import pytest
 
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 
-DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+ROOT = Path(__file__).parents[2]
 
 pytestmark = pytest.mark.slow
 
 
+@pytest.fixture(autouse=True)
+def link_example_files(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+
+
 def read_example(page_name, language):
-    return re.search(rf"```{language}\n(.*?)```", (DOCS_DIRECTORY / page_name).read_text(), re.DOTALL)[1]
+    return re.search(rf"```{language}\n(.*?)```", (ROOT / "docs" / page_name).read_text(), re.DOTALL)[1]
 
 
 def run_script(script, directory, **variables):
@@ -53,6 +60,29 @@ def fetch_prices(gateways, token):
         return {tile.item_id: tile.price for tile in device.get_next_tiles(10)}
 
 
+@pytest.mark.parametrize(
+    ("page_name", "language", "interpreter", "file_name"),
+    [
+        ("app/python-sdk.md", "python", "python", "feed.py"),
+        ("app/typescript-sdk.md", "js", "node", "feed.mjs"),
+    ],
+)
+async def test_app_example_shows_the_dwelled_category(tmp_path, page_name, language, interpreter, file_name):
+    if interpreter == "node" and shutil.which("node") is None:
+        pytest.skip("node is not on PATH")
+    shutil.copy(STATIC_DIRECTORY / "splitrank.js", tmp_path / "splitrank.mjs")
+    program = read_example(page_name, language).replace("@splitrank/device", "./splitrank.mjs")
+    (tmp_path / file_name).write_text(program)
+    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+        await asyncio.to_thread(run_script, "splitrank catalog import examples/products.csv", tmp_path)
+        await cluster.wait_until_ready()
+        script = f'{interpreter} {file_name} {cluster.gateway_urls[0]} "$(splitrank token my-phone)"'
+        output = await asyncio.to_thread(run_script, script, tmp_path)
+    dwelled_category, *next_categories = [line.partition(":")[0] for line in output.splitlines()]
+    assert len(next_categories) == 4
+    assert next_categories.count(dwelled_category) >= 2
+
+
 async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
     async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
         script = read_example("backend/admin-api.md", "sh")
@@ -65,20 +95,26 @@ async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
 
 
 async def test_contributor_example_counts_one_upload(tmp_path):
-    (tmp_path / "products.csv").write_text("item_id,title\njacket,Rain jacket\nboots,Hiking boots\n")
     async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
         example = read_example("contributor/architecture.md", "python")
         program, replacement_count = re.subn(r"http://127\.0\.0\.1:\d+", cluster.gateway_urls[0], example)
         assert replacement_count == 1
         (tmp_path / "example.py").write_text(program)
-        script = "splitrank catalog import products.csv; python example.py"
+        (tmp_path / "manifest.py").write_text(read_example("contributor/aggregation.md", "python"))
+        script = f"""
+            splitrank catalog import examples/products.csv
+            python example.py
+            until python manifest.py {cluster.gateway_urls[0]} | grep 'version 2' > manifest.out; do
+                sleep 0.2
+            done
+        """
         output = await asyncio.to_thread(run_script, script, tmp_path)
     audit_report = json.loads(output[output.index("{") :])
     assert (audit_report["is_match"], audit_report["counted_upload_count"]) == (True, 1)
+    assert (tmp_path / "manifest.out").read_text() == "version 2 (fold), uploads: 1\n"
 
 
 def test_operator_example_replaces_a_lost_node(tmp_path):
-    (tmp_path / "products.csv").write_text("item_id,title\njacket,Rain jacket\nboots,Hiking boots\n")
     with contextlib.ExitStack() as reservations:
 
         def reserve_address(_):

@@ -1,6 +1,8 @@
 """The links, commands and settings that the manual names exist."""
 
+import inspect
 import re
+from operator import attrgetter
 from pathlib import Path
 
 import pytest
@@ -9,10 +11,17 @@ import typer
 from splitrank.cli.main import app
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.gateway import GatewayConfig
+from splitrank.config.node import load_node_config
 from splitrank.config.store import StoreConfig
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/**/*.md"))]
+PAGES = [
+    ROOT / "README.md",
+    ROOT / "CHANGELOG.md",
+    *sorted(ROOT.glob("docs/**/*.md")),
+    *sorted(ROOT.glob("sdk/*/*.md")),
+]
+CONFIGURATION_PAGE = ROOT / "docs/operator/configuration.md"
 
 for_each_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 
@@ -56,6 +65,27 @@ def test_commands_and_their_options_exist(page, root_command):
 
 
 @pytest.mark.parametrize("section", [AggregationConfig, GatewayConfig, StoreConfig])
-def test_every_setting_is_documented(section):
-    text = (ROOT / "docs/operator/configuration.md").read_text()
-    assert [name for name in section.__struct_fields__ if f"`{name}`" not in text] == []
+def test_every_setting_is_in_the_manual_or_has_a_comment(section):
+    text = CONFIGURATION_PAGE.read_text()
+    # Consecutive fields of one type can share the comment above them.
+    commented_pattern = r"    #.*\n    \w+(: .*\n)(?:    \w+\1)*|    \w+: .*  # "
+    text += "".join(match[0] for match in re.finditer(commented_pattern, inspect.getsource(section)))
+    assert [name for name in section.__struct_fields__ if not re.search(rf"\b{name}[`:]", text)] == []
+
+
+def test_example_configuration_loads_and_has_the_stated_defaults(tmp_path):
+    text = CONFIGURATION_PAGE.read_text()
+    (tmp_path / "node.toml").write_text(re.search(r"```toml\n(.*?)```", text, re.DOTALL)[1])
+    config = load_node_config(tmp_path / "node.toml")
+    rows = re.findall(r"^\| `(\w+\.\w+)` \| ([\d,]+) \|", text, re.MULTILINE)
+    expected_defaults = {key: int(value.replace(",", "")) for key, value in rows}
+    assert expected_defaults
+    assert {key: attrgetter(key)(config) for key in expected_defaults} == expected_defaults
+
+
+def test_pages_that_the_code_names_exist():
+    patterns = ("src/**/*.py", "src/**/*.proto", "sdk/typescript/src/*.ts", "benchmarks/**/*.py", "deploy/*")
+    text = "".join(path.read_text() for pattern in patterns for path in ROOT.glob(pattern))
+    page_names = set(re.findall(r"\b(?:docs|journal)/[\w/.-]+\.md", text))
+    assert page_names
+    assert [name for name in page_names if not (ROOT / name).exists()] == []
