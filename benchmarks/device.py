@@ -1,35 +1,31 @@
-"""Costs of a device with a full library. Run: python -m benchmarks.device [CATALOG_FILE]
-
-Without a file, it uses a synthetic catalog. The server offers as many items as the SDK's defaults accept.
-"""
+"""The Python SDK's costs with a full library. Run: python -m benchmarks.device --help"""
 
 import gc
 import multiprocessing
-import sys
 import tempfile
 import time
 import tracemalloc
+from collections import defaultdict
 from pathlib import Path
-from random import Random
 
-import msgspec
 import numpy as np
 
-from fixtures.catalog import create_grown_model
+from benchmarks.device_scenario import (
+    EVENTS_PER_SYNC,
+    LARGEST_LIBRARY_BYTES,
+    SYNCS_PER_SESSION,
+    Shop,
+    create_parser,
+    draw_events,
+)
 from fixtures.scripted_gateway import GATEWAYS, VirtualClock, create_token
-from splitrank.candidates.local import LocalCatalog
-from splitrank.catalog.readers.files import read_catalog
 from splitrank.device import Device, DeviceOptions, PrivacyLimits, SqliteStorage
 from splitrank.device.exchange import Response
 from splitrank.protocol.messages import SyncRequest
-from splitrank.protocol.tables import MAX_SLOT_COUNT
-from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.wire import decode_request
-from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogConfig
 
 SESSION_COUNT = 60
-EVENTS_PER_SESSION = 250
+EVENTS_PER_SESSION = EVENTS_PER_SYNC * SYNCS_PER_SESSION
 TILES_PER_ORDER = 2
 
 
@@ -41,19 +37,19 @@ class CountingStorage(SqliteStorage):
         super().commit(changes)
 
 
-def create_device(storage):
-    options = DeviceOptions(clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9))
+def create_device(storage, is_largest):
+    limits = {"max_library_bytes": LARGEST_LIBRARY_BYTES} if is_largest else {}
+    options = DeviceOptions(clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9), **limits)
     return Device(gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options)
 
 
-def sync_device(device, catalog):
+def sync_device(device, shop):
     """Return the seconds that `device` takes to verify, store and activate the next response."""
-    client, model = device.client, create_grown_model(catalog.feature_space)
+    client = device.client
     client.clock.now += 100
     client.request_sync()
     request = client.poll_request()
-    claims = TokenClaims(bytes(16), b"", b"")
-    body = catalog.answer_sync(decode_request(request.body, SyncRequest), claims, model)
+    body = shop.answer_sync(decode_request(request.body, SyncRequest))
     start_time = time.perf_counter()
     client.handle_response(request, Response(200, body, GATEWAYS[0]))
     assert not client.last_error, client.last_error
@@ -65,87 +61,107 @@ def print_durations(label, durations):
     print(f"{label:<52} median {median:7.2f} ms  p99 {p99:7.2f}  max {maximum:7.2f}  n={len(durations)}")
 
 
-def measure_sessions(device, catalog):
-    random = Random(0)
-    order_durations, training_durations = [], []
+def fill_library(device, shop):
+    durations, block_count = [], -1
+    while block_count < (block_count := device.client.cache.library.block_count):
+        durations.append(sync_device(device, shop))
+    print_durations("install during the fill", durations)
+
+
+def cache_images(device):
+    byte_counts = {}
     while urls := device.get_prefetch_urls(is_metered=False):
         for url in urls:
-            device.record_cached_image(url, 15_000)
+            device.record_cached_image(url, byte_counts.setdefault(url, 15_000))
+    return byte_counts
+
+
+def record_event(device, tile, kind, dwell_ms):
+    if kind == "dwell":
+        device.record_dwell(tile, dwell_ms)
+    elif kind == "tap":
+        device.record_tap(tile)
+    elif kind == "view":
+        device.record_view(tile.item_id)
+    else:
+        device.hide_item(tile.item_id)
+
+
+def measure_sessions(device, shop):
+    durations, events = defaultdict(list), iter(draw_events(SESSION_COUNT * EVENTS_PER_SESSION))
     for tile in device.get_next_tiles(64):  # Fills both sequences of the history.
         device.record_tap(tile)
         device.record_skip(tile)
+        device.hide_item(tile.item_id)
     for _ in range(SESSION_COUNT):
         device.start_session()
         tiles = device.get_next_tiles(TILES_PER_ORDER)
-        sync_device(device, catalog)
-        for _ in range(EVENTS_PER_SESSION):
-            dwell_ms = random.lognormvariate(6.8, 0.8)
+        for index in range(EVENTS_PER_SESSION):
+            if follows_sync := index % EVENTS_PER_SYNC == 0:
+                shop.change_prices(200)
+                sync_device(device, shop)
             start_time = time.perf_counter()
-            device.record_dwell(tiles[0], dwell_ms)
+            record_event(device, tiles[0], *next(events))
             tiles = device.get_next_tiles(TILES_PER_ORDER)
-            order_durations.append(time.perf_counter() - start_time)
+            seconds = time.perf_counter() - start_time
+            durations["event to new order"].append(seconds)
+            if follows_sync:
+                durations["the same, first after an install"].append(seconds)
         start_time = time.perf_counter()
         device.end_session()
-        training_durations.append(time.perf_counter() - start_time)
+        durations["train, randomize and save"].append(time.perf_counter() - start_time)
     assert tiles[0].is_reranked and len(device.client.uploader.queue.queued) == SESSION_COUNT
-    print_durations("event to new order", order_durations)
-    print_durations(f"train, randomize and save after {EVENTS_PER_SESSION} events", training_durations)
+    for label, values in durations.items():
+        print_durations(label, values)
 
 
-def measure_installs(device, storage, catalog, items):
-    random = Random(0)
+def measure_installs(device, storage, shop):
     for change_count in (10, 1000):
         durations, storage.written_bytes = [], 0
-        for index in range(20):
-            changed_items = random.sample(items, min(change_count, len(items)))
-            catalog.apply_changes(
-                [msgspec.structs.replace(item, price=f"{index}.95") for item in changed_items]
-            )
-            durations.append(sync_device(device, catalog))
+        for _ in range(20):
+            shop.change_prices(change_count)
+            durations.append(sync_device(device, shop))
         kilobytes = storage.written_bytes // len(durations) // 1000
         print_durations(f"install after {change_count} price changes ({kilobytes} KB written)", durations)
 
 
-def time_first_tile(path):
+def time_first_tile(path, is_largest, image_sizes):
     start_time = time.perf_counter()
-    device = create_device(SqliteStorage(path))
+    device = create_device(SqliteStorage(path), is_largest)
+    device.set_cached_images(image_sizes)
     device.start_session()
     assert device.get_next_tiles(1)[0].is_reranked
     return time.perf_counter() - start_time
 
 
-def measure_memory(path, catalog):
+def measure_memory(path, is_largest, shop):
     tracemalloc.start()
-    device = create_device(SqliteStorage(path))
+    device = create_device(SqliteStorage(path), is_largest)
     device.get_next_tiles(100)
-    sync_device(device, catalog)
+    sync_device(device, shop)
     gc.collect()
     print("memory: {:.1f} MB, at most {:.1f} MB".format(*np.divide(tracemalloc.get_traced_memory(), 1e6)))
     tracemalloc.stop()
 
 
-def measure_device(items, path):
-    catalog, storage = LocalCatalog(items, slot_count=MAX_SLOT_COUNT), CountingStorage(path)
-    device = create_device(storage)
+def measure_device(shop, path, is_largest):
+    storage = CountingStorage(path)
+    device = create_device(storage, is_largest)
     gc.freeze()  # The catalog's objects are not the device's, and would lengthen its garbage collections.
-    print_durations("install during the fill", [sync_device(device, catalog) for _ in range(150)][:40])
-    measure_sessions(device, catalog)
-    measure_installs(device, storage, catalog, items)
+    fill_library(device, shop)
+    image_sizes = cache_images(device)
+    measure_sessions(device, shop)
+    measure_installs(device, storage, shop)
     storage.close()
     megabytes = sum(each.stat().st_size for each in path.parent.iterdir()) / 1e6
     print(f"storage: {megabytes:.2f} MB for {device.client.cache.library.slot_count} slots")
     with multiprocessing.get_context("spawn").Pool(1, maxtasksperchild=1) as pool:
-        print_durations(
-            "first tile in a new process, after imports", pool.map(time_first_tile, [path] * 9, 1)
-        )
-    measure_memory(path, catalog)
+        durations = pool.starmap(time_first_tile, [(path, is_largest, image_sizes)] * 9, 1)
+    print_durations("first tile in a new process, after imports", durations)
+    measure_memory(path, is_largest, shop)
 
 
 if __name__ == "__main__":
+    arguments = create_parser(__doc__).parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        measure_device(
-            read_catalog(Path(sys.argv[1])).items
-            if sys.argv[1:]
-            else SyntheticCatalog(CatalogConfig(item_count=80_000, category_count=1000), 0).create_items(),
-            Path(directory) / "device.db",
-        )
+        measure_device(Shop(arguments), Path(directory) / "device.db", arguments.largest)

@@ -1,34 +1,39 @@
 """The TypeScript SDK's costs with a full library, in Hermes and in Chromium.
 
-Run `npm ci` in sdk/typescript, and then: python -m benchmarks.device_typescript
+Run `npm ci` in sdk/typescript, and then: python -m benchmarks.device_typescript --help
 """
 
 import asyncio
 import json
 import subprocess
 import tempfile
+from itertools import islice
 from pathlib import Path
-from random import Random
 
 import numpy as np
-from msgspec.structs import replace
 
+from benchmarks.device_scenario import (
+    EVENTS_PER_SYNC,
+    LARGEST_LIBRARY_BYTES,
+    SYNCS_PER_SESSION,
+    Shop,
+    create_parser,
+    draw_events,
+)
 from fixtures.browser import launch_chromium
-from fixtures.catalog import create_claims, create_grown_model
 from fixtures.scripted_gateway import create_token
-from splitrank.candidates.local import LocalCatalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncRequest, SyncResponse
 from splitrank.protocol.wire import decode_response
-from splitrank.simulation.shop.synthetic import SyntheticCatalog
-from splitrank.simulation.workload import CatalogConfig
 
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk" / "typescript"
-ITEM_COUNT = 80_000
-OVERLAY_COUNT = 20
-CHANGES_PER_OVERLAY = 200
+SESSION_COUNT = 10
+ENGINES = {"hermes": None, "chromium": 1, "chromium-4x": 4}  # With the CPU throttling rate.
+# Cross-origin isolation gives `performance.now` a resolution of 5 microseconds instead of 100.
+PAGE_HEADERS = {"Cross-Origin-Opener-Policy": "same-origin", "Cross-Origin-Embedder-Policy": "require-corp"}
 CURSOR_FIELDS = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
-RUN_IN_PAGE = """async ([step, input]) => {
+RUN_IN_PAGE = """async (json) => {
+  const [step, options, input] = JSON.parse(json);
   const [sdk, { createBenchmark }] = [await import("/splitrank.js"), await import("/measure.js")];
   const engine = {
     sdk,
@@ -36,75 +41,85 @@ RUN_IN_PAGE = """async ([step, input]) => {
     waitForFrame: () => new Promise(requestAnimationFrame),
     measureMs: (work) => -performance.now() + (work(), performance.now()),
   };
-  return createBenchmark(engine, input)[step]();
+  return JSON.stringify(await createBenchmark(engine, options)[step](input));
 }"""
 
 
-def record_responses():
-    """Return the responses that fill a library, and then ones with price changes."""
-    items = SyntheticCatalog(CatalogConfig(item_count=ITEM_COUNT, category_count=300), 1).create_items()
-    random = Random(0)
-    related_items = {item.item_id: [each.item_id for each in random.sample(items, 8)] for item in items[::4]}
-    catalog = LocalCatalog(items, related_items=related_items)
-    model = create_grown_model(catalog.feature_space)
-    bodies, cursor = [], {}
+def record_scenario(shop, is_largest):
+    """Return the responses that fill a library, and the responses and events of each session."""
+    cursor = {"slate_counter": 0}
 
-    def sync():
-        request = SyncRequest(token=b"", slate_counter=len(bodies), max_block_count=MAX_BLOCK_COUNT, **cursor)
-        body = catalog.answer_sync(request, create_claims(), model)
+    def record_response():
+        body = shop.answer_sync(SyncRequest(token=b"", max_block_count=MAX_BLOCK_COUNT, **cursor))
         response = decode_response(body, SyncResponse)
-        cursor.update(
-            {name: getattr(response, name) for name in CURSOR_FIELDS}, feature_space=model.feature_space
-        )
-        bodies.append(body.hex())
-        return response
+        cursor.update({name: getattr(response, name) for name in CURSOR_FIELDS})
+        cursor["slate_counter"] += 1
+        if response.model:
+            cursor["feature_space"] = response.model.feature_space
+        return body.hex(), response.block_count == response.total_block_count
 
-    while (response := sync()).block_count < response.total_block_count:
-        pass
-    for _ in range(OVERLAY_COUNT):
-        changed_items = random.sample(items, CHANGES_PER_OVERLAY)
-        catalog.apply_changes(
-            [replace(item, price=f"{random.randrange(9, 99)}.99") for item in changed_items]
-        )
-        sync()
-    print(f"{response.block_count * BLOCK_SIZE:,} slots, filled in {len(bodies) - OVERLAY_COUNT} syncs")
+    def record_interval():
+        shop.change_prices(200)
+        return {"body": record_response()[0], "events": list(islice(events, EVENTS_PER_SYNC))}
+
+    fill_bodies, is_full = [], False
+    while not is_full:
+        body, is_full = record_response()
+        fill_bodies.append(body)
+    print(f"{cursor['block_count'] * BLOCK_SIZE:,} slots, filled in {len(fill_bodies)} syncs")
+    events = iter(draw_events(SESSION_COUNT * SYNCS_PER_SESSION * EVENTS_PER_SYNC))
     return {
-        "token": create_token(),
-        "fillBodies": bodies[:-OVERLAY_COUNT],
-        "overlayBodies": bodies[-OVERLAY_COUNT:],
+        "options": {"token": create_token()}
+        | ({"maxLibraryBytes": LARGEST_LIBRARY_BYTES} if is_largest else {}),
+        "fillBodies": fill_bodies,
+        "sessions": [[record_interval() for _ in range(SYNCS_PER_SESSION)] for _ in range(SESSION_COUNT)],
     }
 
 
-def run_in_hermes(responses):
+def run_in_hermes(scenario):
     with tempfile.NamedTemporaryFile("w") as file:
-        json.dump(responses, file)
+        json.dump(scenario, file)
         file.flush()
         command = ["node", "hermes/run.mjs", "benchmark/hermes.js", file.name]
         return json.loads(subprocess.check_output(command, cwd=SDK_DIRECTORY))
 
 
-async def run_in_chromium(responses, throttling_rate):
+async def run_in_chromium(scenario, throttling_rate):
     async with launch_chromium() as browser:
         page = await browser.new_page()
-        await page.route("**", lambda route: route.fulfill(body="", content_type="text/html"))
+        await page.route(
+            "**", lambda route: route.fulfill(body="", content_type="text/html", headers=PAGE_HEADERS)
+        )
         await page.route(
             "**/splitrank.js", lambda route: route.fulfill(path=STATIC_DIRECTORY / "splitrank.js")
         )
         await page.route(
             "**/measure.js", lambda route: route.fulfill(path=SDK_DIRECTORY / "benchmark/measure.js")
         )
-        session, results = await page.context.new_cdp_session(page), []
-        for step in ("fillLibrary", "runSessions"):
-            await page.goto("https://benchmark.test/")
+        session = await page.context.new_cdp_session(page)
+
+        async def run_step(step, step_input):
+            await page.goto(
+                "https://benchmark.test/"
+            )  # A new page, so that no session starts with optimized code.
             await session.send("Emulation.setCPUThrottlingRate", {"rate": throttling_rate})
-            results.append(await page.evaluate(RUN_IN_PAGE, [step, responses]))
-        return results
+            return json.loads(
+                await page.evaluate(RUN_IN_PAGE, json.dumps([step, scenario["options"], step_input]))
+            )
+
+        fill = await run_step("fillLibrary", scenario["fillBodies"])
+        inputs = [{"intervals": each, "imageSizes": fill["imageSizes"]} for each in scenario["sessions"]]
+        return [fill, *[await run_step("runSession", each) for each in inputs]]
 
 
-def print_results(engine, fill, sessions):
-    memory = f", {sessions['heapBytes'] / 1e6:.1f} MB in memory" if sessions.get("heapBytes") else ""
+def print_results(engine, results):
+    fill, heap_bytes, durations = results[0], results[-1].get("heapBytes"), {}
+    memory = f", {heap_bytes / 1e6:.1f} MB in memory" if heap_bytes else ""
     print(f"{engine}: {fill['libraryFraction']:.0%} held, {fill['storedBytes'] / 1e6:.2f} MB stored{memory}")
-    for name, durations_ms in (fill["durations"] | sessions["durations"]).items():
+    for result in results:
+        for name, values in result["durations"].items():
+            durations.setdefault(name, []).extend(values)
+    for name, durations_ms in durations.items():
         median, p99, maximum = np.percentile(durations_ms, [50, 99, 100])
         print(
             f"  {name:<34} median {median:6.2f}  p99 {p99:6.2f}  max {maximum:6.2f} ms  n={len(durations_ms)}"
@@ -112,9 +127,12 @@ def print_results(engine, fill, sessions):
 
 
 if __name__ == "__main__":
-    recorded_responses = record_responses()
-    print_results("Hermes", *run_in_hermes(recorded_responses))
-    for rate in (1, 4):
+    parser = create_parser(__doc__)
+    parser.add_argument("--engine", action="append", choices=ENGINES, help="default: all")
+    arguments = parser.parse_args()
+    recorded = record_scenario(Shop(arguments), arguments.largest)
+    for engine in arguments.engine or ENGINES:
+        rate = ENGINES[engine]
         print_results(
-            f"Chromium, {rate}x CPU throttling", *asyncio.run(run_in_chromium(recorded_responses, rate))
+            engine, asyncio.run(run_in_chromium(recorded, rate)) if rate else run_in_hermes(recorded)
         )

@@ -42,10 +42,12 @@ const engine = {
   createStorage: () => (storage = new sdk.MemoryStorage(copyRecords())),
   countHeapBytes: (device) => countHeapBytes(device) - initialBytes,
 };
-const { fillLibrary, runSessions } = createBenchmark(engine, {
-  ...input,
-  overlayBodies: [...input.overlayBodies],
-});
-fillLibrary()
-  .then(async (result) => print(JSON.stringify([result, await runSessions()])))
-  .catch((error) => print(error.stack));
+
+async function runSteps({ options, fillBodies, sessions }) {
+  const results = [await createBenchmark(engine, options).fillLibrary(fillBodies)];
+  const { imageSizes } = results[0];
+  for (const intervals of sessions) results.push(await createBenchmark(engine, options).runSession({ intervals, imageSizes }));
+  return results;
+}
+
+runSteps(input).then((results) => print(JSON.stringify(results)), (error) => print(error.stack));

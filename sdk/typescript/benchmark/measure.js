@@ -1,12 +1,16 @@
 // Device costs on recorded responses. benchmarks/device_typescript.py runs it in Hermes and in Chromium.
 
-const SESSION_COUNT = 10;
-const EVENTS_PER_SESSION = 200;
-const EVENTS_PER_SYNC = 100;
 const TILES_PER_ORDER = 2;
 
+function recordEvent(device, tile, kind, dwellMs) {
+  if (kind === "dwell") device.recordDwell(tile, dwellMs);
+  else if (kind === "tap") device.recordTap(tile);
+  else if (kind === "view") device.recordView(tile.itemId);
+  else device.hideItem(tile.itemId);
+}
+
 /** `engine` has `sdk`, `createStorage`, `waitForFrame`, and `measureMs`, which times a function. */
-export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
+export function createBenchmark(engine, options) {
   const durations = {};
   const addDuration = (name, durationMs) => (durations[name] ??= []).push(durationMs);
   let body, settleInstall;
@@ -14,7 +18,7 @@ export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
   const openDevice = (storage) =>
     engine.sdk.Device.open({
       gateways: ["https://a.test"],
-      token,
+      ...options,
       storage,
       hasConsent: true,
       fetch: async (url) =>
@@ -45,43 +49,43 @@ export function createBenchmark(engine, { token, fillBodies, overlayBodies }) {
     addDuration(`${name}: longest pause`, Math.max(maxPauseMs, performance.now() - time));
   }
 
-  async function fillLibrary() {
+  async function fillLibrary(fillBodies) {
     const storage = engine.createStorage();
     const device = await openDevice(storage);
     for (const hex of fillBodies) await installResponse(device, hex, "install blocks");
+    const imageSizes = {};
+    for (let urls; (urls = device.getPrefetchUrls({ isMetered: false })).length > 0; )
+      for (const url of urls) device.recordCachedImage(url, (imageSizes[url] = 15_000));
+    for (const tile of device.getNextTiles(64)) // Fills both sequences of the history.
+      (device.recordTap(tile), device.recordSkip(tile), device.hideItem(tile.itemId));
     await device.close();
     const storedBytes = Object.values(await storage.load()).reduce((sum, value) => sum + value.length, 0);
-    return { durations, storedBytes, libraryFraction: device.libraryFraction };
+    return { durations, imageSizes, storedBytes, libraryFraction: device.libraryFraction };
   }
 
-  async function runSessions() {
-    let [device, seed] = [undefined, 1];
-    for (let session = 0; session < SESSION_COUNT; session++) {
-      const storage = engine.createStorage();
-      const startTime = performance.now();
-      device = await openDevice(storage);
-      let tiles = device.getNextTiles(TILES_PER_ORDER);
-      addDuration("start to first tile", performance.now() - startTime);
-      for (const tile of session === 0 ? device.getNextTiles(64) : [])
-        (device.recordTap(tile), device.recordSkip(tile));
-      for (const url of device.getPrefetchUrls({ isMetered: false })) device.recordCachedImage(url, 20_000);
-      device.hideItem(tiles[1].itemId);
-      for (let index = 0; index < EVENTS_PER_SESSION; index++) {
-        if (index % EVENTS_PER_SYNC === 0)
-          await installResponse(device, overlayBodies.shift(), "install an overlay");
+  async function runSession({ intervals, imageSizes }) {
+    const storage = engine.createStorage();
+    const startTime = performance.now();
+    const device = await openDevice(storage);
+    device.setCachedImages(imageSizes);
+    let tiles = device.getNextTiles(TILES_PER_ORDER);
+    addDuration("start to first tile", performance.now() - startTime);
+    for (const { body, events } of intervals) {
+      await installResponse(device, body, "install an overlay");
+      for (const [index, [kind, dwellMs]] of events.entries()) {
         await engine.waitForFrame();
-        const dwellMs = (seed = (seed * 48271) % 2147483647) % 3000;
-        const rank = () => (
-          device.recordDwell(tiles[0], dwellMs),
-          (tiles = device.getNextTiles(TILES_PER_ORDER))
-        );
-        addDuration("event to new order", engine.measureMs(rank));
+        const durationMs = engine.measureMs(() => {
+          recordEvent(device, tiles[0], kind, dwellMs);
+          tiles = device.getNextTiles(TILES_PER_ORDER);
+        });
+        addDuration("event to new order", durationMs);
+        if (index === 0) addDuration("the same, first after an install", durationMs);
         if (!tiles[1].isReranked) throw new Error("the device fell back to server order");
       }
-      await device.close();
     }
+    await device.close();
     return { durations, heapBytes: engine.countHeapBytes?.(device) };
   }
 
-  return { fillLibrary, runSessions };
+  return { fillLibrary, runSession };
 }
