@@ -230,9 +230,9 @@ def test_hidden_item_that_a_server_repeats_in_many_slots_is_ranked_at_most_twice
     phone.gateway.overlays.append(replace(items, slots=slots, displays=items.displays[:1] * len(slots)))
     phone.sync_again()
     phone.device.hide_item("item-0")
-    monkeypatch.setattr(feed, "rank_pool", rank_pool := Mock(wraps=feed.rank_pool))
+    monkeypatch.setattr(feed, "rank_rows", rank_rows := Mock(wraps=feed.rank_rows))
     tiles = [tile for _ in range(20) for tile in phone.device.get_next_tiles(1)]
-    assert len(tiles) == ITEM_COUNT - LIBRARY_ITEM_COUNT and rank_pool.call_count <= len(tiles) + 2
+    assert len(tiles) == ITEM_COUNT - LIBRARY_ITEM_COUNT and rank_rows.call_count <= len(tiles) + 2
 
 
 def test_most_behaviour_that_is_kept_fits_its_record(phone):

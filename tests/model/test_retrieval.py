@@ -59,7 +59,7 @@ def test_a_view_of_an_item_that_is_not_held_retrieves_its_neighbours_by_identifi
     items["popularity"] = 128
     items["identifier_code"] = [compute_identifier_code(f"SKU-{2 * slot}") for slot in range(5000)]
     pool, view = create_pool(generator, items), create_event(create_external_item("SKU-8001"), EventKind.VIEW)
-    assert set(retrieve_rows(pool, view, pool.is_listed)[:32]) == set(range(3985, 4017))
+    assert set(retrieve_rows(pool, History(view), pool.is_listed)[:32]) == set(range(3985, 4017))
 
 
 def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
@@ -80,7 +80,7 @@ def test_one_large_category_does_not_displace_the_others_from_retrieval():
     items = create_items(generator, 320)
     items["category"], items["popularity"] = np.maximum(np.arange(320), 220), np.linspace(255, 1, 320)
     pool = create_pool(generator, items)
-    assert len(set(items["category"][retrieve_rows(pool, join_events(), pool.is_listed)])) == 100
+    assert len(set(items["category"][retrieve_rows(pool, History(), pool.is_listed)])) == 100
 
 
 def test_a_cached_image_wins_between_equal_items():

@@ -3,18 +3,19 @@
 The comment on CampaignRule in splitrank.proto specifies the placement.
 """
 
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.device.behaviour import ImpressionCount
 from splitrank.device.candidates import CandidateSet
-from splitrank.model.arrays import MaskArray
+from splitrank.model.arrays import IndexArray, MaskArray, has_true_element
 from splitrank.protocol.rules import MAX_RULE_COUNT, CampaignRule, RuleAction
 
 BOOST_CANDIDATE_COUNT = 192
 _DAY_SECONDS = 86400
+_BOOST, _BURY, _PIN = RuleAction.BOOST.value, RuleAction.BURY.value, RuleAction.PIN.value
 
 Impressions = tuple[ImpressionCount, ...]
 
@@ -25,20 +26,28 @@ class Placement(NamedTuple):
     is_available: MaskArray
     tile_count: int
     rule: CampaignRule | None = None
+    rows: IndexArray | None = None  # Those of `is_available`, if they are too few to need retrieval.
 
 
-def _count_impressions(impressions: Impressions, rule: CampaignRule, server_time: float) -> int:
-    key = rule.campaign_id, server_time // _DAY_SECONDS
-    return next((each.tile_count for each in impressions if each[:2] == key), 0)
+def _count_impressions(impressions: Impressions, server_time: float) -> dict[int, int]:
+    """Return today's number of tiles by `campaign_id`."""
+    today = int(server_time // _DAY_SECONDS)
+    return {campaign_id: tile_count for campaign_id, day, tile_count in impressions if day == today}
+
+
+def _place_campaign(rule: CampaignRule, rows: IndexArray, row_count: int) -> Placement:
+    is_candidate = np.zeros(row_count, np.bool_)
+    is_candidate[rows] = True
+    return Placement(is_candidate, 1, rule, rows)
 
 
 class CampaignPlanner:
     def __init__(self) -> None:
-        self._rules: list[tuple[CampaignRule, NDArray[np.int32]]] = []  # With their listed rows.
+        self._rules: tuple[tuple[CampaignRule, IndexArray], ...] = ()  # With their listed rows.
         self._last_positions: dict[int, int] = {}  # In this session, by `campaign_id`.
 
     def set_candidates(self, candidates: CandidateSet) -> None:
-        self._rules = candidates.list_campaigns()
+        self._rules = candidates.campaigns
 
     def start_session(self) -> None:
         self._last_positions = {}
@@ -54,48 +63,51 @@ class CampaignPlanner:
         """Return the placement at `position`, from 1. `default` may leave out rows of `is_available`."""
         if not self._rules:
             return default
-        active = [
-            (rule, rows[is_available[rows]])
-            for rule, rows in self._rules
-            if rule.start_time <= server_time < (rule.end_time or np.inf)
-            and not 0 < rule.daily_cap <= _count_impressions(impressions, rule, server_time)
-        ]
-        is_allowed = is_available.copy()
-        due: list[tuple[int, int, CampaignRule, NDArray[np.int32]]] = []  # Position, then precedence.
-        for rule, rows in active:
-            if rule.action == RuleAction.BURY:
-                is_allowed[rows] = False
-            elif rule.action == RuleAction.PIN:
-                positions = [each for each in rule.positions if each >= position]
-                is_allowed[rows[: len(positions)]] = False  # They wait for their positions.
-                if positions and len(rows):
-                    due.append((min(positions), -1, rule, rows[:1]))
-        is_preferred = is_allowed & default.is_available
-        for rule, rows in active:
-            if rule.action == RuleAction.BOOST and len(rows := rows[is_allowed[rows]]):
-                rows = rows[is_preferred[rows]] if is_preferred[rows].any() else rows
+        counts, is_allowed = _count_impressions(impressions, server_time), is_available.copy()
+        end_position = position + default.tile_count  # Of the tiles that no campaign places.
+        boosts = []
+        for rule, rows in self._rules:
+            if not rule.start_time <= server_time < (rule.end_time or np.inf):
+                continue
+            if 0 < rule.daily_cap <= counts.get(rule.campaign_id, 0):
+                continue
+            if rule.action == _BOOST:
                 due_position = self._last_positions.get(rule.campaign_id, 0) + rule.interval
-                due.append((max(due_position, position), due_position, rule, rows[:BOOST_CANDIDATE_COUNT]))
-        tile_count = default.tile_count
-        if due:
-            due_position, _, rule, rows = min(due, key=lambda each: each[:2])
-            if due_position == position:
-                is_candidate = np.zeros_like(is_available)
-                is_candidate[rows] = True
-                return Placement(is_candidate, 1, rule)
-            tile_count = min(tile_count, due_position - position)
-        return Placement(
-            next(mask for mask in (is_preferred, is_allowed, is_available) if mask.any()), tile_count
+                if due_position < end_position:
+                    boosts.append((due_position, rule, rows))
+            elif rule.action == _BURY:
+                is_allowed[rows] = False
+            elif rule.action == _PIN and (positions := [each for each in rule.positions if each >= position]):
+                pinned_rows = rows[is_available.take(rows)][: len(positions)]
+                if len(pinned_rows):
+                    if position in positions:
+                        return _place_campaign(rule, pinned_rows[:1], len(is_available))
+                    is_allowed[pinned_rows] = False  # They wait for their positions.
+                    end_position = min(end_position, *positions)
+        is_preferred = (
+            is_allowed if default.is_available is is_available else is_allowed & default.is_available
         )
+        for due_position, rule, rows in sorted(boosts, key=itemgetter(0)):
+            if due_position >= end_position:
+                break
+            for mask in (is_preferred, is_allowed):
+                if len(boosted_rows := rows[mask.take(rows)]):
+                    if due_position <= position:
+                        return _place_campaign(rule, boosted_rows[:BOOST_CANDIDATE_COUNT], len(is_available))
+                    end_position = due_position
+                    break
+        mask = next(filter(has_true_element, (is_preferred, is_allowed)), is_available)
+        return Placement(mask, end_position - position)
 
     def record_tile(
         self, rule: CampaignRule, position: int, impressions: Impressions, server_time: float
     ) -> Impressions:
         """Return `impressions` with one more for `rule`. Counts of withdrawn campaigns are evicted first."""
         self._last_positions[rule.campaign_id] = position
-        count = _count_impressions(impressions, rule, server_time) + 1
-        current_ids = {each.campaign_id for each, _ in self._rules}
+        count = _count_impressions(impressions, server_time).get(rule.campaign_id, 0) + 1
         others = [each for each in impressions if each.campaign_id != rule.campaign_id]
-        others.sort(key=lambda each: each.campaign_id in current_ids)
+        if len(others) >= MAX_RULE_COUNT:
+            current_ids = {each.campaign_id for each, _ in self._rules}
+            others.sort(key=lambda each: each.campaign_id in current_ids)
         added = ImpressionCount(rule.campaign_id, int(server_time // _DAY_SECONDS), count)
         return (*others, added)[-MAX_RULE_COUNT:]

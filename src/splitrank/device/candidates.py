@@ -1,6 +1,7 @@
 """A cache prepared for ranking. Built once for each install, off the event path and without behaviour."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -29,6 +30,7 @@ class CandidateSet:
     pool: Pool
     sorted_numbers: NDArray[np.uint32]  # The item numbers of the listed rows, ascending.
     sorted_rows: NDArray[np.int32]
+    campaigns: tuple[tuple[CampaignRule, IndexArray], ...] = ()  # With the listed rows of their items.
 
     def locate_row(self, row: int) -> tuple[Library, int]:
         library = self.cache.library
@@ -53,17 +55,16 @@ class CandidateSet:
             self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
         )
 
-    def list_campaigns(self) -> list[tuple[CampaignRule, NDArray[np.int32]]]:
-        """Return each rule with the listed rows of its items."""
-        rules = self.cache.state.rules.campaigns
-        return [(rule, self.find_rows(np.frombuffer(rule.item_numbers, "<u4"))) for rule in rules]
-
     def find_item(self, item_id: str) -> np.void | None:
         """Return the record of `item_id`, if the device holds it."""
-        rows = np.flatnonzero(self.get_column("identifier_code") == compute_identifier_code(item_id))
-        rows = rows[self.get_column("item_number")[rows] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
-        items = zip(rows.tolist(), self.pool.get_items(rows), strict=True)
-        return next((item for row, item in items if self.get_display(row).item_id == item_id), None)
+        code, pool = compute_identifier_code(item_id), self.pool
+        inline_rows = len(pool.library.items) + (pool.inline_items["identifier_code"] == code).nonzero()[0]
+        rows = np.concatenate([pool.library.identifiers.get_slots(code), inline_rows])
+        items = pool.get_items(rows)
+        for index in (items["item_number"] != NO_ITEM_NUMBER).nonzero()[0][:_MAX_LOOKUP_COUNT]:
+            if self.get_display(rows.item(index)).item_id == item_id:
+                return cast(np.void, items[index])
+        return None
 
 
 def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:
@@ -135,7 +136,12 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     slate_scores = np.append(slate_scores, inline_items["popularity"][: slate.promoted_slot_count])
     is_in_slate = is_listed[slate_rows]
     pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
-    return CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
+    candidates = CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
+    campaigns = tuple(
+        (rule, candidates.find_rows(np.frombuffer(rule.item_numbers, "<u4")).astype(np.intp))
+        for rule in cache.state.rules.campaigns
+    )
+    return replace(candidates, campaigns=campaigns)
 
 
 NO_CANDIDATES = build_candidate_set(Cache(), 0.0)

@@ -5,6 +5,7 @@ from array import array
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.device.behaviour import DISPLAY_BITMAP_SIZE, Behaviour, ExcludedItem
 from splitrank.device.cache import Cache
@@ -15,11 +16,13 @@ from splitrank.device.images import ImagePlanner
 from splitrank.device.observer import Observer, Ranking
 from splitrank.device.tiles import Tile, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
-from splitrank.model.arrays import MaskArray
+from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
 from splitrank.model.personal_weights import PersonalWeights, personalize_weights
-from splitrank.model.ranking import DisplayState, RankedPool, rank_pool
+from splitrank.model.ranking import DisplayState, RankedPool, Scorer, rank_rows
+from splitrank.model.retrieval import retrieve_rows
+from splitrank.model.weights import Weights
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
 
@@ -39,6 +42,7 @@ class Feed:
         self.behaviour = behaviour
         self.candidates = self._adopted = NO_CANDIDATES
         self.personal_weights = PersonalWeights()
+        self._personalized = (self.personal_weights.offsets,) * 3  # Shared weights, offsets, and their sum.
         self._lock = threading.Lock()
         self._images = images
         self._observer = observer
@@ -123,12 +127,14 @@ class Feed:
             server_time = (
                 self._clock.get_unix_time() + self._adopt_candidates().cache.state.clock_offset_seconds
             )
-            while len(tiles) < count and self._is_available.any():
+            offsets = self.personal_weights.get_offsets(self._adopted.cache.reset_version)
+            scorer = self._create_scorer(offsets)
+            while len(tiles) < count and has_true_element(self._is_available):
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
-                mask, tile_count, rule = self._campaigns.plan_placement(default, self._is_available, *context)
-                ranking = self._rank_candidates(mask, tile_count)
-                rows = ranking.selected_rows
+                placement = self._campaigns.plan_placement(default, self._is_available, *context)
+                ranking = self._rank_candidates(placement, scorer, offsets)
+                rows, rule = ranking.selected_rows, placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
                 if excluded_rows := self._find_excluded_rows(rows, selected):
                     self._remove_rows(excluded_rows)
@@ -181,12 +187,10 @@ class Feed:
         self._is_unrepeated: MaskArray | None = None
         self._is_available = self._adopted.pool.is_listed
         self._remove_rows(
-            self._adopted.find_rows(
-                self._displayed + array("I", (each.item_number for each in excluded))
-            ).tolist()
+            self._adopted.find_rows(self._displayed + array("I", [each.item_number for each in excluded]))
         )
 
-    def _remove_rows(self, rows: list[int]) -> None:
+    def _remove_rows(self, rows: list[int] | NDArray[np.int32]) -> None:
         self._is_available = self._is_available.copy()  # A Ranking refers to the previous mask.
         self._is_available[rows] = False
 
@@ -227,7 +231,7 @@ class Feed:
                 )
                 self._is_unrepeated[self._adopted.find_rows(self._repeatable_numbers)] = True
             self._allow_reserved_repeats(self._is_unrepeated)
-            if (is_available := self._is_available & self._is_unrepeated).any():
+            if has_true_element(is_available := self._is_available & self._is_unrepeated):
                 return is_available, min(count, remaining_count)
         return self._is_available, count
 
@@ -242,32 +246,38 @@ class Feed:
             is_unrepeated[slots] = True
             self._repeatable_numbers += library.items["item_number"][slots].tolist()
 
-    def _rank_candidates(self, is_available: MaskArray, count: int) -> Ranking:
-        cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
+    def _create_scorer(self, offsets: Weights) -> Scorer | None:
+        """Return None if the tiles must be in server order."""
+        cache, behaviour = self._adopted.cache, self.behaviour
         is_compatible = (
             cache.model is not None
             and cache.model.feature_space == cache.feature_space == behaviour.feature_space
         )
-        weights = cache.weights if is_compatible and cache.state.is_reranking_enabled else None
+        if not is_compatible or cache.weights is None or not cache.state.is_reranking_enabled:
+            return None
+        if self._personalized[0] is not cache.weights or self._personalized[1] is not offsets:
+            self._personalized = cache.weights, offsets, personalize_weights(cache.weights, offsets)
+        return Scorer(self._personalized[2], behaviour.history, self._adopted.pool.library, cache.dimensions)
+
+    def _rank_candidates(self, placement: Placement, scorer: Scorer | None, offsets: Weights) -> Ranking:
+        cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
+        is_available, count, _, rows = placement
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
-        offsets = self.personal_weights.get_offsets(cache.reset_version)
-        if weights is None:
+        if scorer is None:
             rows = pool.slate_rows[is_available[pool.slate_rows]][:count]
             if len(rows) < count:
                 library_rows = np.setdiff1d(np.flatnonzero(is_available)[:count], rows)
                 rows = np.concatenate([rows, library_rows])[:count]
             result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
         else:
-            weights = personalize_weights(weights, offsets)
-            result = rank_pool(
-                weights, pool, behaviour.history, is_available, state, count, has_image, cache.dimensions
-            )
+            rows = retrieve_rows(pool, behaviour.history, is_available) if rows is None else rows
+            result = rank_rows(scorer, pool, rows, state, count, has_image)
         return Ranking(
             cache=cache,
             pool=pool,
             history=behaviour.history,
             history_feature_space=behaviour.feature_space,
-            is_reranked=weights is not None,
+            is_reranked=scorer is not None,
             is_available=is_available,
             has_image=has_image,
             display_state=state,

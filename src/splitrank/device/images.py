@@ -147,10 +147,9 @@ class ImagePlanner:
             self._candidates.get_column("image_key"),
             self._mask[1],
         )
-        campaigns = self._candidates.list_campaigns()
         lists: list[NDArray[np.integer]] = [
             pool.slate_rows,
-            *(rows for rule, rows in campaigns if rule.action != RuleAction.BURY),
+            *(rows for rule, rows in self._candidates.campaigns if rule.action != RuleAction.BURY),
         ]
         rows = np.concatenate(
             [*(each[:SLATE_PREFETCH_COUNT] for each in lists), np.flatnonzero(pool.is_listed)]

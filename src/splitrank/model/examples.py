@@ -132,7 +132,7 @@ def _build_retrieval_lists(
     lists = []
     for index in target_indexes[interest_counts[target_indexes] > 1][:MAX_RETRIEVAL_LIST_COUNT]:
         history = session.history.add_events(events[:index])
-        candidates = pool.get_candidates(retrieve_rows(pool, history.interests, pool.is_listed))
+        candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)
             is_present = (item_numbers[:index, None] != candidates.item_numbers).all(axis=0)

@@ -1,11 +1,13 @@
 """Behaviour events and the bounded history that the re-ranker attends to. Neither leaves the device."""
 
-from dataclasses import dataclass, field
+import struct
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.model.arrays import MaskArray
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import FORMAT_1_ITEM_DTYPE, ITEM_DTYPE
 
@@ -35,6 +37,8 @@ EVENT_DTYPE = np.dtype(
     ]
 )
 EventArray = NDArray[np.void]
+_NO_EVENTS = np.frombuffer(b"", EVENT_DTYPE)
+_EVENT_FIELDS = struct.Struct("<hBBf")  # Those after `item`.
 _FORMAT_1_EVENT_DTYPE = np.dtype(
     [("item", FORMAT_1_ITEM_DTYPE), *EVENT_DTYPE.descr[1:-1], ("has_vector", "?"), ("strength", "<f4")]
 )
@@ -50,43 +54,64 @@ def create_event(
     item: np.void, kind: EventKind, *, dwell_ms: float = 0, server_score: int = 0, position: int = 0
 ) -> EventArray:
     """Return an array of one event on `item`, an ITEM_DTYPE record."""
-    fields = (item, server_score, kind, min(position, 255), compute_strength(kind, dwell_ms))
-    return np.array([fields], EVENT_DTYPE)
+    fields = _EVENT_FIELDS.pack(server_score, kind, min(position, 255), compute_strength(kind, dwell_ms))
+    return np.frombuffer(bytearray(item.tobytes() + fields), EVENT_DTYPE)
 
 
 def join_events(*event_arrays: EventArray) -> EventArray:
     # np.concatenate takes 20 times as long on a nested record type.
-    return np.frombuffer(b"".join(events.tobytes() for events in event_arrays), EVENT_DTYPE)
+    return np.frombuffer(b"".join([events.tobytes() for events in event_arrays]), EVENT_DTYPE)
 
 
-def find_anchors(interests: EventArray) -> dict[tuple[int, int], int]:
-    """Return the anchors, which are the latest strong interests in distinct items, newest first.
+class Anchor(NamedTuple):
+    event_index: int
+    item_number: int
+    identifier_code: int
+    strength: float
 
-    Each maps its item number and identifier code to its index.
-    """
-    items, strengths = interests["item"], interests["strength"].tolist()
-    item_numbers, codes = items["item_number"].tolist(), items["identifier_code"].tolist()
-    anchors: dict[tuple[int, int], int] = {}
-    for index in reversed(range(len(strengths))):
-        if strengths[index] >= MIN_ANCHOR_STRENGTH:
-            anchors.setdefault((item_numbers[index], codes[index]), index)
+
+def find_anchors(interests: EventArray, is_eligible: MaskArray) -> list[Anchor]:
+    """Return the latest eligible interests in distinct items, newest first."""
+    items, strengths = interests["item"], interests["strength"]
+    item_numbers, codes = items["item_number"], items["identifier_code"]
+    anchors: dict[tuple[int, int], Anchor] = {}
+    for index in reversed(is_eligible.nonzero()[0].tolist()):
+        if (key := (item_numbers.item(index), codes.item(index))) not in anchors:
+            anchors[key] = Anchor(index, *key, strengths.item(index))
             if len(anchors) == MAX_ANCHOR_COUNT:
                 break
-    return anchors
+    return list(anchors.values())
 
 
-@dataclass(frozen=True, slots=True, eq=False)
 class History:
     """The latest taps and dwells, and the latest skips, oldest first. Immutable."""
 
-    interests: EventArray = field(default_factory=join_events)
-    skips: EventArray = field(default_factory=join_events)
+    __slots__ = ("_anchors", "interests", "skips")
+
+    def __init__(self, interests: EventArray = _NO_EVENTS, skips: EventArray = _NO_EVENTS) -> None:
+        self.interests = interests
+        self.skips = skips
+        self._anchors: list[Anchor] | None = None
+
+    @property
+    def anchors(self) -> list[Anchor]:
+        """The latest strong interests in distinct items, newest first."""
+        if self._anchors is None:
+            self._anchors = find_anchors(self.interests, self.interests["strength"] >= MIN_ANCHOR_STRENGTH)
+        return self._anchors
 
     def add_events(self, events: EventArray) -> "History":
-        is_interest = events["strength"] > 0
-        return History(  # On a nested record type, `compress` is several times as fast as a boolean index.
-            join_events(self.interests, events.compress(is_interest))[-MAX_INTEREST_COUNT:],
-            join_events(self.skips, events.compress(~is_interest))[-MAX_SKIP_COUNT:],
+        interests, skips = self.interests, self.skips
+        if len(events) == 1:
+            new_interests, new_skips = (
+                (events, _NO_EVENTS) if events["strength"].item() > 0 else (_NO_EVENTS, events)
+            )
+        else:  # On a nested record type, `compress` is several times as fast as a boolean index.
+            is_interest = events["strength"] > 0
+            new_interests, new_skips = events.compress(is_interest), events.compress(~is_interest)
+        return History(
+            join_events(interests, new_interests)[-MAX_INTEREST_COUNT:] if len(new_interests) else interests,
+            join_events(skips, new_skips)[-MAX_SKIP_COUNT:] if len(new_skips) else skips,
         )
 
     def drop_vectors(self) -> "History":

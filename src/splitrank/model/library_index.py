@@ -24,7 +24,7 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import create_triangular_kernel
+from splitrank.model.arrays import IndexArray, create_triangular_kernel
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
@@ -34,14 +34,17 @@ BRAND_SCAN_COUNT = 128
 IDENTIFIER_SCAN_RADIUS = 128
 MAX_CLOSENESS = 16
 # Terms of the affinity, in units of popularity. It only selects what the model scores, so it can be coarse.
-_CATEGORY_AFFINITY = 96
-_BRAND_AFFINITY = 48
+_CATEGORY_AFFINITY = np.int32(96)
+_BRAND_AFFINITY = np.int32(48)
 _CLOSENESS_AFFINITY = 8
 _CACHED_ITEM_COUNT = 32
 _SORTED_FIELDS = ("popularity", "category", "brand")
 # By the distance between two codes: MAX_CLOSENESS minus its bit length. The last entry is 0.
 IDENTIFIER_CLOSENESS = MAX_CLOSENESS - np.frexp(np.arange(2 ** (MAX_CLOSENESS - 1) + 1))[1].astype(np.uint8)
-_PRICE_CLOSENESS = (MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(np.int32)
+_IDENTIFIER_AFFINITIES = _CLOSENESS_AFFINITY * IDENTIFIER_CLOSENESS.astype(np.int32)
+_PRICE_AFFINITIES = (_CLOSENESS_AFFINITY * MAX_CLOSENESS * create_triangular_kernel(MAX_CLOSENESS)).astype(
+    np.int32
+)
 
 SlotArray = NDArray[np.uint16]
 KeyT = TypeVar("KeyT")
@@ -101,15 +104,15 @@ class LibraryIndex:
             self.identifiers = _InvertedIndex(codes, np.arange(len(items), dtype=np.uint16))
         # Anchors outlast many events, so an event computes these for at most one item.
         self._related_cache: dict[tuple[int, int], list[int]] = {}
-        self._neighbour_cache: dict[bytes, SlotArray] = {}
+        self._neighbour_cache: dict[bytes, IndexArray] = {}
 
     def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
         """Return the slots that the server related to an item; none unless the library holds it."""
         return _call_cached(self._related_cache, self._compute_related_slots, (item_number, identifier_code))
 
-    def find_neighbours(self, item: np.void) -> SlotArray:
-        """Return slots by descending affinity to `item`, which the library need not hold. Some repeat."""
-        return _call_cached(self._neighbour_cache, self._compute_neighbours, item.tobytes())
+    def find_neighbours(self, record: bytes) -> IndexArray:
+        """Return distinct slots by descending affinity to an ITEM_DTYPE record, which need not be held."""
+        return _call_cached(self._neighbour_cache, self._compute_neighbours, record)
 
     def _compute_related_slots(self, key: tuple[int, int]) -> list[int]:
         item_number, identifier_code = key
@@ -119,10 +122,11 @@ class LibraryIndex:
         related_slots = self._related_slots[slots[numbers.index(item_number)]].tolist()
         return [slot for slot in related_slots if slot < len(self.items)]
 
-    def _compute_neighbours(self, record: bytes) -> SlotArray:
-        (item,) = np.frombuffer(record, ITEM_DTYPE)
-        category, brand, price = int(item["category"]), int(item["brand"]), int(item["price_bucket"])
-        code = int(item["identifier_code"])
+    def _compute_neighbours(self, record: bytes) -> IndexArray:
+        item = np.frombuffer(record, ITEM_DTYPE)
+        category, brand, price, code = (
+            item[name].item() for name in ("category", "brand", "price_bucket", "identifier_code")
+        )
         start = self.identifiers.find_start(code)
         scans = [
             self.identifiers.slots[max(start - IDENTIFIER_SCAN_RADIUS, 0) : start + IDENTIFIER_SCAN_RADIUS]
@@ -131,15 +135,19 @@ class LibraryIndex:
             scans.append(self.categories.get_slots(category)[:CATEGORY_SCAN_COUNT])
         if brand:
             scans.append(self.brands.get_slots(brand)[:BRAND_SCAN_COUNT])
-        slots = np.concatenate(scans)
+        slots = np.concatenate(scans, dtype=np.int32)
         others = self.items.take(slots)
         distances = np.abs(others["identifier_code"].astype(np.intp) - code)
-        closeness = IDENTIFIER_CLOSENESS.take(distances, mode="clip")
-        affinities = _CLOSENESS_AFFINITY * (closeness + _PRICE_CLOSENESS[price].take(others["price_bucket"]))
+        affinities = _IDENTIFIER_AFFINITIES.take(distances, mode="clip")
+        affinities += _PRICE_AFFINITIES[price].take(others["price_bucket"])
         affinities += others["popularity"]
-        affinities[others["category"] == category] += _CATEGORY_AFFINITY if category else 0
-        affinities[others["brand"] == brand] += _BRAND_AFFINITY if brand else 0
-        return np.sort(slots - (affinities << 16)).astype(np.uint16)
+        if category:
+            affinities += (others["category"] == category) * _CATEGORY_AFFINITY
+        if brand:
+            affinities += (others["brand"] == brand) * _BRAND_AFFINITY
+        keys = slots - (affinities << 16)
+        keys.sort()
+        return np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]], dtype=np.intp) & 0xFFFF
 
 
 EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))

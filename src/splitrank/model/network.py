@@ -26,25 +26,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.arrays import FloatArray, IndexArray
+from splitrank.model.columns import CATEGORY, POPULARITY, ItemColumns, unpack_items
 from splitrank.model.history import (
     EVENT_DTYPE,
     MAX_ANCHOR_COUNT,
     EventArray,
     History,
-    find_anchors,
     join_events,
 )
 from splitrank.model.library_index import IDENTIFIER_CLOSENESS
 from splitrank.model.weights import WEIGHT_COUNT, Weights, WeightSpec
-from splitrank.protocol.items import ItemArray, unpack_vectors
 
 INPUT_COUNT = 12
 SHORTLIST_LENGTH = 32
 _RAMP_SLOPE = 8  # A candidate's adjustment fades in, so that rounding at the cutoff cannot change a score.
-_BYTE_DIFFERENCES = np.arange(256, dtype=np.float32) - np.arange(256, dtype=np.float32)[:, None]
-_PRICE_DIFFERENCES = np.pad(np.clip(_BYTE_DIFFERENCES[1:, 1:] / 16, -1.5, 1.5), (1, 0))
-_CLOSENESS_INPUTS = (IDENTIFIER_CLOSENESS / 8).astype(np.float32)
-_PADDING_EVENTS = np.zeros(MAX_ANCHOR_COUNT, EVENT_DTYPE)
+_PADDING_EVENT = np.zeros(1, EVENT_DTYPE)
+_NO_CUTOFF = np.full(1, -1e30, np.float32)
+# Inputs 0 to 5 are functions of a clamped difference in the first six fields, so one lookup gives them all.
+_DIFFERENCE_TABLES = [
+    *[np.array([0, 1, 0])] * 3,
+    np.pad(IDENTIFIER_CLOSENESS, (len(IDENTIFIER_CLOSENESS) - 1, 0), "reflect") / 8,
+    np.arange(-24, 25) / 16,
+    np.arange(-255, 256) / 32,
+]
+_DIFFERENCE_INPUTS = np.concatenate(_DIFFERENCE_TABLES, dtype=np.float32)
+_RADII = np.array([[len(table) // 2] for table in _DIFFERENCE_TABLES])
+_CENTRES = (2 * _RADII + 1).cumsum(axis=0) - _RADII - 1
+_MIN_INDEXES, _MAX_INDEXES = _CENTRES - _RADII, _CENTRES + _RADII
+_UNKNOWN_VALUES = np.array([[0], [0], [0], [-1], [0], [-1]])
 
 
 class Dimensions(NamedTuple):
@@ -58,6 +67,13 @@ class Dimensions(NamedTuple):
 
 LINEAR_DIMENSIONS = Dimensions()
 MAX_DIMENSIONS = Dimensions(32, MAX_ANCHOR_COUNT, 4, 1)
+
+
+class NetworkContext(NamedTuple):
+    """The events that the network attends to. A missing one has the strength 0, and a skip 1."""
+
+    items: ItemColumns
+    strengths: FloatArray
 
 
 class NetworkPass(NamedTuple):
@@ -86,40 +102,45 @@ def list_network_specs(dimensions: Dimensions) -> list[WeightSpec]:
     ]
 
 
+def find_context(history: History, dimensions: Dimensions) -> tuple[IndexArray, FloatArray]:
+    """Return the context's indexes into the interests and skips, with -1 if missing, and its strengths."""
+    anchors, end = history.anchors[: dimensions.anchor_count], len(history.interests) + len(history.skips)
+    events = [(anchor.event_index, anchor.strength) for anchor in anchors]
+    events += [(-1, 0)] * (dimensions.anchor_count - len(anchors))
+    events += [
+        (end - 1 - age, 1) if age < len(history.skips) else (-1, 0) for age in range(dimensions.skip_count)
+    ]
+    return np.array([each[0] for each in events], np.intp), np.array([each[1] for each in events], np.float32)
+
+
 def select_context(history: History, dimensions: Dimensions) -> EventArray:
-    """Return the events that the network attends to. A missing one has the strength 0, and a skip 1."""
-    anchors = history.interests.take(
-        list(find_anchors(history.interests).values())[: dimensions.anchor_count]
-    )
-    skips = history.skips[::-1][: dimensions.skip_count].copy()
-    skips["strength"] = 1
-    return join_events(
-        anchors,
-        _PADDING_EVENTS[len(anchors) : dimensions.anchor_count],
-        skips,
-        _PADDING_EVENTS[len(skips) : dimensions.skip_count],
-    )
+    """Return the context as records, for `unpack_context`."""
+    indexes, strengths = find_context(history, dimensions)
+    events = join_events(history.interests, history.skips, _PADDING_EVENT).take(indexes)
+    events["strength"] = strengths
+    return events
 
 
-def _compute_inputs(items: ItemArray, context: EventArray) -> FloatArray:
-    candidate, event = items[..., None, :], context["item"][..., None]
-    inputs = np.empty((INPUT_COUNT, *context.shape, items.shape[-1]), np.float32)
-    for index, name in enumerate(("category", "department", "brand")):
-        inputs[index] = np.logical_and(candidate[name] == event[name], event[name])
-    distances = np.abs(candidate["identifier_code"].astype(np.intp) - event["identifier_code"])
-    inputs[3] = _CLOSENESS_INPUTS.take(distances, mode="clip")
-    inputs[4] = _PRICE_DIFFERENCES[event["price_bucket"], candidate["price_bucket"]]
-    popularities = event["popularity"].astype(np.float32)
-    inputs[5] = (candidate["popularity"] - popularities) / 32
-    np.abs(inputs[4:6], out=inputs[6:8])
-    vectors = unpack_vectors(np.concatenate([context["item"]["vector"], items["vector"]], axis=-2))
-    event_count = context.shape[-1]
-    inputs[8] = vectors[..., :event_count, :] @ vectors[..., event_count:, :].mT
-    inputs[9] = (popularities - 160) / 48
-    inputs[10] = event["category"] == 0
+def unpack_context(events: EventArray) -> NetworkContext:
+    return NetworkContext(unpack_items(events["item"]), events["strength"])
+
+
+def _compute_inputs(items: ItemColumns, context: NetworkContext) -> FloatArray:
+    (event_fields, event_vectors), strengths = context
+    candidate, event = items.fields[:6, ..., None, :], event_fields[:6, ..., None]
+    inputs = np.empty((INPUT_COUNT, *strengths.shape, candidate.shape[-1]), np.float32)
+    indexes = (candidate - event).reshape(6, -1) + _CENTRES
+    values = _DIFFERENCE_INPUTS.take(np.minimum(np.maximum(indexes, _MIN_INDEXES), _MAX_INDEXES))
+    np.multiply(
+        values, np.minimum(candidate, event).reshape(6, -1) > _UNKNOWN_VALUES, inputs[:6].reshape(6, -1)
+    )
+    np.abs(inputs[4:6], inputs[6:8])
+    inputs[8] = event_vectors @ items.vectors.mT
+    inputs[9] = (event[POPULARITY] - 160) / 48
+    inputs[10] = event[CATEGORY] == 0
     inputs[11] = 1
-    inputs *= context["strength"][..., None]
-    return inputs.transpose(*range(1, context.ndim + 1), 0, -1)
+    inputs *= strengths[..., None]
+    return inputs.transpose(*range(1, strengths.ndim + 1), 0, -1)
 
 
 def _split_layers(weights: Weights, event_count: int) -> tuple[FloatArray, FloatArray]:
@@ -129,17 +150,22 @@ def _split_layers(weights: Weights, event_count: int) -> tuple[FloatArray, Float
     return hidden, weights[output_start:].reshape(event_count, len(hidden))
 
 
-def run_network(weights: Weights, scores: FloatArray, items: ItemArray, context: EventArray) -> NetworkPass:
+def run_network(
+    weights: Weights, scores: FloatArray, items: ItemColumns, context: NetworkContext
+) -> NetworkPass:
     """`scores` are the linear ones, with -inf for an absent candidate."""
     length = scores.shape[-1]
-    shortlist, cutoffs = np.arange(scores.size).reshape(scores.shape), np.full(1, -1e30, np.float32)
     if length > SHORTLIST_LENGTH:
-        best = scores.argpartition(-SHORTLIST_LENGTH - 1)[..., -SHORTLIST_LENGTH - 1 :] + shortlist[..., :1]
-        shortlist, cutoffs = best[..., 1:], np.maximum(scores.take(best[..., :1]), cutoffs)
+        best = scores.argpartition(-SHORTLIST_LENGTH - 1)[..., -SHORTLIST_LENGTH - 1 :]
+        if scores.ndim > 1:
+            best += np.arange(0, scores.size, length).reshape(*scores.shape[:-1], 1)
+        shortlist, cutoffs = best[..., 1:], np.maximum(scores.take(best[..., :1]), _NO_CUTOFF)
+    else:
+        shortlist, cutoffs = np.arange(scores.size).reshape(scores.shape), _NO_CUTOFF
     ramps = np.minimum(np.maximum(_RAMP_SLOPE * (scores.take(shortlist) - cutoffs), 0), 1)
-    shares = ramps / (ramps.sum(axis=-1, keepdims=True) + 1e-30)
-    hidden, output = _split_layers(weights, context.shape[-1])
-    inputs = _compute_inputs(items.take(shortlist), context)
+    shares = np.divide(ramps, np.add.reduce(ramps, -1, keepdims=True, initial=1e-30))
+    hidden, output = _split_layers(weights, context.strengths.shape[-1])
+    inputs = _compute_inputs(items.take_items(shortlist), context)
     activations = np.maximum(hidden @ inputs, 0)
     outputs = output.ravel() @ activations.reshape(*scores.shape[:-1], output.size, ramps.shape[-1])
     adjustments = np.zeros(scores.shape, scores.dtype)

@@ -19,17 +19,18 @@ import numpy as np
 
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
 from splitrank.model.features import (
+    CATEGORY_BIAS_SCALE,
+    REPEATED_SKIPS_TERM,
     Candidates,
+    HistorySummary,
     compute_bias_indexes,
-    compute_features,
-    compute_scores,
     prepare_candidates,
 )
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
-from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, run_network, select_context
+from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, NetworkContext, find_context, run_network
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import FEATURE_INDEXES, Weights
+from splitrank.model.weights import Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -38,6 +39,7 @@ RESERVED_TILE_COUNT = 3
 MAX_RESERVED_TILE_GAP = 3
 CACHED_IMAGE_BONUS = 0.25
 _PRIOR_BATCH_SIZE = 4096
+_PENALTIES = DIVERSITY_PENALTY * np.arange(DIVERSITY_WINDOW + 1, dtype=np.float32) ** 2
 
 
 class DisplayState(NamedTuple):
@@ -51,9 +53,11 @@ class DisplayState(NamedTuple):
     reserved_count: int = 0
 
     def add_events(self, events: EventArray) -> "DisplayState":
-        categories = events["item"]["category"][events["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
-        category = next(filter(None, reversed(categories)), 0)
-        return DisplayState(self.categories, category, RESERVED_TILE_COUNT) if category else self
+        categories, strengths = events["item"]["category"].tolist(), events["strength"].tolist()
+        for category, strength in zip(reversed(categories), reversed(strengths), strict=True):
+            if category and strength >= MIN_ANCHOR_STRENGTH:
+                return DisplayState(self.categories, category, RESERVED_TILE_COUNT)
+        return self
 
     def add_tile(self, category: int) -> "DisplayState":
         reserved_count = max(self.reserved_count - (category == self.reserved_category), 0)
@@ -69,6 +73,36 @@ class RankedPool(NamedTuple):
     display_state: DisplayState  # After the selected tiles.
 
 
+class Scorer:
+    """Scores any number of candidate lists for one history."""
+
+    def __init__(
+        self,
+        weights: Weights,
+        history: History,
+        library: LibraryIndex = EMPTY_LIBRARY,
+        dimensions: Dimensions = LINEAR_DIMENSIONS,
+    ) -> None:
+        self._weights = weights
+        self._summary = HistorySummary(history, library)
+        self._term_weights = self._summary.compute_term_weights(weights)
+        self._context = None
+        if dimensions.unit_count:
+            indexes, strengths = find_context(history, dimensions)
+            self._context = NetworkContext(self._summary.events.take_items(indexes), strengths)
+
+    def score_candidates(self, candidates: Candidates) -> FloatArray:
+        terms = self._summary.compute_terms(candidates)
+        scores: FloatArray = self._term_weights.dot(terms)
+        scores += CATEGORY_BIAS_SCALE * self._weights.take(compute_bias_indexes(candidates))
+        if self._context and len(scores):
+            adjustments = run_network(self._weights, scores, candidates.columns, self._context).adjustments
+            # Whatever the network has learned, it cannot lift a category that was skipped three times.
+            adjustments[terms[REPEATED_SKIPS_TERM] > 0] = adjustments[adjustments.argmin()]
+            scores += adjustments
+        return scores
+
+
 def score_candidates(
     weights: Weights,
     candidates: Candidates,
@@ -76,21 +110,7 @@ def score_candidates(
     library: LibraryIndex = EMPTY_LIBRARY,
     dimensions: Dimensions = LINEAR_DIMENSIONS,
 ) -> FloatArray:
-    features = compute_features(candidates, history.interests, history.skips, library)
-    return score_features(weights, dimensions, features, candidates, history)
-
-
-def score_features(
-    weights: Weights, dimensions: Dimensions, features: FloatArray, candidates: Candidates, history: History
-) -> FloatArray:
-    scores = compute_scores(weights, features, compute_bias_indexes(candidates))
-    if dimensions.unit_count and len(scores):
-        context = select_context(history, dimensions)
-        adjustments = run_network(weights, scores, candidates.items, context).adjustments
-        # Whatever the network has learned, it cannot lift a category that was skipped three times.
-        adjustments[features[FEATURE_INDEXES["repeated_skips"]] > 0] = adjustments.min()
-        scores += adjustments
-    return scores
+    return Scorer(weights, history, library, dimensions).score_candidates(candidates)
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
@@ -106,11 +126,11 @@ def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
 
 def compute_diversity_penalties(candidates: Candidates, displayed_categories: Sequence[int]) -> FloatArray:
     """The penalty grows with the square of a category's count among the last DIVERSITY_WINDOW tiles."""
-    window = np.array(
-        [category for category in displayed_categories[-DIVERSITY_WINDOW:] if category], np.uint16
-    )
-    repeat_counts = (window[:, None] == candidates.categories).sum(axis=0, dtype=np.uint8)
-    return np.asarray(np.float32(DIVERSITY_PENALTY) * repeat_counts**2)
+    window = displayed_categories[-DIVERSITY_WINDOW:]
+    repeat_counts = bytearray(1 << 16)
+    for category in filter(None, window):
+        repeat_counts[category] += 1
+    return _PENALTIES.take(np.frombuffer(repeat_counts, np.uint8).take(candidates.categories))
 
 
 def select_tiles(
@@ -121,21 +141,28 @@ def select_tiles(
     Each choice is the best score after the diversity penalty; the lowest index wins a tie.
     """
     remaining_scores, categories = scores.copy(), candidates.categories
-    penalties = compute_diversity_penalties(candidates, state.categories)
     selected = []
     for _ in range(min(count, len(scores))):
-        values = remaining_scores - penalties
-        if state.reserved_count and state.reserved_category not in state.categories[-MAX_RESERVED_TILE_GAP:]:
-            reserved_values = np.where(categories == state.reserved_category, values, -np.inf)
-            values = reserved_values if reserved_values.max() > -np.inf else values
+        values = remaining_scores - compute_diversity_penalties(candidates, state.categories)
         index = int(values.argmax())
+        if state.reserved_count and state.reserved_category not in state.categories[-MAX_RESERVED_TILE_GAP:]:
+            values[categories != state.reserved_category] = -np.inf
+            if values[reserved_index := int(values.argmax())] > -np.inf:
+                index = reserved_index
         selected.append(index)
         remaining_scores[index] = -np.inf
-        changed_categories = {int(categories[index]), *state.categories[:1]} - {0}
-        state = state.add_tile(int(categories[index]))
-        for category in changed_categories:
-            penalties[categories == category] = DIVERSITY_PENALTY * state.categories.count(category) ** 2
+        state = state.add_tile(categories.item(index))
     return selected, state
+
+
+def rank_rows(
+    scorer: Scorer, pool: Pool, rows: IndexArray, state: DisplayState, count: int, has_image: MaskArray | None
+) -> RankedPool:
+    candidates = pool.get_candidates(rows)
+    scores = scorer.score_candidates(candidates)
+    if has_image is not None:
+        scores += np.float32(CACHED_IMAGE_BONUS) * has_image.take(rows)
+    return RankedPool(rows, candidates, *select_tiles(scores, candidates, state, count))
 
 
 def rank_pool(
@@ -149,9 +176,5 @@ def rank_pool(
     dimensions: Dimensions = LINEAR_DIMENSIONS,
 ) -> RankedPool:
     """Retrieve, score and select the next `count` tiles. Both masks have one element for each row."""
-    rows = retrieve_rows(pool, history.interests, is_available, max(count, CANDIDATE_COUNT))
-    candidates = pool.get_candidates(rows)
-    scores = score_candidates(weights, candidates, history, pool.library, dimensions)
-    if has_image is not None:
-        scores += np.float32(CACHED_IMAGE_BONUS) * has_image.take(rows)
-    return RankedPool(rows, candidates, *select_tiles(scores, candidates, state, count))
+    rows = retrieve_rows(pool, history, is_available, max(count, CANDIDATE_COUNT))
+    return rank_rows(Scorer(weights, history, pool.library, dimensions), pool, rows, state, count, has_image)

@@ -19,9 +19,9 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.features import Candidates, prepare_candidates
-from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, find_anchors
+from splitrank.model.history import MIN_ANCHOR_STRENGTH, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
 
@@ -64,7 +64,7 @@ class Pool:
         if not (slot_count := len(self.library.items)):
             return self.inline_items.take(rows)
         items = self.library.items.take(rows, mode="clip")
-        if len(inline_indexes := np.flatnonzero(rows >= slot_count)):
+        if len(inline_indexes := (rows >= slot_count).nonzero()[0]):
             items.put(inline_indexes, self.inline_items.take(rows.take(inline_indexes) - slot_count))
         return items
 
@@ -84,21 +84,30 @@ def find_available_rows(
     rows: NDArray[np.integer], is_available: MaskArray, count: int
 ) -> NDArray[np.integer]:
     """Return the first `count` available `rows`, reading little more of a long array than is needed."""
-    scan_count = 4 * count + 64
+    scan_count = 2 * count + 256
     while True:
         head = rows[:scan_count]
-        available_rows = head.compress(is_available.take(head))
+        available_rows = head[is_available.take(head)]
         if len(available_rows) >= count or scan_count >= len(rows):
             return available_rows[:count]
         scan_count *= 4
 
 
+def _find_surplus(categories: NDArray[np.uint16]) -> MaskArray:
+    """Return which elements follow at least ROWS_PER_CATEGORY equal ones."""
+    order = categories.argsort(kind="stable")
+    categories, is_surplus = categories.take(order), np.zeros(len(order), np.bool_)
+    is_surplus[order[ROWS_PER_CATEGORY:]] = categories[ROWS_PER_CATEGORY:] == categories[:-ROWS_PER_CATEGORY]
+    return is_surplus
+
+
 def retrieve_rows(
-    pool: Pool, interests: EventArray, is_available: MaskArray, count: int = CANDIDATE_COUNT
+    pool: Pool, history: History, is_available: MaskArray, count: int = CANDIDATE_COUNT
 ) -> IndexArray:
     """Return `count` >= CANDIDATE_COUNT distinct available rows, or all if there are fewer."""
-    # Few rows are taken from each list, so plain loops over buffers are faster than array operations.
+    # Where few rows are taken from a list, a plain loop over a buffer is faster than array operations.
     library, is_remaining = pool.library, bytearray(is_available.data)
+    remaining_mask, interests = np.frombuffer(is_remaining, np.bool_), history.interests
 
     def take_rows(rows: Iterable[int], max_count: int) -> list[int]:
         taken_rows = []
@@ -110,21 +119,33 @@ def retrieve_rows(
                     break
         return taken_rows
 
-    rows = []
-    for (key, index), neighbour_count in zip(find_anchors(interests).items(), NEIGHBOUR_COUNTS, strict=False):
-        rows += take_rows(library.find_related_slots(*key), count)
-        rows += take_rows(library.find_neighbours(interests["item"][index]).data, neighbour_count)
+    parts: list[NDArray[np.integer] | list[int]] = []
+    for anchor, neighbour_count in zip(history.anchors, NEIGHBOUR_COUNTS, strict=False):
+        if related_rows := take_rows(
+            library.find_related_slots(anchor.item_number, anchor.identifier_code), count
+        ):
+            parts.append(related_rows)
+        neighbours = library.find_neighbours(
+            interests[anchor.event_index : anchor.event_index + 1].tobytes()[: ITEM_DTYPE.itemsize]
+        )
+        neighbours = neighbours[remaining_mask.take(neighbours)][:neighbour_count]
+        remaining_mask[neighbours] = False
+        parts.append(neighbours)
 
+    rows = []
     categories = interests["item"]["category"][interests["strength"] >= MIN_ANCHOR_STRENGTH].tolist()
     for category in list(dict.fromkeys(filter(None, reversed(categories))))[:INTEREST_CATEGORY_COUNT]:
         rows += take_rows(pool.slate_rows_by_category.get(category, ()), ROWS_PER_CATEGORY)
         rows += take_rows(library.categories.get_slots(category).data, ROWS_PER_CATEGORY)
+    parts.append(np.array(rows, np.intp))
 
     # Items of a skipped category are never displayed, so without a limit they would fill the result.
-    remaining_mask, scan_count = np.frombuffer(is_remaining, np.bool_), max(count, DISCOVERY_SCAN_COUNT)
-    slate_rows = find_available_rows(pool.slate_rows, remaining_mask, scan_count)
-    remaining_mask[slate_rows] = False
-    popular_rows = find_available_rows(library.popular_slots, remaining_mask, scan_count - len(slate_rows))
-    others = np.concatenate([slate_rows, popular_rows])
-    is_surplus = count_earlier_occurrences(pool.categories.take(others)) >= ROWS_PER_CATEGORY
-    return np.concatenate([np.array(rows, np.intp), others[~is_surplus], others[is_surplus]])[:count]
+    scan_count = max(count, DISCOVERY_SCAN_COUNT)
+    others = find_available_rows(pool.slate_rows, remaining_mask, scan_count)
+    if missing_count := scan_count - len(others):
+        remaining_mask[others] = False
+        others = np.concatenate(
+            [others, find_available_rows(library.popular_slots, remaining_mask, missing_count)]
+        )
+    is_surplus = _find_surplus(pool.categories.take(others))
+    return np.concatenate([*parts, others[~is_surplus], others[is_surplus]])[:count]

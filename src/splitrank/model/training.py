@@ -19,12 +19,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.arrays import FloatArray
+from splitrank.model.columns import unpack_items
 from splitrank.model.examples import ExampleBatch, Examples, Session, build_examples
 from splitrank.model.features import (
     CATEGORY_BIAS_SCALE,
     compute_scores,
 )
-from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, compute_network_gradients, run_network
+from splitrank.model.network import (
+    LINEAR_DIMENSIONS,
+    Dimensions,
+    compute_network_gradients,
+    run_network,
+    unpack_context,
+)
 from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 
 DAMPING = 4.0
@@ -46,7 +53,9 @@ def _compute_linear_scores(weights: Weights, batch: ExampleBatch) -> FloatArray:
 def score_batch(weights: Weights, batch: ExampleBatch) -> FloatArray:
     scores = _compute_linear_scores(weights, batch)
     if len(weights) > WEIGHT_COUNT:
-        scores += run_network(weights, scores, batch.items, batch.contexts).adjustments
+        scores += run_network(
+            weights, scores, unpack_items(batch.items), unpack_context(batch.contexts)
+        ).adjustments
     return scores
 
 
@@ -72,7 +81,7 @@ def compute_derivatives(weights: Weights, batch: ExampleBatch) -> Derivatives:
 def compute_network_step(weights: Weights, batch: ExampleBatch) -> NDArray[np.floating]:
     """Return the gradient of the log likelihood with the network, times each layer's rate."""
     scores = _compute_linear_scores(weights, batch)
-    network_pass = run_network(weights, scores, batch.items, batch.contexts)
+    network_pass = run_network(weights, scores, unpack_items(batch.items), unpack_context(batch.contexts))
     probabilities = np.exp(_compute_log_probabilities(scores + network_pass.adjustments))
     residuals = batch.labels - probabilities * batch.labels.sum(axis=-1, keepdims=True)
     hidden_gradient, output_gradient = compute_network_gradients(weights, network_pass, residuals)

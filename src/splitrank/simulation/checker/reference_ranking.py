@@ -207,7 +207,8 @@ def is_order_reproduced(
     history = decode_history(sample.history)
     rows = retrieve_rows(pool, items, history.interests, is_available, len(selected_rows))
     items = items.take(rows)
-    is_retrieved = tuple(items["item_number"].tolist()) == sample.retrieved_item_numbers
+    arrange = sorted if len(rows) == is_available.sum() else list  # A campaign's items keep the shop's order.
+    is_retrieved = arrange(items["item_number"].tolist()) == arrange(sample.retrieved_item_numbers)
     if not has_valid_weights(model) or not is_retrieved or not set(selected_rows) <= set(rows):
         return False
     server_scores = np.array(list(map(pool.slate_scores.get, rows, items["popularity"].tolist())))

@@ -10,10 +10,9 @@ import numpy as np
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.library import Library
-from splitrank.model.features import compute_features
 from splitrank.model.history import History, join_events
 from splitrank.model.network import Dimensions
-from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_features
+from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_candidates
 from splitrank.model.shapes import decode_manifest_weights
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.fleet.catalog_view import CatalogView
@@ -109,11 +108,12 @@ def evaluate_versions(
                 session_qualities[version] = session_qualities.get(version, 0.0) + quality
                 if not is_sampled or (viewport_index + number) % stride or not len(ranked.rows):
                     continue
-                features = compute_features(
-                    ranked.candidates, history.interests, history.skips, candidates.pool.library
-                )
+                library = candidates.pool.library
                 scores = np.stack(
-                    [score_features(*each, features, ranked.candidates, history) for each in models]
+                    [
+                        score_candidates(weights, ranked.candidates, history, library, dimensions)
+                        for weights, dimensions in models
+                    ]
                 )
                 count = min(VIEWPORT_TILE_COUNT, len(ranked.rows))
                 probabilities = shopper.compute_tap_probabilities(
