@@ -76,6 +76,7 @@ def create_workload(seed: int, arguments: argparse.Namespace) -> Workload:
         workload,
         run=replace(workload.run, seed=seed, duration_s=seconds, time_scale=time_scale),
         server=replace(workload.server, machine_count=arguments.machines),
+        population=replace(workload.population, bulk_uploads_per_s=arguments.bulk_uploads),
         releases=replace(workload.releases, interval_sim_s=RELEASE_INTERVAL_SECONDS * time_scale),
         misbehaviour=replace(workload.misbehaviour, replay_delay_sim_s=seconds * time_scale / 5),
     )
@@ -129,11 +130,12 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--seconds", type=float, default=300)
-    parser.add_argument("--uploads", type=float, default=1200, help="offered uploads a second")
+    parser.add_argument("--uploads", type=float, default=50, help="offered uploads a second, from SDKs")
+    parser.add_argument("--bulk-uploads", type=float, default=4000, help="the same, without an SDK")
     parser.add_argument("--gap", type=float, default=12, help="mean seconds between the starts of faults")
     parser.add_argument("--time-scale", type=float, default=60, help="at 720, uploads expire during a run")
     parser.add_argument("--machines", type=int, default=3)
-    parser.add_argument("--processes", type=int, default=5, help="of the simulator")
+    parser.add_argument("--processes", type=int, default=2, help="of the simulator")
     arguments = parser.parse_args()
     reports = {}
     for seed in arguments.seeds:

@@ -213,6 +213,7 @@ FLEET_CASES = [
         compute_replay_delay,
         "misbehaviour = {duplicate_upload_fraction = 0.5, replay_delay_sim_s = 1}",
     ),
+    ("population.bulk_uploads_per_s = 10", count_records(Exchange, path=UPLOADS_PATH, status=200), ""),
     ("misbehaviour.conflicting_retry_fraction = 0.5", count_records(Exchange, status=409), ""),
     ("misbehaviour.malformed_fraction = 0.5", count_records(Exchange, status=400), ""),
     ("misbehaviour.unclipped_fraction = 0.5", count_records(Exchange, status=400, path=UPLOADS_PATH), ""),

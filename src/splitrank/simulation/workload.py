@@ -158,6 +158,8 @@ class PopulationConfig(Section, frozen=True):
     # Additional pairs of full clients with equal orders, session times and network. One member has other
     # tastes and scrolls twice as fast, so it gives no tile or quality samples.
     privacy_pair_count: Count = 0
+    # Additional uploads with random payloads, sent without an SDK. They enter only the safety checks.
+    bulk_uploads_per_s: NonNegativeFloat = 0.0
 
 
 class BehaviourConfig(Section, frozen=True):

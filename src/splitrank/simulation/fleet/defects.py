@@ -46,8 +46,8 @@ def corrupt_bytes(content: bytes, rng: Random) -> bytes:
 
 async def send_recorded(
     context: PartContext, connection: Connection, device_index: int, path: str, body: bytes, origin: Origin
-) -> None:
-    """Send one request without the access network, connecting first if necessary. Close on failure."""
+) -> tuple[int, bytes]:
+    """Send one request without the access network, and return the status and body. Close on failure."""
     intended_time, status, response_body = time.time(), 0, b""
     try:
         async with asyncio.timeout(_TIMEOUT_SECONDS):
@@ -66,6 +66,7 @@ async def send_recorded(
                 device_index, path, body, intended_time, time.time(), status, response_body, origin=origin
             )
         )
+    return status, response_body
 
 
 async def run_flood(context: PartContext, device_index: int) -> None:

@@ -16,6 +16,7 @@ from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
 from splitrank.simulation.checker.records import CatalogChange, RunSettings
 from splitrank.simulation.checker.summary import encode_summary
+from splitrank.simulation.fleet.bulk_uploads import BulkUploader
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import run_flood
@@ -101,6 +102,7 @@ class FleetPart:
         if misbehaviour.flood_requests_per_s:
             for number in range(context.part_index, misbehaviour.flood_device_count, plan.part_count):
                 context.start_task(run_flood(context, population.first_flood_index + number))
+        BulkUploader(context, population).start_connections()
         await self._monitor_load()
         refresher.cancel()
         await self._drain()
