@@ -19,18 +19,22 @@ export interface HttpResponse {
 }
 
 const createSizeError = () => new RangeError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+const createAbortError = () => new Error("the request was aborted");
 
 /** Return undefined as soon as the body, after any content decoding, is known to exceed the limit. */
-async function readBody(response: Response): Promise<Uint8Array | undefined> {
+async function readBody(response: Response, signal: AbortSignal): Promise<Uint8Array | undefined> {
+  const reader = response.body?.getReader?.();
+  // After a garbage collection, Node's fetch no longer passes an abort on to the body.
+  if (reader) signal.addEventListener("abort", () => reader.cancel().catch(() => {}));
   if (Number(response.headers.get("content-length")) > MAX_RESPONSE_BYTES) return undefined;
-  if (!response.body?.getReader) {
+  if (!reader) {
     const buffer = await response.arrayBuffer();
     return buffer.byteLength > MAX_RESPONSE_BYTES ? undefined : new Uint8Array(buffer);
   }
-  const reader = response.body.getReader();
   const buffer = new Uint8Array(MAX_RESPONSE_BYTES);
   for (let size = 0; ;) {
     const { value: chunk } = await reader.read();
+    if (signal.aborted) throw createAbortError();
     if (!chunk) return buffer.slice(0, size);
     if (size + chunk.length > MAX_RESPONSE_BYTES) return undefined;
     buffer.set(chunk, size);
@@ -49,7 +53,7 @@ async function postWithFetch(request: HttpRequest, fetchResponse: typeof fetch):
     redirect: "error",
   });
   request.onHeaders(response.status);
-  const body = await readBody(response);
+  const body = await readBody(response, request.signal);
   if (body) return { status: response.status, body };
   // An immediate close would tell the server whether this thread was busy with an event.
   await new Promise((resolve) => setTimeout(resolve, MAX_CLOSE_DELAY_MS * Math.random()));
@@ -74,7 +78,7 @@ function postWithXhr({ url, body, signal, onHeaders }: HttpRequest): Promise<Htt
       if (content.length > MAX_RESPONSE_BYTES) reject(createSizeError());
       else resolve({ status: xhr.status, body: content });
     };
-    signal.addEventListener("abort", () => abort(new Error("the request was aborted")));
+    signal.addEventListener("abort", () => abort(createAbortError()));
     xhr.send(body);
   });
 }

@@ -105,6 +105,22 @@ describe.each([
   });
 });
 
+test("the timeout ends a stalled response although fetch ignores the signal", async () => {
+  // Node 20's fetch does so once the garbage collector has freed its request.
+  const ignoreSignal: typeof fetch = (url, options) => fetch(url, { ...options, signal: null });
+  let closed: Promise<unknown> | undefined;
+  const { waitForEvent } = await openDevice(
+    (request, response) => {
+      if (closed) return serveNormally(request, response);
+      closed = once(response, "close");
+      response.write("x");
+    },
+    { fetch: ignoreSignal },
+  );
+  await waitForEvent("install");
+  await closed;
+});
+
 test("the size limit applies after content decoding", async () => {
   const bomb = gzipSync(new Uint8Array(32 << 20));
   const { waitForEvent } = await openDevice(
