@@ -38,16 +38,16 @@ def create_disk_prefix(directory, disk_bytes):
     return "unshare", "--mount", "sh", "-c", script, directory
 
 
-async def _send_response(writer, status, body):
+async def _send_response(writer, status, body, is_complete=True):
     """Return how much of `body` was sent. It has no Content-Length, so the device must count by itself."""
     sent_bytes = 0
     with contextlib.suppress(ConnectionError):
         writer.write(b"HTTP/1.1 %d Status\r\nTransfer-Encoding: chunked\r\n\r\n" % status)
         while chunk := body[sent_bytes : sent_bytes + _CHUNK_BYTES]:
             writer.write(b"%x\r\n%s\r\n" % (len(chunk), chunk))
-            await writer.drain()
+            await asyncio.wait_for(writer.drain(), _TIMEOUT_SECONDS)
             sent_bytes += len(chunk)
-        writer.write(b"0\r\n\r\n")
+        writer.write(b"0\r\n\r\n" * is_complete)
     return sent_bytes
 
 
@@ -87,7 +87,7 @@ class _Server:
         await asyncio.sleep(0.005)
         request.writer.write(b"invalid\r\n\r\n")
         with contextlib.suppress(ConnectionError):
-            await request.writer.wait_closed()
+            await asyncio.wait_for(request.writer.wait_closed(), _TIMEOUT_SECONDS)
         return time.monotonic() - start
 
     async def run_rounds(self, steps, is_active):
@@ -100,7 +100,7 @@ class _Server:
             await self.call_app("start_session")
             previous = await self.wait_for_sync()
             start = time.monotonic()
-            sent_bytes = await _send_response(previous.writer, step.status, step.body)
+            sent_bytes = await _send_response(previous.writer, step.status, step.body, step.is_complete)
             request = await self.wait_for_sync(start)
             for _ in range(_MAX_HEDGE_COUNT):  # A hedge may cross the response, or supersede its connection.
                 if step.is_accepted and request.body == previous.body:
@@ -138,4 +138,4 @@ async def record_trace(sdk_name, scenario, is_active):
                 )
             finally:
                 server.process.kill()
-                await server.process.wait()
+                await asyncio.wait_for(server.process.wait(), _TIMEOUT_SECONDS)

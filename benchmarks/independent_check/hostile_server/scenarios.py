@@ -18,7 +18,11 @@ _MAX_SLOT_COUNT = 255 * wire.BLOCK_SIZE
 _DEFAULT_PRIVACY = wire.PrivacyParameters(0, 4.0, 0.25)
 
 # `is_accepted` is None where either result is right. `upload_version` is a version that allows uploads.
-Step = namedtuple("Step", "body is_accepted is_reranked upload_version status", defaults=(True, True, 0, 200))
+Step = namedtuple(
+    "Step",
+    "body is_accepted is_reranked upload_version status is_complete",
+    defaults=(True, True, 0, 200, True),
+)
 Scenario = namedtuple("Scenario", "create_steps has_consent daily_epsilon disk_bytes", defaults=(True, 8, 0))
 
 
@@ -178,6 +182,8 @@ def _vary_sizes():
     for body in _create_oversized_bodies():
         yield valid
         yield Step(body, False)
+    yield valid
+    yield Step(valid.body, False, is_complete=False)
     for fields in ({"block_count": 2**32 - 1}, {"library_id": bytes(10**6)}, {"catalog_revision": 2**64 - 1}):
         yield valid._replace(is_accepted=None)
         yield Step(_create_body(model, **fields), None)
