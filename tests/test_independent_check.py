@@ -6,7 +6,7 @@ from itertools import product
 
 import pytest
 
-from benchmarks.independent_check.__main__ import record_history, report_verdict
+from benchmarks.independent_check.__main__ import record_history, report_failures
 from benchmarks.independent_check.hostile_server.__main__ import find_violations
 from benchmarks.independent_check.hostile_server.recording import COMMANDS
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
@@ -16,7 +16,8 @@ pytestmark = pytest.mark.slow
 
 async def test_promises_hold_under_faults_and_every_planted_violation_is_detected(tmp_path):
     history = await record_history(tmp_path, 3, 1, "^old disk$|suspend publications", client_count=52)
-    assert report_verdict(history)
+    failures = report_failures(history)
+    assert not failures, f"{failures}; the history and the nodes' logs are in {tmp_path}"
     assert len(history.faults) == 2 and history.suspensions
 
 

@@ -30,12 +30,13 @@ from benchmarks.independent_check.devices import Phone
 from benchmarks.independent_check.evidence import Evidence
 from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOUT_SECONDS, Nemesis
 from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
-from benchmarks.independent_check.mutations import detect_mutations
+from benchmarks.independent_check.mutations import detect_mutations, list_missing_events
 from benchmarks.independent_check.operators import WRITER_COUNT, Operators
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 
 _LIBRARY_CLIENT_COUNT = 8
+_PROPAGATION_TIMEOUT_SECONDS = 20
 _CHECKS = [
     function
     for module in (upload_checks, serving_checks, library_checks, rule_checks)
@@ -72,17 +73,44 @@ async def _collect_outcomes(recorder, token):
             await asyncio.sleep(1)
 
 
+async def _wait_for_required_events(history, operators):
+    """Keep the traffic going until each planted violation has a record to change."""
+    deadline = time.time() + 2 * RECOVERY_TIMEOUT_SECONDS
+    while (missing_events := list_missing_events(history)) and time.time() < deadline:
+        if "vector overlays" in missing_events:
+            await operators.perform_action("reencode")
+        await asyncio.sleep(3)
+
+
+async def _wait_for_gateways(recorder, token):
+    """Wait until each gateway has once served the last release, revision and campaign, or the timeout."""
+    history, version = recorder.history, recorder.highest_version
+    revision = max(each.revision or 0 for each in history.catalog_writes)
+    deadline = time.time() + _PROPAGATION_TIMEOUT_SECONDS
+    for url in recorder.urls:
+        while time.time() < deadline:
+            response = (await recorder.send_sync(url, create_first_request(token), url))[0].response
+            if response and response.model_version >= version and response.catalog_revision >= revision:
+                labels = [each.label for each in (response.rules or wire.FeedRules()).campaigns]
+                if labels == [history.settings_writes[-1].label]:
+                    break
+            await asyncio.sleep(0.5)
+
+
 async def _read_final_state(recorder, token, library_clients):
     history = recorder.history
     await asyncio.gather(*(_collect_outcomes(recorder, each) for each in recorder.receipts))
-    await asyncio.sleep(2)  # Lets every gateway load the last release.
+    await _wait_for_gateways(recorder, token)
     await asyncio.gather(*(client.fill_library() for client in library_clients))
     for url in recorder.urls:
         exchange, _, _ = await recorder.send_sync(url, create_first_request(token), url)
         history.final_syncs.append(exchange)
     name = "latest"
-    while name and (manifest := await recorder.read_manifest(name)):
-        name = manifest.parent_version
+    while name:
+        if manifest := await recorder.read_manifest(name):
+            name = manifest.parent_version
+        elif history.manifest_reads[-1].code == "not_found":
+            break
 
 
 async def record_history(directory, node_count, seed, fault_pattern, client_count=160):
@@ -128,6 +156,8 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                             tasks.create_task(operators.run_catalog_writer(index, is_stopping))
                             tasks.create_task(operators.run_operator(is_stopping))
                         await nemesis.run(random.sample(faults, len(faults)))
+                        if not history.stalls:
+                            await _wait_for_required_events(history, operators)
                         is_stopping.set()
                         history.drain_time = time.time()
                         drain_timeout.reschedule(
@@ -136,11 +166,12 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                     await _read_final_state(recorder, token, library_clients)
             except TimeoutError:
                 history.stalls.append("uploads were still unanswered or pending at the end of the drain")
+    (directory / "history.pickle").write_bytes(pickle.dumps(history))
     return history
 
 
-def report_verdict(history):
-    """Print each check's result, and return whether all passed and detected their planted violations."""
+def report_failures(history):
+    """Print each check's result. Return its first violations, or else the undetected planted ones."""
     evidence = Evidence(history)
     statuses = Counter(status for outcomes in evidence.outcomes.values() for status, _ in outcomes)
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
@@ -156,13 +187,14 @@ def report_verdict(history):
         f"{len(history.trainings)} trainings, "
         f"{len(history.displays)} rankings ({sum(each.is_offline for each in history.displays)} offline)"
     )
-    violation_count = 0
+    failures = []
     for check in _CHECKS if evidence.manifests else [serving_checks.check_recovery]:
         violations = list(dict.fromkeys(check(evidence)))
-        violation_count += len(violations)
+        failures += [f"{check.__name__}: {each}" for each in violations[:3]]
         print(f"  {check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")
-    if violation_count:
-        return False
+    failures += [f"the history has no {name}" for name in list_missing_events(history)]
+    if failures:
+        return failures
     detections = detect_mutations(history)
     missed = [name for name, is_detected in detections.items() if not is_detected]
     print(
@@ -170,7 +202,7 @@ def report_verdict(history):
         *missed,
         sep="\n    ",
     )
-    return not missed
+    return [f"the planted violation {name!r} was not detected" for name in missed]
 
 
 def main():
@@ -185,12 +217,11 @@ def main():
         directory = Path(tempfile.mkdtemp(prefix="splitrank-check-"))
         print(f"{node_count} nodes, seed {arguments.seed}, in {directory}", flush=True)
         history = asyncio.run(record_history(directory, node_count, arguments.seed, arguments.faults))
-        (directory / "history.pickle").write_bytes(pickle.dumps(history))
-        if report_verdict(history):
+        if not (failures := report_failures(history)):
             shutil.rmtree(directory)
         else:
             failure_count += 1
-            print(f"  FAILED; the history and the nodes' logs are in {directory}")
+            print(f"  FAILED; the history and the nodes' logs are in {directory}", *failures, sep="\n    ")
     sys.exit(bool(failure_count))
 
 

@@ -7,6 +7,32 @@ from benchmarks.independent_check import library_checks, rule_checks, serving_ch
 from benchmarks.independent_check.evidence import Evidence
 from benchmarks.independent_check.history import CatalogWrite, Erasure, SettingsWrite
 
+_MIN_OVERLAY_ROW_COUNT = 100  # One row may repeat a value, or be that of an unavailable item.
+
+
+def _is_overlay(table, column):
+    return column in table.rows[0] and "attributes" not in table.rows[0]
+
+
+def _has_frozen_model(sync):
+    return sync.response and sync.response.rules and sync.response.rules.frozen_model
+
+
+def list_missing_events(history):
+    """Return the kinds of record that a planted violation needs, and that `history` lacks."""
+    tables = [table for install in history.installs for table in install.updates]
+    outcomes = (outcome for each in history.syncs if each.response for outcome in each.response.outcomes)
+    events = {
+        "counted uploads": any(status == wire.COUNTED for status, _ in outcomes),
+        "frozen weights": any(map(_has_frozen_model, history.syncs)),
+        "trainings": history.trainings,
+        "rankings": history.displays,
+    }
+    for column in ("price", "is_available", "vector"):
+        row_count = sum(len(table.rows) for table in tables if _is_overlay(table, column))
+        events[f"{column} overlays"] = row_count >= _MIN_OVERLAY_ROW_COUNT
+    return [name for name, is_present in events.items() if not is_present]
+
 
 def _change_field(record, path, change):
     """Return `record` with `change` applied to the field at the dotted `path`."""
@@ -33,10 +59,9 @@ def _list_library_mutations(history):
         return _change_records(history, "installs", path, change, only_last=False)
 
     def drop_overlays(column):
-        def is_overlay(table):
-            return column in table.rows[0] and "attributes" not in table.rows[0]
-
-        return change_installs("updates", lambda tables: [each for each in tables if not is_overlay(each)])
+        return change_installs(
+            "updates", lambda tables: [each for each in tables if not _is_overlay(each, column)]
+        )
 
     def add_write(item_ids, values):
         """Add a write that a further sync lacks. The empty one before it ends every unconfirmed import."""
@@ -106,10 +131,8 @@ def _list_mutations(history):
         return _change_records(history, "syncs", path, change, lambda each: each is sync)
 
     def change_frozen_arm(path, change):
-        def is_frozen(each):
-            return each.response and each.response.rules and each.response.rules.frozen_model
-
-        return _change_records(history, "syncs", f"response.rules.{path}", change, is_frozen)
+        *_, frozen_sync = filter(_has_frozen_model, history.syncs)
+        return add_records("syncs", _change_field(frozen_sync, f"response.rules.{path}", change))
 
     def change_content(content):
         return _change_records(history, "uploads", "request", lambda _: content, lambda each: each is attempt)

@@ -265,7 +265,7 @@ class Operators:
                 if name not in self._active_seconds:
                     await self.run_command(name)
             for name in names:
-                for divisor in (1, 4, 16):  # The command may finish before its suspension.
+                for divisor in (1, 4, 16, 64, 256):  # The command may finish before its suspension.
                     arguments, record_result = self._prepare_command(name)
                     command = Command(self._choose_node(), *arguments)
                     await stack.enter_async_context(
