@@ -161,13 +161,17 @@ async def test_all_members_start_together_and_one_has_an_old_disk(cluster, holde
     await assert_on_every_member(cluster, "key")
 
 
+async def stop_with_one_old_disk_among_three_holders(cluster):
+    restore_disk = copy_disk(cluster, 0)
+    await cluster.kill(3, 4)
+    await write_value(cluster, "key")
+    await cluster.kill(0, 1, 2)
+    restore_disk()
+
+
 async def test_five_members_survive_two_lost_disks_while_all_are_stopped(tmp_path):
     async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
-        restore_disk = copy_disk(cluster, 0)
-        await cluster.kill(3, 4)
-        await write_value(cluster, "key")
-        await cluster.kill(0, 1, 2)
-        restore_disk()
+        await stop_with_one_old_disk_among_three_holders(cluster)
         cluster.erase_disk(1)
         cluster.start(*range(5))
         await assert_on_every_member(cluster, "key")
@@ -175,11 +179,7 @@ async def test_five_members_survive_two_lost_disks_while_all_are_stopped(tmp_pat
 
 async def test_four_of_five_resume_although_one_holder_is_silent_and_another_has_an_old_disk(tmp_path):
     async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
-        restore_disk = copy_disk(cluster, 0)
-        await cluster.kill(3, 4)
-        await write_value(cluster, "key")
-        await cluster.kill(0, 1, 2)
-        restore_disk()
+        await stop_with_one_old_disk_among_three_holders(cluster)
         store_settings = replace(cluster.configs[0].store, **REMOVE_ABSENT_MEMBERS["store"])
         cluster.configs = [replace(config, store=store_settings) for config in cluster.configs]
         cluster.start(0, 2, 3, 4)
