@@ -10,7 +10,7 @@ from scipy.stats import ttest_ind
 
 from fixtures.catalog import create_item
 from fixtures.feed_settings import LocalShop, create_experiment
-from splitrank.evaluation.experiment_report import estimate_metric
+from splitrank.feed_settings.experiment_report import estimate_metric
 from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.wire import decode_request
 

@@ -37,6 +37,10 @@ EXAMPLES = {
     "create_credential": {"body": {"name": "example", "scopes": ["catalog"]}},
     "set_arm": {"name": "example", "arm": "a", "body": {"fraction": 0.5}},
     "stop_experiment": {"name": "example"},
+    "report_experiment": {
+        "name": "example",
+        "body": {"revenues": {"a": 5}, "devices": {"a": "a", "b": "control"}},
+    },
     "set_campaign": {"name": "example", "body": {"item_ids": ["item-1"]}},
     "delete_campaign": {"name": "example"},
     "revoke_credential": {"name": "example"},

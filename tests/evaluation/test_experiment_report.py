@@ -1,13 +1,19 @@
+import json
 import math
+import subprocess
+import sys
 from random import Random
 
 import pytest
 
 from benchmarks.experiments import simulate_reports
+from fixtures.admin import serve_api
 from fixtures.feed_settings import create_experiment
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
-from splitrank.evaluation.experiment_report import create_report
-from splitrank.evaluation.order_files import OrderFileOptions, Orders, read_revenues
+from splitrank.evaluation.order_files import OrderFileOptions, read_revenues
+from splitrank.feed_settings.experiment_report import Orders, create_report
 from splitrank.feed_settings.experiments import ArmAssigner
 from splitrank.protocol.digests import compute_name_code
 
@@ -39,6 +45,36 @@ def test_report_finds_a_planted_gain_and_a_sample_ratio_mismatch():
     assert revenue.lower_bound < 0.13 * math.exp(3.5) < revenue.upper_bound
     devices = {key: "" for key, arm in arms.items() if arm != 1 or random.random() < 0.95}
     assert "mismatch" in create_report(EXPERIMENT, orders, devices).warnings[-1]
+
+
+@pytest.mark.slow
+async def test_command_and_admin_api_give_the_same_report(tmp_path):
+    revenues = {f"phone-{index}": index + 0.5 for index in range(100)}
+    devices = {f"phone-{index}": "" for index in range(1000)}
+    rows = [("device", "revenue"), *revenues.items()]
+    (tmp_path / "orders.csv").write_text("".join(f"{device},{revenue}\n" for device, revenue in rows))
+    (tmp_path / "devices.csv").write_text("\n".join(["device", *devices]))
+    cluster = LocalCluster.create(tmp_path / "cluster")
+    async with open_operator(cluster.config) as operator, serve_api(operator) as client:
+        await client.patch(
+            "/v1/experiments/holdout/arms/other", json={"fraction": 0.5}, raise_for_status=True
+        )
+        path = "/v1/experiments/holdout/report"
+        report = await (await client.post(path, json={"revenues": revenues, "devices": devices})).json()
+        refusal = await client.post(path, json={"revenues": {"phone-1": -1}})
+        assert refusal.status == 400 and "revenues" in await refusal.text()
+    assert sum(arm["buyer_count"] for arm in report["arms"]) == 100
+    command = [sys.executable, "-m", "splitrank", "experiment", "report", "--json"]
+    command += [
+        "--orders",
+        "orders.csv",
+        "--devices",
+        "devices.csv",
+        "--config",
+        cluster.nodes[0].config_path,
+    ]
+    warnings = ["The orders have no timestamp column, so all of them count."]
+    assert json.loads(subprocess.check_output(command, cwd=tmp_path)) == report | {"warnings": warnings}
 
 
 def read_text(directory, text):

@@ -1,5 +1,8 @@
 """The admin API's endpoints for experiments and campaigns."""
 
+import asyncio
+from typing import Annotated
+
 import msgspec
 from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict
@@ -7,7 +10,9 @@ from msgspec.structs import asdict
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import RouteTable, Scope
 from splitrank.feed_settings.campaigns import Campaign
+from splitrank.feed_settings.experiment_report import ExperimentReport, Orders, create_report
 from splitrank.feed_settings.experiments import CandidateSource, ExperimentSummary, Fraction
+from splitrank.feed_settings.records import require_name
 from splitrank.protocol.framing import UInt32
 
 
@@ -23,6 +28,18 @@ class ArmBody(msgspec.Struct, forbid_unknown_fields=True):
     is_reranking_enabled: bool | UnsetType = UNSET
     frozen_version: UInt32 | UnsetType = UNSET
     excluded_sources: tuple[CandidateSource, ...] | UnsetType = UNSET
+
+
+class ReportBody(msgspec.Struct, forbid_unknown_fields=True):
+    """`revenues` has the total of each device that ordered since the experiment's last change.
+
+    `devices` maps every device, buyer or not, to the arm that its token named, or else to "". Without it,
+    `device_count` may give their number.
+    """
+
+    revenues: Annotated[dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e15)]], msgspec.Meta(min_length=1)]
+    devices: dict[str, str] | None = None
+    device_count: Annotated[int, msgspec.Meta(ge=1, le=10**12)] | None = None
 
 
 class CampaignResult(msgspec.Struct):
@@ -46,6 +63,15 @@ def create_experiment_routes(operator: Operator) -> RouteTable:
     async def stop_experiment(name: str) -> ExperimentSummary:
         """Return every device to the default feed."""
         return (await operator.feed.stop_experiment(name)).get_summary()
+
+    @routes.add("POST", "/v1/experiments/{name}/report")
+    async def report_experiment(name: str, body: ReportBody) -> ExperimentReport:
+        """Compare conversion and revenue by arm."""
+        experiments = (await operator.feed.read_settings()).experiments
+        require_name(experiments, name, "experiment")
+        return await asyncio.to_thread(
+            create_report, experiments[name], Orders(body.revenues, []), body.devices, body.device_count
+        )
 
     return routes
 

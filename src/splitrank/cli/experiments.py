@@ -21,7 +21,7 @@ from splitrank.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from splitrank.evaluation.experiment_report import Estimate, ExperimentReport
+    from splitrank.feed_settings.experiment_report import Estimate, ExperimentReport
     from splitrank.feed_settings.experiments import Experiment
 
 app = typer.Typer()
@@ -146,8 +146,8 @@ def report_experiment(
 
     Example: splitrank experiment report holdout --orders orders.csv --devices devices.csv
     """
-    from splitrank.evaluation.experiment_report import create_report
     from splitrank.evaluation.order_files import OrderFileOptions, read_devices, read_revenues
+    from splitrank.feed_settings.experiment_report import create_report
     from splitrank.feed_settings.records import require_name
 
     options = OrderFileOptions(

@@ -12,6 +12,7 @@ from splitrank.catalog.readers.prices import parse_prices
 from splitrank.errors import SplitRankError
 from splitrank.evaluation.event_log import parse_identifier
 from splitrank.evaluation.timestamps import parse_timestamps
+from splitrank.feed_settings.experiment_report import Orders
 
 _DEVICE_NAMES = ("experiment_unit", "device_id", "installation_id", "customer_id", "user_id", "customer")
 _DEVICE_COLUMNS: ColumnNames = {"device": _DEVICE_NAMES, "arm": ("experiment_arm",)}
@@ -36,12 +37,6 @@ class OrderFileOptions:
             raise SplitRankError(f"decimal_separator must be '.' or ',', got {self.decimal_separator!r}")
         if unknown_fields := self.columns.keys() - (fields := _ORDER_COLUMNS.keys() | _DEVICE_COLUMNS.keys()):
             raise SplitRankError(f"--column takes the fields {sorted(fields)}, got {sorted(unknown_fields)}")
-
-
-@dataclass(frozen=True)
-class Orders:
-    revenues: Mapping[str, float]  # By device, for each one with an order in the period.
-    warnings: list[str]
 
 
 def _read_rows(

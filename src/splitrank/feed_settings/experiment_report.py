@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from scipy.special import chdtrc
 
 from splitrank.errors import SplitRankError
-from splitrank.evaluation.order_files import Orders
 from splitrank.feed_settings.experiments import ArmAssigner, Experiment
 from splitrank.protocol.digests import compute_name_code
 
@@ -21,10 +20,17 @@ SAMPLE_RATIO_LEVEL = 0.001
 _Floats = NDArray[np.float64]
 
 
+class Orders(msgspec.Struct, frozen=True):
+    revenues: Mapping[str, float]  # By device, for each one with an order in the period.
+    warnings: list[str]
+
+
 class Estimate(msgspec.Struct, frozen=True):
-    value: float
+    """The lift over a control arm without revenue is infinite, which is null in JSON."""
+
+    value: float | None
     lower_bound: float
-    upper_bound: float
+    upper_bound: float | None
 
 
 class MetricResult(msgspec.Struct, frozen=True):
@@ -96,7 +102,9 @@ def estimate_metric(
             else None
         )
         results.append(
-            MetricResult(per_device, lift, bool(lift and not lift.lower_bound <= 0 <= lift.upper_bound))
+            MetricResult(
+                per_device, lift, bool(lift and not lift.lower_bound <= 0 <= (lift.upper_bound or 0))
+            )
         )
     return results
 
@@ -130,12 +138,13 @@ def create_report(
                 f"device_count must be at least the {len(revenues)} buyers, got {device_count}"
             )
         warnings.append(
-            "Pass --devices to check the sample ratio" + ("." if device_count else " and get rates.")
+            "Pass the list of devices to check the sample ratio"
+            + ("." if device_count else " and get rates.")
         )
     else:
         revenues = {device: revenue for device, revenue in revenues.items() if device in devices}
         if not revenues:
-            raise SplitRankError("no buyer is among the devices; both files must use the same identifiers")
+            raise SplitRankError("no buyer is among the devices; both must use the same identifiers")
         if unlisted_count := len(orders.revenues) - len(revenues):
             warnings.append(f"Ignored {unlisted_count:,} buyers that are not among the devices.")
         counts, device_count = Counter(map(find_arm_index, devices, devices.values())), len(devices)
