@@ -142,6 +142,23 @@ def test_cursors_just_before_a_sale_share_its_overlay(monkeypatch):
 
 
 @pytest.mark.slow
+def test_warm_index_compresses_no_block_or_overlay_even_for_a_new_feature_space(monkeypatch):
+    catalog, returning_client = LocalCatalog(create_items(3000)), IndexClient()
+    returning_client.sync(catalog.get_index())
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"title": f"Jacket {index}"}) for index in range(50)])
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.25"}) for index in range(1500)])
+    old_space, new_space = catalog.feature_space, catalog.reencode()
+    catalog.get_index(old_space).warm_caches(max_cpu_seconds=60)
+    for method_name in ("encode_block", "encode_vectors", "encode_overlay"):
+        monkeypatch.setattr(FrameEncoder, method_name, None)
+    for feature_space in (new_space, old_space):
+        for client in (returning_client, returning_client, IndexClient()):
+            client.sync(catalog.get_index(feature_space))
+            assert client.cache.state.feature_space == feature_space
+            check_client(catalog, client)
+
+
+@pytest.mark.slow
 def test_new_feature_space_keeps_the_items_and_paces_their_vectors():
     catalog, client = LocalCatalog(create_items(9000)), IndexClient(orders=["item-5"])
     client.sync(catalog.get_index())

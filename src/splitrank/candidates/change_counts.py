@@ -1,29 +1,27 @@
-"""How many slot changes a library has had, up to each revision that this worker recently adopted."""
+"""How many slot changes a library has had, up to each revision that changed it."""
 
 from bisect import bisect_left, bisect_right
 
-_MAX_REVISION_COUNT = 256
+import numpy as np
+from numpy.typing import NDArray
 
 
 class ChangeCounts:
-    def __init__(self, revision: int) -> None:
-        self._revisions = [revision]
+    def __init__(self, first_revision: int) -> None:
+        self.revisions = [first_revision]  # Ascending.
         self._totals = [0]
 
-    def add_revision(self, revision: int, change_count: int) -> None:
-        if change_count:
-            self._revisions = [*self._revisions[-_MAX_REVISION_COUNT:], revision]
-            self._totals = [*self._totals[-_MAX_REVISION_COUNT:], self._totals[-1] + change_count]
+    def add_changes(self, revisions: NDArray[np.uint64]) -> None:
+        """Count one change for each element of `revisions` that is newer than every recorded one."""
+        new_revisions, counts = np.unique(revisions[revisions > self.revisions[-1]], return_counts=True)
+        self.revisions += new_revisions.tolist()
+        self._totals += (self._totals[-1] + counts.cumsum()).tolist()
 
     def count_changes(self, since_revision: int) -> int:
-        """Return 0 if `since_revision` is older than every recorded revision."""
-        if since_revision < self._revisions[0]:
-            return 0
-        return self._totals[-1] - self._get_total(since_revision)
+        return self._totals[-1] - self._totals[bisect_right(self.revisions, since_revision, 1) - 1]
 
-    def round_revision(self, revision: int, step: int) -> int:
-        """Return a recorded revision that precedes `revision` by fewer than `step` changes, or equals it."""
-        return self._revisions[bisect_left(self._totals, self._get_total(revision) // step * step)]
-
-    def _get_total(self, revision: int) -> int:
-        return self._totals[bisect_right(self._revisions, revision) - 1]
+    def round_revision(self, revision: int, precision_bits: int) -> int:
+        """Round down, by less than 2**-precision_bits of the changes since `revision`."""
+        change_count = self.count_changes(revision)
+        step = 1 << max(change_count.bit_length() - 1 - precision_bits, 0)
+        return self.revisions[bisect_left(self._totals, self._totals[-1] - change_count & -step)]

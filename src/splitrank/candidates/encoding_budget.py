@@ -22,9 +22,12 @@ class EncodingPendingError(Exception):
 class EncodingBudget:
     """A token bucket of time. While it is empty, overlays are coarser and optional groups are left out."""
 
-    def __init__(self, is_enforced: bool) -> None:
-        self.executor = ThreadPoolExecutor(1, "overlays") if is_enforced else None
+    def __init__(self) -> None:
+        self.executor: ThreadPoolExecutor | None = None  # None while the budget is not enforced.
         self._repaid_at = 0.0
+
+    def start_enforcing(self) -> None:
+        self.executor, self._repaid_at = ThreadPoolExecutor(1, "overlays"), 0.0
 
     @property
     def is_exhausted(self) -> bool:

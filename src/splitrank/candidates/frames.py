@@ -1,7 +1,7 @@
 """Encoding one region's items, at one revision and in one feature space, as item tables."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,11 +10,13 @@ from numpy.typing import NDArray
 from splitrank.catalog.view import (
     AVAILABILITIES,
     ITEMS,
+    OVERRIDE_DTYPE,
     POPULARITY_OFFSETS,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
     RELATED,
+    REVISION_DTYPE,
     SUPPLIED,
     VECTOR_DTYPE,
     VECTORS,
@@ -22,29 +24,32 @@ from splitrank.catalog.view import (
     CatalogView,
     ItemNumbers,
 )
-from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.arrays import IndexArray
+from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
 from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table
+from splitrank.protocol.wire import parse_message
 
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
-_CATEGORY_DTYPE = np.dtype([("category", "<u2")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
+_REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
+
+# When each slot last changed: a row for each field of ChangedSlots, and a column for each slot.
+SlotRevisions = NDArray[np.uint64]
 
 
 class Plan:
     """The item of each slot, and the slot of each item."""
 
-    def __init__(
-        self, view: CatalogView, item_numbers: NDArray[np.uint32], revisions: NDArray[np.uint64]
-    ) -> None:
+    def __init__(self, item_numbers: NDArray[np.uint32], revisions: NDArray[np.uint64]) -> None:
         self.item_numbers, self.revisions = item_numbers, revisions
-        self.categories = view.get_chain(ITEMS).get_rows(item_numbers, _CATEGORY_DTYPE)["category"]
         self.block_count = -(-len(item_numbers) // BLOCK_SIZE)
         self.first_revision = int(revisions.min()) if len(revisions) else 0
-        self._slots = np.argsort(item_numbers).astype(np.uint16)
-        self._sorted_numbers = item_numbers[self._slots]
+        # By item number. Tables are searched several times faster in this order.
+        self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
+        self._sorted_numbers = item_numbers[self.sorted_slots]
 
     def find_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:
         """Return NO_SLOT for an item that is not in the plan."""
@@ -52,15 +57,7 @@ class Plan:
             return np.full(item_numbers.shape, NO_SLOT, np.uint16)
         indexes = self._sorted_numbers.searchsorted(item_numbers)
         is_found = self._sorted_numbers.take(indexes, mode="clip") == item_numbers
-        return np.where(is_found, self._slots.take(indexes, mode="clip"), NO_SLOT)
-
-    def mark_slots(self, item_numbers: ItemNumbers) -> MaskArray:
-        if len(item_numbers) > len(self.item_numbers):
-            return np.isin(self.item_numbers, item_numbers)
-        is_marked = np.zeros(NO_SLOT + 1, np.bool_)
-        if len(item_numbers):
-            is_marked[self.find_slots(item_numbers)] = True
-        return is_marked[: len(self.item_numbers)]
+        return np.where(is_found, self.sorted_slots.take(indexes, mode="clip"), NO_SLOT)
 
 
 class ChangedSlots(NamedTuple):
@@ -77,7 +74,29 @@ class Frames(NamedTuple):
     content: bytes
     frame_count: int
     revision: int  # The frames hold the state as of this revision.
+    feature_space: bytes
+    item_numbers: ItemNumbers  # Those whose vectors are in the first frame. No other frame has vectors.
     max_block_count: int = MAX_BLOCK_COUNT  # An overlay is complete for this many blocks.
+
+
+def find_changed_slots(
+    revisions: SlotRevisions, since_revision: int, block_count: int = MAX_BLOCK_COUNT
+) -> ChangedSlots:
+    is_changed = revisions[:, : block_count * BLOCK_SIZE] > since_revision
+    is_changed[1:] &= ~is_changed[0]
+    return ChangedSlots(*map(np.flatnonzero, is_changed))
+
+
+@lru_cache(maxsize=1 << 14)
+def encode_references(slots: bytes, scores: bytes) -> bytes:
+    """`slots` are 16-bit. The cache spans library sizes, regions and plans, which share most groups."""
+    slot_array = np.frombuffer(slots, np.uint16)
+    order = slot_array.argsort()
+    return encode_table(
+        ItemTable(
+            row_count=len(order), slots=slot_array[order], scores=np.frombuffer(scores, np.uint8)[order]
+        )
+    )
 
 
 def _decode_lines(column: NDArray[np.bytes_]) -> list[str]:
@@ -94,54 +113,69 @@ class FrameEncoder:
     feature_space: bytes
     plan: Plan
 
-    def get_availabilities(self, slots: IndexArray) -> NDArray[np.uint8]:
+    def get_availabilities(self, slots: NDArray[np.integer]) -> NDArray[np.uint8]:
         return self.view.get_availabilities(self.region, self.plan.item_numbers[slots])
 
-    def list_changed_items(self, since_revision: int) -> list[ItemNumbers]:
-        """Return the items of the whole catalog, in the order of the fields of ChangedSlots."""
-        tables = (
+    @property
+    def _sources(self) -> tuple[tuple[str, str], ...]:
+        """The table of each field of ChangedSlots, and the suffix of the table that overrides it."""
+        return (
             (ITEMS, ""),
             (AVAILABILITIES, self.region),
             (PRICES, self.region),
             (PRIORS, ""),
             (RELATED, SUPPLIED),
         )
-        return [self.view.list_changed_items(name, region, since_revision) for name, region in tables]
 
-    def count_scanned_rows(self, since_revision: int) -> int:
-        """Return an upper bound on the rows that `find_changed_slots` reads."""
-        names = {
-            ITEMS,
-            PRIORS,
-            POPULARITY_OFFSETS,
-            RELATED,
-            RELATED + SUPPLIED,
-            AVAILABILITIES,
-            AVAILABILITIES + self.region,
-            PRICES,
-            PRICES + self.region,
-        }
-        tables = (table for name in names for table in self.view.get_chain(name).tables)
-        return sum(len(table.keys) for table in tables if table.max_revision > since_revision)
+    def list_changed_items(self, since_revision: int) -> ItemNumbers:
+        """Return those of the whole catalog. An item may repeat."""
+        return np.concatenate([self.view.list_changed_items(*each, since_revision) for each in self._sources])
 
-    def find_changed_slots(self, since_revision: int, block_count: int = MAX_BLOCK_COUNT) -> ChangedSlots:
-        is_whole, *others = map(self.plan.mark_slots, self.list_changed_items(since_revision))
-        is_whole |= self.plan.revisions > since_revision
-        masks = is_whole, *(mask > is_whole for mask in others)
-        return ChangedSlots(*(np.flatnonzero(mask[: block_count * BLOCK_SIZE]) for mask in masks))
+    def read_slot_revisions(
+        self, slots: NDArray[np.uint16], previous: SlotRevisions | None = None
+    ) -> SlotRevisions:
+        """Read the columns of `slots`, and copy the others from `previous`."""
+        shape = len(self._sources), len(self.plan.item_numbers)
+        revisions = np.zeros(shape, np.uint64) if previous is None else previous.copy()
+        item_numbers = self.plan.item_numbers[slots]
+
+        def read_revisions(name: str) -> NDArray[np.uint64]:
+            return self.view.get_chain(name).get_rows(item_numbers, REVISION_DTYPE)["revision"]
+
+        additional = {ITEMS: self.plan.revisions[slots], PRIORS: read_revisions(POPULARITY_OFFSETS)}
+        for row, (name, suffix) in zip(revisions, self._sources, strict=True):
+            values = np.maximum(read_revisions(name), additional.get(name, 0))
+            if suffix:
+                overrides = self.view.get_chain(name + suffix).get_rows(
+                    item_numbers, _REGIONAL_REVISION_DTYPE
+                )
+                values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
+            row[slots] = values
+        return revisions
 
     def encode_block(self, block_index: int) -> Frames:
         slots = self._list_visible_slots(block_index)
-        return self._join_frames([self._encode_whole_rows(slots)] if len(slots) else [])
+        return self._join_frames([self._encode_whole_rows(slots)] if len(slots) else [], slots)
 
     def encode_vectors(self, block_index: int) -> Frames:
         slots = self._list_visible_slots(block_index)
         vectors = self._get_vectors(self.plan.item_numbers[slots])
-        return self._join_frames([self._encode_rows(slots, **vectors)] if len(slots) else [])
+        return self._join_frames([self._encode_rows(slots, **vectors)] if len(slots) else [], slots)
+
+    def replace_vectors(self, frames: Frames) -> Frames:
+        """Return `frames` in this encoder's feature space. The compressed columns are kept."""
+        content = frames.content
+        if len(frames.item_numbers):
+            table, end = read_frame(content)
+            message = parse_message(table, "ItemTable")
+            message.feature_space = self.feature_space
+            message.vectors = self._get_vectors(frames.item_numbers)["vectors"].tobytes()
+            content = create_frame(message.SerializeToString()) + content[end:]
+        return frames._replace(content=content, feature_space=self.feature_space)
 
     def encode_overlay(self, changed: ChangedSlots, max_item_bytes: int | None = None) -> Frames:
         frames, numbers, max_block_count = [], self.plan.item_numbers, MAX_BLOCK_COUNT
-        slots = changed.availabilities
+        slots, whole_slots = changed.availabilities, changed.items
         if len(changed.items):
             is_visible = self.get_availabilities(changed.items) != Availability.HIDDEN
             slots = np.sort(np.append(slots, changed.items[~is_visible]))
@@ -152,8 +186,8 @@ class FrameEncoder:
             )
             if fitting_count < len(whole_slots):
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
-            if fitting_count:
-                frames.append(self._encode_whole_rows(whole_slots[:fitting_count]))
+            if len(whole_slots := whole_slots[:fitting_count]):
+                frames.append(self._encode_whole_rows(whole_slots))
         if len(slots):
             is_available = self.get_availabilities(slots) == Availability.AVAILABLE
             frames.append(self._encode_rows(slots, availabilities=is_available))
@@ -164,11 +198,7 @@ class FrameEncoder:
             frames.append(self._encode_rows(slots, priors=priors))
         if len(slots := self._select_visible(changed.related)):
             frames.append(self._encode_rows(slots, related_slots=self._get_related_slots(numbers[slots])))
-        return self._join_frames(frames)._replace(max_block_count=max_block_count)
-
-    def encode_references(self, slots: NDArray[np.integer], scores: NDArray[np.uint8]) -> bytes:
-        order = np.argsort(slots)
-        return self._encode_rows(slots[order], scores=scores[order])
+        return self._join_frames(frames, whole_slots)._replace(max_block_count=max_block_count)
 
     def encode_inline_items(self, item_numbers: ItemNumbers) -> bytes:
         columns = self._get_item_columns(item_numbers)
@@ -190,8 +220,9 @@ class FrameEncoder:
         end = min((block_index + 1) * BLOCK_SIZE, len(self.plan.item_numbers))
         return self._select_visible(np.arange(block_index * BLOCK_SIZE, end))
 
-    def _join_frames(self, frames: list[bytes]) -> Frames:
-        return Frames(b"".join(frames), len(frames), self.revision)
+    def _join_frames(self, frames: list[bytes], vector_slots: IndexArray) -> Frames:
+        item_numbers = self.plan.item_numbers[vector_slots]
+        return Frames(b"".join(frames), len(frames), self.revision, self.feature_space, item_numbers)
 
     def _encode_rows(self, slots: NDArray[np.integer], **columns: Any) -> bytes:
         return encode_table(ItemTable(row_count=len(slots), slots=slots.astype(np.uint16), **columns))

@@ -9,7 +9,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitrank.candidates.encoding_budget import EncodingBudget
-from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import LibraryStep, RegionLibrary, compute_step
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.slates import CatalogCounts, SlateBuilder
@@ -73,9 +72,19 @@ def _encode_models(model: Model) -> list[bytes]:
 
 
 class CandidateIndex:
-    """One feature space of the catalog. It keeps its caches from one revision to the next."""
+    """One feature space of the catalog. It keeps its caches from one revision to the next.
 
-    def __init__(self, feature_space: bytes, state: CatalogState, budget: EncodingBudget) -> None:
+    A worker serves one space at a time, so an index takes over a region's caches from any of `siblings`.
+    """
+
+    def __init__(
+        self,
+        feature_space: bytes,
+        state: CatalogState,
+        budget: EncodingBudget,
+        siblings: Iterable["CandidateIndex"],
+    ) -> None:
+        self._siblings = siblings
         self.feature_space = feature_space
         self.confirmed_at = time.monotonic()  # When the revision was last known to be the latest.
         self._budget = budget
@@ -86,14 +95,23 @@ class CandidateIndex:
         self.state = state
         self.adopt_state(state)
 
-    def list_active_encoders(self, view: CatalogView) -> list[FrameEncoder]:
-        """Return those of the regions that should follow at once. Others follow at their next sync.
+    def warm_caches(self, max_cpu_seconds: float) -> None:
+        """Encode what most syncs need, for as many regions as `max_cpu_seconds` allows."""
+        deadline = time.thread_time() + max_cpu_seconds
+        for name in (DEFAULT_REGION, *sorted(self.state.view.named_regions)):
+            if time.thread_time() < deadline:
+                library, slates, *_ = self._follow_region(name.encode())
+                library.warm_caches()
+                slates.warm_caches()
+
+    def list_active_steps(self, view: CatalogView) -> list[LibraryStep]:
+        """Return the last step of each region that should follow at once, and not at its next sync.
 
         An idle region would keep the files of a compacted index mapped.
         """
         active_libraries = {region.library for region in self._current_regions.values()}
         return [
-            library.encoder
+            library.last_step
             for library, *_ in self._regions.values()
             if library in active_libraries or library.encoder.view.segments[0] is not view.segments[0]
         ]
@@ -112,13 +130,29 @@ class CandidateIndex:
         region.library.apply_step(step)
         region.slates.follow_library(self.state.counts, step.changed_items)
 
+    def _take_region(self, name: str) -> _Region | None:
+        for sibling in self._siblings:
+            if (
+                sibling.state.catalog_id == self.state.catalog_id
+                and sibling.revision <= self.revision
+                and name in sibling._regions
+            ):
+                sibling._current_regions.clear()
+                region = sibling._regions.pop(name)
+                region.library.set_feature_space(self.feature_space)
+                self._apply_step(
+                    region, compute_step(region.library.last_step, self.state.view, self.revision)
+                )
+                return region
+        return None
+
     def _follow_region(self, token_region: bytes) -> _Region:
         catalog_id, revision, view, counts, _ = self.state
         name = token_region.decode() if token_region.decode() in view.named_regions else DEFAULT_REGION
-        if region := self._regions.get(name):
+        if region := self._regions.get(name) or self._take_region(name):
             library, slates = region.library, region.slates
             if library.encoder.view is not view:
-                self._apply_step(region, compute_step(library.encoder, view, revision))
+                self._apply_step(region, compute_step(library.last_step, view, revision))
         else:
             library = RegionLibrary(view, revision, name, self.feature_space, self._budget)
             slates = SlateBuilder(library, counts)

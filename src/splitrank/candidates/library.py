@@ -1,22 +1,29 @@
 """One region's library as cached frames, and the updates that a device needs from them.
 
 Rows are states, so a frame of an earlier revision stays usable if the overlay since that revision follows it.
-A new revision therefore invalidates nothing. journal/library-server.md has the costs.
+A new revision therefore invalidates nothing, and a new feature space only vectors.
+journal/library-server.md has the costs.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from splitrank.candidates.categories import CategoryIndex
 from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
-from splitrank.candidates.frames import ChangedSlots, FrameEncoder, Frames, Plan
-from splitrank.catalog.pages import SLATE_SIZE
+from splitrank.candidates.frames import FrameEncoder, Frames, Plan, SlotRevisions, find_changed_slots
+from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
 from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView, ItemNumbers
+from splitrank.model.arrays import MaskArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
+from splitrank.protocol.tables import NO_SLOT
 
 DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
 _FAST_FILL_BLOCK_COUNT = 16  # A device with fewer blocks fills at twice the rate.
@@ -25,12 +32,12 @@ _MAX_OVERLAY_BYTES = 2_000_000
 _MAX_CACHED_OVERLAY_BYTES = 128 << 20  # For all regions, and an eighth of it for one.
 _MAX_MEMOIZED_COUNT = 1024
 _ENTRY_BYTES = 256  # The memory of an empty cache entry.
-# A cursor is rounded down by less than 2**-_PRECISION_BITS of its age, to share its overlay with others.
+# To share its overlay with others, a cursor is rounded down by less than 2**-bits of the changes since.
 _PRECISION_BITS = 3
+_COARSE_PRECISION_BITS = 1  # While a device fills its library, or the encoding budget is exhausted.
+_MAX_FULL_OVERLAY_CHANGE_COUNT = 64  # An overlay this small is not cut to the blocks that a device holds.
 _FILL_REVISION_SECONDS = 5.0
-# Each takes about 1 ms. A larger overlay is encoded outside the event loop.
-_MAX_INLINE_SCAN_COUNT = 10_000
-_MAX_INLINE_ROW_COUNT = 1000
+_MAX_INLINE_ROW_COUNT = 1000  # About 1 ms. A larger overlay is encoded outside the event loop.
 
 
 class Updates(NamedTuple):
@@ -39,67 +46,102 @@ class Updates(NamedTuple):
 
 
 class LibraryStep(NamedTuple):
-    """What changed for a region from one view to the next."""
+    """A region's library at one view, and what has changed since the previous one."""
 
-    previous: FrameEncoder
+    previous: FrameEncoder | None
     encoder: FrameEncoder
-    changed_slots: ChangedSlots
+    categories: CategoryIndex
+    slot_revisions: SlotRevisions
     changed_items: ItemNumbers  # Of the whole catalog.
+    changed_slots: NDArray[np.uint16]
+    is_available: MaskArray  # For each of `changed_slots`.
 
 
-def compute_step(previous: FrameEncoder, view: CatalogView, revision: int) -> LibraryStep:
-    region = previous.region
-    has_new_plan = view.get_chain(PLANS + view.get_plan_region(region)).max_revision > previous.revision
-    plan = Plan(view, *view.get_plan(region)) if has_new_plan else previous.plan
+def _read_library(encoder: FrameEncoder) -> LibraryStep:
+    slots = encoder.plan.sorted_slots
+    return LibraryStep(
+        None,
+        encoder,
+        CategoryIndex(encoder),
+        encoder.read_slot_revisions(slots),
+        np.zeros(0, np.uint32),
+        slots,
+        encoder.get_availabilities(slots) == Availability.AVAILABLE,
+    )
+
+
+def compute_step(last_step: LibraryStep, view: CatalogView, revision: int) -> LibraryStep:
+    _, previous, categories, slot_revisions, *_ = last_step
+    region, plan = previous.region, previous.plan
+    if view.get_chain(PLANS + view.get_plan_region(region)).max_revision > previous.revision:
+        plan = Plan(*view.get_plan(region))
     encoder = FrameEncoder(view, revision, region, previous.feature_space, plan)
-    changed_items = np.concatenate(encoder.list_changed_items(previous.revision))
-    return LibraryStep(previous, encoder, encoder.find_changed_slots(previous.revision), changed_items)
-
-
-def _compute_rounding_step(age: int) -> int:
-    return 1 << max(age.bit_length() - 1 - _PRECISION_BITS, 0)
+    changed_items = encoder.list_changed_items(previous.revision)
+    if plan is not previous.plan or len(changed_items) > len(plan.item_numbers):
+        return _read_library(encoder)._replace(previous=previous, changed_items=changed_items)
+    slots = plan.find_slots(changed_items)
+    if len(slots := slots[slots != NO_SLOT]):
+        slot_revisions = encoder.read_slot_revisions(slots, slot_revisions)
+    is_available = encoder.get_availabilities(slots) == Availability.AVAILABLE
+    return LibraryStep(previous, encoder, categories, slot_revisions, changed_items, slots, is_available)
 
 
 class RegionLibrary:
+    encoder: FrameEncoder
+    last_step: LibraryStep
+
     def __init__(
         self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
     ) -> None:
         self.budget = budget
-        self.encoder = FrameEncoder(view, revision, region, feature_space, Plan(view, *view.get_plan(region)))
-        slots = np.arange(len(self.encoder.plan.item_numbers))
         self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
-        self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
-        self._changed_revision = revision  # No slot has changed since.
-        self._block_revisions = [revision] * MAX_BLOCK_COUNT  # Likewise for each block.
-        self._change_counts = ChangeCounts(revision)
+        self._block_revisions = np.zeros(
+            MAX_BLOCK_COUNT, np.uint64
+        )  # No slot of the block has changed since.
+        self._change_counts = ChangeCounts(0)
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
         self._overlays: dict[tuple[int, int], Frames] = {}  # By starting revision and block count.
         self._overlay_bytes = 0
         self._fill_revision, self._fill_revision_expiry = revision, 0.0
         self._pending_overlays: dict[tuple[int, int], asyncio.Future[Any]] = {}
-        self._update_limits()
+        self.apply_step(
+            _read_library(FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region))))
+        )
+
+    def set_feature_space(self, feature_space: bytes) -> None:
+        """Cached frames get the vectors of `feature_space` when they are next used."""
+        self.encoder = replace(self.encoder, feature_space=feature_space)
+        self.last_step = self.last_step._replace(encoder=self.encoder)
+        self._full_updates.clear()
 
     def apply_step(self, step: LibraryStep) -> None:
-        self.encoder, changed = step.encoder, step.changed_slots
-        plan, revision = self.encoder.plan, self.encoder.revision
-        slots = np.concatenate([changed.items, changed.availabilities])
-        self.is_available[slots] = self.encoder.get_availabilities(slots) == Availability.AVAILABLE
-        self.is_available[len(plan.item_numbers) :] = False
-        for block_index in np.flatnonzero(np.bincount(np.concatenate(changed) // BLOCK_SIZE)).tolist():
-            self._changed_revision = self._block_revisions[block_index] = revision
-        self._change_counts.add_revision(revision, sum(map(len, changed)))
-        self._update_limits()
-
-    def _update_limits(self) -> None:
-        encoder = self.encoder
+        # The previous encoder would keep the files of its view mapped.
+        self.last_step = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
+        self.encoder = step.encoder
+        plan, revisions = step.encoder.plan, step.slot_revisions[:, step.changed_slots]
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         # Nothing that a device received before this revision is still of use.
-        self._first_revision = max(
-            encoder.plan.first_revision, encoder.view.get_chain(DICTIONARY).max_revision
-        )
+        self._first_revision = max(plan.first_revision, step.encoder.view.get_chain(DICTIONARY).max_revision)
+        np.maximum.at(self._block_revisions, step.changed_slots // BLOCK_SIZE, revisions.max(axis=0))
+        counted_revisions = self._change_counts.revisions
+        if counted_revisions[0] != self._first_revision or len(counted_revisions) > step.slot_revisions.size:
+            self._change_counts, revisions = ChangeCounts(self._first_revision), step.slot_revisions
+        self._change_counts.add_changes(revisions)
+        self.is_available[step.changed_slots] = step.is_available
+        self.is_available[len(plan.item_numbers) :] = False
         slots = np.flatnonzero(self.is_available)[:SLATE_SIZE]
         self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
+
+    def warm_caches(self) -> None:
+        """Encode the blocks, and the overlays of devices that hold or are filling the whole library."""
+        max_count, counts = self.encoder.plan.block_count, self._change_counts
+        for block_index in range(max_count):
+            self._blocks[block_index] = self.encoder.encode_block(block_index)
+            self._vector_blocks[block_index] = self.encoder.encode_vectors(block_index)
+        for revision in {counts.round_revision(each, _PRECISION_BITS) for each in counts.revisions[:-1]}:
+            for block_count in PREFIX_BLOCK_COUNTS:
+                self._get_overlay(revision, min(block_count, max_count), max_count)
 
     def list_updates(
         self, since_revision: int, kept_count: int, vector_count: int, max_count: int, fill_bytes: int
@@ -136,11 +178,12 @@ class RegionLibrary:
             size += len(frames.content)
 
         size = 0
-        while since_revision < self._changed_revision:
-            content, count, since_revision, complete_count = self._get_overlay(since_revision, block_count)
-            contents.append(content)
-            frame_count += count
-            size += len(content)
+        while since_revision < self._change_counts.revisions[-1]:
+            frames = self._get_overlay(since_revision, block_count, max_count)
+            since_revision, complete_count = frames.revision, frames.max_block_count
+            contents.append(frames.content)
+            frame_count += frames.frame_count
+            size += len(frames.content)
             if complete_count < block_count:
                 kept_count, block_count = min(kept_count, complete_count), complete_count
                 vector_count = min(vector_count, complete_count)
@@ -170,58 +213,47 @@ class RegionLibrary:
         self, cache: dict[int, Frames], encode: Callable[[int], Frames], block_index: int, since_revision: int
     ) -> Frames:
         frames = cache.get(block_index)
-        if frames is None or frames.revision < min(since_revision, self._block_revisions[block_index]):
+        if frames is None or (
+            frames.revision < since_revision
+            and frames.revision < max(self._block_revisions.item(block_index), self._first_revision)
+        ):
             frames = cache[block_index] = encode(block_index)
             self.budget.yield_to_event_loop()
+        elif frames.feature_space != self.encoder.feature_space:
+            frames = cache[block_index] = self.encoder.replace_vectors(frames)
         return frames
 
-    def _get_overlay(self, since_revision: int, block_count: int) -> Frames:
-        """Return an overlay from at most `since_revision` to a later revision."""
-        rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
-        if (change_count := self._change_counts.count_changes(since_revision)) > _MAX_INLINE_ROW_COUNT:
-            return self._get_large_overlay(since_revision, rounded_count, change_count)
-        age = self.encoder.revision - since_revision
-        key = max(since_revision & -_compute_rounding_step(age), self._first_revision), rounded_count
-        frames = self._overlays.get(key)
-        if frames and self.encoder.revision - frames.revision <= age >> _PRECISION_BITS:
-            return frames
-        if frames and frames.revision >= self._changed_revision:
-            return frames
-        if self.budget.is_exhausted:
-            step = 1 << age.bit_length() - 1
-            key = max(since_revision & -step, self._first_revision), rounded_count
-            for candidate in (frames, self._overlays.get(key)):
-                if candidate and self.encoder.revision - candidate.revision <= age >> 1:
-                    return candidate
-        return self._encode_overlay(key)
+    def _get_overlay(self, since_revision: int, block_count: int, max_count: int) -> Frames:
+        """Return an overlay from at most `since_revision` to a later revision.
 
-    def _get_large_overlay(self, since_revision: int, block_count: int, change_count: int) -> Frames:
-        """Round by changes instead of revisions, so that all cursors just before a sale share its overlay."""
+        Rounding is by changes and not by revisions, so that all cursors just before a sale share its overlay.
+        """
         counts = self._change_counts
-        start = counts.round_revision(since_revision, _compute_rounding_step(change_count))
-        key = max(start, self._first_revision), block_count
-        frames = self._overlays.get(key)
-        if frames and counts.count_changes(frames.revision) <= change_count >> _PRECISION_BITS:
-            return frames
+        change_count = counts.count_changes(since_revision)
+        if change_count <= _MAX_FULL_OVERLAY_CHANGE_COUNT:
+            block_count = max_count
+        rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
+        for bits in (_PRECISION_BITS, _COARSE_PRECISION_BITS)[block_count < max_count :]:
+            key = counts.round_revision(since_revision, bits), rounded_count
+            frames = self._overlays.get(key)
+            if frames and counts.count_changes(frames.revision) <= change_count >> bits:
+                if frames.feature_space != self.encoder.feature_space:
+                    frames = self._overlays[key] = self.encoder.replace_vectors(frames)
+                return frames
+            if not self.budget.is_exhausted:
+                break
         return self._encode_overlay(key)
 
     def _encode_overlay(self, key: tuple[int, int]) -> Frames:
         if key not in self._pending_overlays:
-            encoder, budget = self.encoder, self.budget
-            if not budget.executor or encoder.count_scanned_rows(key[0]) <= _MAX_INLINE_SCAN_COUNT:
-                changed = budget.run_encoding(lambda: encoder.find_changed_slots(*key))
-                if (
-                    not budget.executor
-                    or sum(map(len, changed)) + 3 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
-                ):
-                    return self._cache_overlay(
-                        key, budget.run_encoding(lambda: encoder.encode_overlay(changed))
-                    )
-            future = asyncio.get_running_loop().run_in_executor(
-                budget.executor,
-                budget.run_encoding,
-                lambda: encoder.encode_overlay(encoder.find_changed_slots(*key)),
-            )
+            budget, changed = self.budget, find_changed_slots(self.last_step.slot_revisions, *key)
+            encode = partial(self.encoder.encode_overlay, changed)
+            if (
+                not budget.executor
+                or sum(map(len, changed)) + 3 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
+            ):
+                return self._cache_overlay(key, budget.run_encoding(encode))
+            future = asyncio.get_running_loop().run_in_executor(budget.executor, budget.run_encoding, encode)
             future.add_done_callback(
                 lambda _: self._cache_overlay(key, self._pending_overlays.pop(key).result())
             )

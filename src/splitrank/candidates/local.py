@@ -92,7 +92,7 @@ class LocalCatalog:
             state = CatalogState(
                 self._catalog_id, self.revision, self.view, self._counts, OrderIndex(self.view)
             )
-            index = index or CandidateIndex(feature_space, state, EncodingBudget(is_enforced=False))
+            index = index or CandidateIndex(feature_space, state, EncodingBudget(), self._indexes.values())
             index.adopt_state(state)
         return self._indexes.setdefault(feature_space, index)
 

@@ -20,6 +20,7 @@ from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
+_MAX_WARMING_CPU_SECONDS = 1.0  # No further region is warmed after this time.
 _WATCH_TIMEOUT_SECONDS = 5.0
 _RETRY_DELAY_SECONDS = 0.5
 
@@ -44,7 +45,7 @@ class CatalogReplica:
         self._store = store
         self._builder = RevisionBuilder(BlobStore(store, cache_directory))
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
-        self._budget = EncodingBudget(is_enforced=True)
+        self._budget = EncodingBudget()
         self._indexes: dict[bytes, CandidateIndex] = {}
         self._orders: OrderIndex | None = None
 
@@ -81,23 +82,30 @@ class CatalogReplica:
             self._orders = await asyncio.to_thread(OrderIndex, view)
         counts = CatalogCounts(head.item_count, head.new_item_numbers[0], head.next_item_number)
         state = CatalogState(head.catalog_id, head.revision, view, counts, self._orders)
-        previous = {tag: index.list_active_encoders(view) for tag, index in self._indexes.items()}
+        previous = {tag: index.list_active_steps(view) for tag, index in self._indexes.items()}
         steps = await asyncio.to_thread(
             lambda: {
-                tag: [compute_step(each, view, head.revision) for each in encoders]
-                for tag, encoders in previous.items()
+                tag: [compute_step(each, view, head.revision) for each in last_steps]
+                for tag, last_steps in previous.items()
             }
         )
+        new_indexes = {
+            tag: CandidateIndex(tag, state, self._budget, self._indexes.values())
+            for tag in head.feature_spaces
+            if tag not in self._indexes
+        }
+        if not self._budget.executor:  # The worker is not ready yet.
+            await asyncio.to_thread(new_indexes[head.feature_spaces[0]].warm_caches, _MAX_WARMING_CPU_SECONDS)
+            self._budget.start_enforcing()
         old_states = [index.state for index in self._indexes.values()]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]
             _LOADED_REPLICAS.labels(feature_space.hex()).set(0)
-        for feature_space in head.feature_spaces:
-            if index := self._indexes.get(feature_space):
-                index.adopt_state(state, steps[feature_space])
-            else:
-                self._indexes[feature_space] = CandidateIndex(feature_space, state, self._budget)
-                _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
+        for feature_space, index in self._indexes.items():
+            index.adopt_state(state, steps[feature_space])
+        self._indexes.update(new_indexes)
+        for feature_space in new_indexes:
+            _LOADED_REPLICAS.labels(feature_space.hex()).set(1)
         self._builder.release_unused_blobs(head)
         steps.clear()
         previous.clear()

@@ -6,14 +6,16 @@ else, and a gateway that is busy encoding omits the groups that it has not cache
 
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Sequence
+from itertools import zip_longest
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from splitrank.candidates.frames import encode_references
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
-from splitrank.catalog.pages import PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
+from splitrank.catalog.pages import MAX_PAGE_COUNT, PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
 from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, ItemNumbers
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
@@ -36,9 +38,6 @@ _MAX_INLINE_GROUP_BYTES = 100_000
 # At a time, all devices share this many groups of new and of explored items, so that they stay cached.
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
-_CATEGORY_BATCH_COUNT = (
-    128  # A miss encodes this fraction of the categories, which costs little more than one.
-)
 _MAX_CACHED_GROUP_COUNT = 20_000
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
@@ -76,13 +75,13 @@ class SlateBuilder:
         self._groups: dict[_GroupKey, _Group] = {}
         self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
-        # Each category's groups, by batch and held block count.
-        self._category_batches: dict[tuple[int, int], dict[int, list[_Group]]] = {}
+        self._categories = library.last_step.categories
+        self._category_groups: dict[tuple[int, int], list[_Group]] = {}  # By category and held block count.
         self._counts = counts
         self.follow_library(counts, np.zeros(0, np.uint32))
 
     def follow_library(self, counts: CatalogCounts, changed_items: ItemNumbers) -> None:
-        """Discard what the library's new revision has outdated."""
+        """Discard what the library's new revision or feature space has outdated."""
         old, encoder = self._encoder, self._library.encoder
         self._encoder, self._checked_pages = encoder, {}
         view = encoder.view
@@ -92,7 +91,13 @@ class SlateBuilder:
         if encoded_pages != self._encoded_pages or encoder.plan is not old.plan:
             self._encoded_pages, self._pages = encoded_pages, {}
             self._page_sets = msgspec.msgpack.decode(encoded_pages, type=PageSets)
-        if encoder.plan is not old.plan or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT:
+        if self._library.last_step.categories is not self._categories:
+            self._categories, self._category_groups = self._library.last_step.categories, {}
+        if (
+            encoder.plan is not old.plan
+            or encoder.feature_space != old.feature_space
+            or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT
+        ):
             self._discard_groups()
         else:
             for item_number in changed_items.tolist():
@@ -110,7 +115,14 @@ class SlateBuilder:
 
     def _discard_groups(self) -> None:
         self._groups, self._group_keys, self._encoded_group_count = {}, {}, 0
-        self._category_batches = {}
+
+    def warm_caches(self) -> None:
+        """Encode the pages and the category groups, for each size of library."""
+        for block_count in {min(count, self._encoder.plan.block_count) for count in PREFIX_BLOCK_COUNTS}:
+            for step, category in zip_longest(
+                range(MAX_PAGE_COUNT), self._categories.list_categories(), fillvalue=0
+            ):
+                self.build_slate(step, block_count, [(0, category, False)], 0, ("exploration", "new_items"))
 
     def build_slate(
         self,
@@ -129,7 +141,9 @@ class SlateBuilder:
         groups = [self._checked_pages.get(page_key) or self._check_page(page_key, pages[page_key[1]])]
         if ordered_items is None:
             return groups
-        turn = server_time // _WINDOW_SECONDS * _WINDOW_GROUP_COUNT + step % _WINDOW_GROUP_COUNT
+        # The window slides by one group at a time, so that its groups are not all encoded at once.
+        first_turn = server_time * _WINDOW_GROUP_COUNT // _WINDOW_SECONDS
+        turn = first_turn + (step - first_turn) % _WINDOW_GROUP_COUNT
         keys: list[_GroupKey] = []
         if "exploration" not in excluded_sources:
             keys.append((SlateBuilder._list_explored_items, turn, prefix * is_whole))
@@ -147,11 +161,10 @@ class SlateBuilder:
             if has_related_items:
                 key = SlateBuilder._list_related_items, item_number, held_count
                 groups.append(self._groups.get(key) or self._create_group(key))
-            batch_key = category % _CATEGORY_BATCH_COUNT, held_count
-            batch = self._category_batches.get(batch_key)
-            if batch is None:
-                batch = self._encode_category_batch(*batch_key)
-            if category and (walk := batch.get(category)):
+            walk = self._category_groups.get((category, held_count))
+            if walk is None:
+                walk = self._encode_category(category, held_count)
+            if category and walk:
                 groups.append(walk[(step + index) % CATEGORY_WALK_LENGTH % len(walk)])
         return groups
 
@@ -175,7 +188,9 @@ class SlateBuilder:
                     scores, self._encoder.get_popularities(self._encoder.plan.item_numbers[others])
                 )
             group = (
-                _Group(self._encoder.encode_references(slots, scores), b"\0") if len(slots) else _EMPTY_GROUP
+                _Group(encode_references(slots.astype(np.uint16).tobytes(), scores.tobytes()), b"\0")
+                if len(slots)
+                else _EMPTY_GROUP
             )
             cached = self._pages[key] = group, slots
         self._checked_pages[key] = cached[0]
@@ -200,7 +215,9 @@ class SlateBuilder:
         frames = []
         if is_held.any():  # The device knows whether these are available.
             frames.append(
-                encoder.encode_references(slots[is_held], encoder.get_popularities(item_numbers[is_held]))
+                encode_references(
+                    slots[is_held].tobytes(), encoder.get_popularities(item_numbers[is_held]).tobytes()
+                )
             )
         others = item_numbers[~is_held]
         for item_number in others.tolist() + [argument] * (list_items is SlateBuilder._list_related_items):
@@ -225,24 +242,13 @@ class SlateBuilder:
         related_items = self._encoder.view.get_related_items(np.array([item_number], np.uint32))[0]
         return np.asarray(related_items[related_items < self._counts.next_item_number])
 
-    def _encode_category_batch(self, batch_index: int, held_count: int) -> dict[int, list[_Group]]:
-        encoder, item_numbers = self._encoder, self._encoder.plan.item_numbers
-        slots = np.flatnonzero(
-            encoder.plan.categories[: held_count * BLOCK_SIZE] % _CATEGORY_BATCH_COUNT == batch_index
+    def _encode_category(self, category: int, held_count: int) -> list[_Group]:
+        frames = self._categories.encode_groups(
+            category, held_count * BLOCK_SIZE, CATEGORY_GROUP_SIZE, CATEGORY_WALK_LENGTH
         )
-        categories, scores = encoder.plan.categories[slots], encoder.get_popularities(item_numbers[slots])
-        batch = self._category_batches[batch_index, held_count] = {}
-        for category in set(categories.tolist()):
-            rows = np.flatnonzero(categories == category)[: CATEGORY_WALK_LENGTH * CATEGORY_GROUP_SIZE]
-            parts = (
-                rows[start : start + CATEGORY_GROUP_SIZE]
-                for start in range(0, len(rows), CATEGORY_GROUP_SIZE)
-            )
-            batch[category] = [
-                _Group(encoder.encode_references(slots[part], scores[part]), bytes([CATEGORY_SCORE]))
-                for part in parts
-            ]
-        return batch
+        groups = [_Group(frame, bytes([CATEGORY_SCORE])) for frame in frames]
+        self._category_groups[category, held_count] = groups
+        return groups
 
 
 def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:

@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from splitrank.candidates.frames import FrameEncoder, Plan
+from splitrank.candidates.frames import FrameEncoder, Plan, find_changed_slots
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
@@ -67,9 +67,10 @@ class CampaignSet:
         since_revision = self.change_revisions[index]
         if since_revision not in self._updates:
             numbers = self.promoted_numbers
-            plan = Plan(library.encoder.view, numbers, np.ones(len(numbers), np.uint64))
+            plan = Plan(numbers, np.ones(len(numbers), np.uint64))
             encoder = replace(library.encoder, plan=plan)
-            frames = encoder.encode_overlay(encoder.find_changed_slots(since_revision), _MAX_PROMOTED_BYTES)
+            changed = find_changed_slots(encoder.read_slot_revisions(plan.sorted_slots), since_revision)
+            frames = encoder.encode_overlay(changed, _MAX_PROMOTED_BYTES)
             self._updates[since_revision] = encode_fields(SyncResponse, promoted_updates=frames.content)
         return self._updates[since_revision]
 
