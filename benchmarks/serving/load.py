@@ -170,6 +170,7 @@ class Fleet(Clock):
         while self._tasks and (now := self.get_monotonic_time()) < self.end + _COMPLETION_SECONDS:
             if plan.stop_path and plan.stop_path.exists():
                 self.end = min(self.end, now)
+            gc.collect(0)  # Left to its threshold, the young generation grows to a pause of 100 ms.
             await asyncio.sleep(0.25)
         for task in self._tasks:
             task.cancel()

@@ -10,6 +10,7 @@ import logging
 import os
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
@@ -22,6 +23,8 @@ from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.relay import RelayedStore, StoreRelay
 from splitrank.store.stores import Stores
+
+_BULK_NICENESS_OFFSET = 4  # Such a thread gets 0.4 times the CPU share of a gateway worker.
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +53,11 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
             return await run_aggregator(config, stores, VersionFollower(stores))
         from splitrank.cluster.control import run_control
 
+        if config.gateway.niceness and sys.platform == "linux":
+            # Planning and compaction run in these threads, and would stall the gateways of their core.
+            niceness = config.gateway.niceness + _BULK_NICENESS_OFFSET
+            executor = ThreadPoolExecutor(initializer=os.nice, initargs=(niceness,))
+            asyncio.get_running_loop().set_default_executor(executor)
         return await run_control(config, stores)
 
 
