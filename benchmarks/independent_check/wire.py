@@ -7,7 +7,7 @@ import struct
 import zlib
 from collections import namedtuple
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from pathlib import Path
 
 import msgspec
@@ -144,10 +144,36 @@ def _split_by_lengths(values, lengths):
     return [values[start:end] for start, end in pairwise([0, *accumulate(lengths)])]
 
 
-def _decode_display(compressed, dictionary):
-    display = Display(*zlib.decompressobj(-15, dictionary).decompress(compressed).decode().split("\t")[:7])
-    title = display.title.translate(str.maketrans(" -", "- "))
-    return display._replace(title=re.sub("(?<![^ -])[A-Za-z]", lambda match: match[0].swapcase(), title))
+@lru_cache(maxsize=8)
+def _parse_dictionary(dictionary):
+    """Return each field's symbols by their codes, which are strings of binary digits."""
+    fields = []
+    for line in zlib.decompress(dictionary, -15).decode().split("\n")[:7]:
+        symbols, code = {}, 0
+        for length, group in enumerate(line.split("\r"), 1):
+            code *= 2
+            for symbol in group.split("\0")[:-1]:
+                symbols[format(code, f"0{length}b")], code = symbol, code + 1
+        fields.append(symbols)
+    return fields
+
+
+def _decode_coded_line(content, dictionary):
+    bits, line = iter(format(int.from_bytes(content), "b")[1:]), ""
+    for symbols in _parse_dictionary(dictionary):
+        symbol = ""
+        while not symbol.endswith("\t"):
+            symbol = next(symbols[code] for code in accumulate(bits) if code in symbols)
+            line += symbol or chr(int("".join(islice(bits, 21)), 2))
+    return line
+
+
+def _decode_display(content, dictionary):
+    line = _decode_coded_line(content, dictionary) if content[0] >= 128 else content[1:].decode()
+    line = line.replace("\x01", line.split("\t")[3])
+    words = re.findall("[A-Za-z0-9]+", line.split("\t")[1].replace("'", ""))
+    line = line.replace("\x02", "-".join(words).lower())
+    return Display(*line.replace("\x03", line.split("\t")[0]).split("\t")[:7])
 
 
 def _decode_related_slots(column, row_count):

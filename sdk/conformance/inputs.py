@@ -10,15 +10,17 @@ from fixtures.scripted_gateway import (
     START_TIME,
     ScriptedGateway,
     VirtualClock,
+    create_display,
     create_items,
     create_overlay,
     create_token,
     create_vectors,
 )
+from splitrank.catalog.display_encoder import encode_displays
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
 from splitrank.protocol.compression import deflate
-from splitrank.protocol.displays import DisplayEncoder, DisplayFields
+from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
@@ -56,7 +58,7 @@ def add_unknown_content(body):
 def create_unusual_slate():
     """Return inline items with non-ASCII titles, unknown attributes, sales and tied scores."""
     items = create_items(SPACE_A, 4_000_000_000, len(TITLES))
-    attributes, encoder = items.attributes.copy(), DisplayEncoder(DICTIONARY)
+    attributes = items.attributes.copy()
     for index, name in enumerate(["category", "department", "brand"]):
         attributes[name][index] = 0
     item_ids = ["rain-jacket", "7", "a1-b20-red", "12345678901234", "ü5", "a1-b21", "0"]
@@ -66,11 +68,17 @@ def create_unusual_slate():
         )
         for index, (item_id, title) in enumerate(zip(item_ids, TITLES, strict=True))
     ]
+    # This one is coded with escapes and with every kind of reference. Some of the others stay plain.
+    displays[0] = create_display(1)._replace(
+        item_id="brand-mens-caf-item-7",
+        title="Brand Men's Café item 🧥",
+        url="https://shop.test/brand-mens-caf-item-7",
+    )
     periods = [(0, 0), (0, START_TIME + 10), (START_TIME + 10, START_TIME + 20), (START_TIME + 20, 0)]
     group = replace(
         items,
         attributes=attributes,
-        displays=list(map(encoder.encode_display, displays)),
+        displays=encode_displays(displays, DICTIONARY),
         prices=["10", "20.50", "30", "40", "", "0", "9" * 20],
         sale_prices=["1", "2.05", "3", "4", "", "", ""],
         sale_periods=np.array(periods + periods[:3], SALE_PERIOD_DTYPE),

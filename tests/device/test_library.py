@@ -8,7 +8,6 @@ import pytest
 
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_items, create_overlay
 from splitrank.device import DeviceOptions, MemoryStorage
-from splitrank.protocol.compression import deflate
 from splitrank.protocol.messages import BLOCK_SIZE, SYNC_PATH, SyncRequest
 from splitrank.protocol.wire import decode_request
 
@@ -58,7 +57,7 @@ def test_invalid_library_limit_is_refused(fields):
 
 
 def test_full_disk_stops_the_fill_but_not_models_and_overlays():
-    phone = create_filled_phone(QuotaStorage(220_000))
+    phone = create_filled_phone(QuotaStorage(140_000))
     last_request = get_sync_requests(phone)[-1]
     assert last_request.block_count == last_request.max_block_count == 8
     phone.storage.quota_bytes = count_stored_bytes(phone) - 1000
@@ -138,7 +137,7 @@ def test_random_updates_and_restarts_give_the_tiles_of_a_plain_dictionary(seed):
     phone.gateway.response_overrides["is_reranking_enabled"] = False
     phone.open_feed()
     expected = {tile.item_number: [tile.item_id, tile.price, 1] for tile in phone.device.get_next_tiles(999)}
-    bomb = deflate([b"1a" * (500_000 if seed % 2 else 4000)])
+    bomb = b"\0" + (b"a\t" + b"\x01" * 2000 + b"\t\t" + b"x" * 2000 if seed % 2 else b"1a" * 2000)
     for step in range(1, 40):
         slots = sorted(random.sample([*range(250, 262), 511, 512, 9000], 3))
         held = [(index, slot) for index, slot in enumerate(slots) if slot < 2 * BLOCK_SIZE]

@@ -2,7 +2,6 @@ import contextlib
 import dataclasses
 import subprocess
 import sys
-import zlib
 from pathlib import Path
 
 import msgspec
@@ -13,13 +12,6 @@ from hypothesis import strategies as st
 
 from fixtures.mutations import generate_mutations
 from splitrank.protocol import messages, rules, versions, wire
-from splitrank.protocol.displays import (
-    MAX_DISPLAY_BYTES,
-    DisplayEncoder,
-    DisplayFields,
-    create_dictionary,
-    decode_display,
-)
 from splitrank.protocol.framing import ProtocolError, create_frame, read_single_frame
 from splitrank.protocol.messages import GatewayAddress, Outcome, SyncRequest, SyncResponse, UploadRequest
 from splitrank.protocol.sync_body import decode_sync_body
@@ -36,7 +28,6 @@ from splitrank.protocol.tables import (
 )
 
 UNKNOWN_FIELD = b"\xa2\x06\x03new"  # Field 100, with three bytes.
-texts = st.text(st.characters(exclude_categories=["Cs", "Cc"]), max_size=20)
 
 
 def create_table(seed, row_count):
@@ -141,20 +132,3 @@ def test_rows_of_all_updates_are_bounded_together():
     )
     with pytest.raises(ProtocolError, match="row_count"):
         decode_sync_body(wire.encode_message(SyncResponse(model_version=1, update_count=9)) + table * 9)
-
-
-@given(
-    st.lists(
-        st.builds(DisplayFields, *[texts] * 6, st.lists(st.tuples(texts, texts), max_size=3).map(tuple)),
-        min_size=1,
-        max_size=5,
-    )
-)
-def test_display_fields_round_trip(displays):
-    dictionary = create_dictionary(displays[1:])
-    assert decode_display(DisplayEncoder(dictionary).encode_display(displays[0]), dictionary) == displays[0]
-
-
-def test_display_that_inflates_past_the_limit_is_refused():
-    with pytest.raises(ProtocolError, match="more than"):
-        decode_display(zlib.compress(b"x" * (MAX_DISPLAY_BYTES + 1), wbits=-15), b"")

@@ -38,9 +38,9 @@ def _encode_planes(row_format, rows):
 def _create_table(rows, tag=_TAG):
     """Each row is an item identifier, a category bucket, an availability and further display text."""
     displays = [
-        _compress(f"{item_id}\tTitle\tCategory\t\thttps://images.example/{item_id}\t{text}".encode())
+        (f"\0{item_id}\tTitle\tCategory\t\thttps://images.example/{item_id}\t{text}".encode())
         if index < 1024
-        else _compress(item_id.encode())
+        else f"\0{item_id}".encode()
         for index, (item_id, _, _, text) in enumerate(rows)
     ]
     return wire.ItemTable(
@@ -59,7 +59,8 @@ def _create_table(rows, tag=_TAG):
 @cache
 def _create_library(tag=_TAG, text_length=0):
     texts = (
-        hashlib.shake_128(b"%d" % index).hexdigest((text_length + index) // 1024) for index in range(1024)
+        hashlib.shake_128(b"%d" % index).hexdigest((text_length // 2 + index) // 1024)
+        for index in range(1024)
     )
     return _create_table([(f"sku-{index}", index % 20 + 1, 1, text) for index, text in enumerate(texts)], tag)
 

@@ -3,10 +3,11 @@
  * A block has one record for each part, so that a new price does not rewrite titles.
  */
 
+import { decodeFields } from "./displays.js";
 import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket, hashText } from "./items.js";
 import { BLOCK_SIZE } from "./messages.js";
 import { NO_BYTES, areBytesEqual, encodeText, readOrSkip } from "./schema.js";
-import { MAX_RELATED_COUNT, type Table, inflateDisplay } from "./tables.js";
+import { MAX_RELATED_COUNT, type Table } from "./tables.js";
 import type { Steps } from "./timing.js";
 
 export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "sales"];
@@ -199,7 +200,7 @@ const isTooLong = (itemId: string) =>
 
 /** Return the columns that follow from `display`, or undefined if it is invalid. */
 function deriveFromDisplay(display: Uint8Array, dictionary: Uint8Array) {
-  const fields = readOrSkip(() => inflateDisplay(display, dictionary));
+  const fields = readOrSkip(() => decodeFields(display, dictionary));
   if (!fields?.[0] || isTooLong(fields[0])) return undefined;
   return {
     identifierCode: [computeIdentifierCode(fields[0])],

@@ -18,7 +18,7 @@ import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getO
 import { type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
 import { readOrSkip, text, uint32 } from "./schema.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
-import type { DisplayFields } from "./tables.js";
+import type { DisplayFields } from "./displays.js";
 import { getUnixTime, runSteps } from "./timing.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
 import { type PersonalWeights, personalizeWeights } from "./weights.js";

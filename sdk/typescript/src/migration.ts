@@ -74,11 +74,18 @@ const HistoryRecord = defineRecord({
   events: defineList(defineRecord({ item: ItemRecord, isTap: boolean, position: uint32, strength: float })),
 });
 
-/** Return a DEFLATE stream of one uncompressed block. */
-function encodeStoredBlock(content: Uint8Array): Uint8Array {
-  const { length } = content;
-  return Uint8Array.from([1, length, length >> 8, ~length, ~length >> 8, ...content]);
-}
+/** Swap spaces with hyphens, and the case of each ASCII letter that starts a word. */
+const restoreTitle = (title: string) =>
+  ` ${title}`
+    .replace(
+      /[ -][a-z]?/gi,
+      (match) =>
+        (match[0] === " " ? "-" : " ") + (match[1] ? String.fromCharCode(match.charCodeAt(1) ^ 32) : ""),
+    )
+    .slice(1);
+
+const encodePlainDisplay = ([itemId, title, ...others]: string[]) =>
+  encodeText(`\0${[itemId, restoreTitle(title), ...others].join("\t")}`);
 
 function readGroup(
   group: Uint8Array,
@@ -121,7 +128,7 @@ function readGroup(
     score: readField(24),
     prices: rows.map((row) => prices.get(itemNumber[row]) ?? lines[4 * rowCount + row]),
     displays: rows.map((row) =>
-      encodeStoredBlock(encodeText([0, 1, 2, 3, 5].map((field) => lines[field * rowCount + row]).join("\t"))),
+      encodePlainDisplay([0, 1, 2, 3, 5].map((field) => lines[field * rowCount + row])),
     ),
   };
 }

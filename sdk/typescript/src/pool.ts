@@ -17,7 +17,7 @@ import type { Cache } from "./cache.js";
 import { type Item, type ItemColumns, computeIdentifierCode, hashText } from "./items.js";
 import { BLOCK_SIZE, type CampaignRule } from "./messages.js";
 import { createView, decodeText } from "./schema.js";
-import { decodeDisplay } from "./tables.js";
+import { decodeDisplay } from "./displays.js";
 import type { Steps } from "./timing.js";
 
 const JOINED_NAMES = [

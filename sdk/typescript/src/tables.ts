@@ -32,7 +32,6 @@ const MAX_PROMOTED_UPDATE_COUNT = 8;
 const MAX_GROUP_COUNT = 64;
 const MAX_SLATE_ROW_COUNT = 2048;
 const MAX_DICTIONARY_BYTES = 1 << 15;
-const MAX_DISPLAY_BYTES = 8192;
 const FAST_PATH_MARGIN = 8; // pako leaves its fast loop near the end of the input. Bytes past the end read as 0.
 const MAX_LINE_BYTES = 33;
 const PRICE_PATTERN = /^(\d{1,20}(\.\d{1,11})?)?$/;
@@ -61,19 +60,7 @@ export interface Table extends Partial<Record<PlaneField | "slots", ArrayLike<nu
   currencies?: string[];
 }
 
-/** Plain text from the shop's catalog. Every field but `itemId` may be empty. */
-export interface DisplayFields {
-  itemId: string;
-  title: string;
-  category: string;
-  brand: string;
-  image: string;
-  url: string;
-  attributes: Record<string, string>;
-}
-
 const stream = new ZStream();
-const displayBuffer = new Uint8Array(MAX_DISPLAY_BYTES);
 
 /** Inflate the raw DEFLATE stream `input` into `output`, or throw ProtocolError when that is full. */
 export function inflateInto(input: Uint8Array, output: Uint8Array, dictionary?: Uint8Array): Uint8Array {
@@ -91,39 +78,6 @@ export function inflateInto(input: Uint8Array, output: Uint8Array, dictionary?: 
   const isComplete = zlibInflate(stream, Z_FINISH) === Z_STREAM_END && stream.next_in <= input.length;
   check(isComplete, `a DEFLATE stream is invalid, or inflates to more than ${output.length} bytes`);
   return output.subarray(0, stream.next_out);
-}
-
-export const inflateDisplay = (encoded: Uint8Array, dictionary: Uint8Array) =>
-  decodeText(inflateInto(encoded, displayBuffer, dictionary)).split("\t", 7);
-
-/** Swap spaces with hyphens, and the case of each ASCII letter that starts a word. */
-const restoreTitle = (title: string) =>
-  ` ${title}`
-    .replace(
-      /[ -][a-z]?/gi,
-      (match) =>
-        (match[0] === " " ? "-" : " ") + (match[1] ? String.fromCharCode(match.charCodeAt(1) ^ 32) : ""),
-    )
-    .slice(1);
-
-export function decodeDisplay(encoded: Uint8Array, dictionary: Uint8Array): DisplayFields {
-  const [itemId, title = "", category = "", brand = "", image = "", url = "", text = ""] = inflateDisplay(
-    encoded,
-    dictionary,
-  );
-  const parts = text.split("\x1f");
-  const pairs = Array.from({ length: parts.length >> 1 }, (_, index) =>
-    parts.slice(2 * index, 2 * index + 2),
-  );
-  return {
-    itemId,
-    title: restoreTitle(title),
-    category,
-    brand,
-    image,
-    url,
-    attributes: Object.fromEntries(pairs),
-  };
 }
 
 function decodePlanes<K extends string>(column: Uint8Array, rowCount: number, sizes: Record<K, number>) {

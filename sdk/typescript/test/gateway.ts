@@ -47,8 +47,8 @@ export const selectSlots = (slots: number[]): TableFields => ({
 
 const displays: Uint8Array[] = [];
 const encodeDisplay = (number: number) =>
-  (displays[number] ??= deflateRaw(
-    encodeText(`${number}\tcafé\tc${number % 10}\t\thttps://i.test/${number}\t/p/${number}\trating\x1f4`),
+  (displays[number] ??= encodeText(
+    `\0${number}\tCafé\tc${number % 10}\t\thttps://i.test/${number}\t/p/${number}\trating\x1f4`,
   ));
 
 /** Whole items in 10 categories. Each has its slot as its number and identifier. */

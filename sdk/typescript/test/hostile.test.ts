@@ -147,9 +147,10 @@ test("a model with an empty tag re-ranks nothing", async () => {
 const BOMB = deflateRawSync(new Uint8Array(60 << 20).fill(49));
 
 test.each([
-  ["inflates to 60 MiB", BOMB],
-  ["has an identifier of 256 characters", deflateRawSync("x".repeat(256))],
-  ["is truncated", deflateRawSync("item").subarray(0, -1)],
+  ["has 5,000 bytes", Buffer.from(`\0a\t${"x".repeat(5000)}`)],
+  ["expands to 4 MB", Buffer.from(`\0a\t${"\x01".repeat(2000)}\t\t${"x".repeat(2000)}`)],
+  ["has an identifier of 256 characters", Buffer.from(`\0${"x".repeat(256)}`)],
+  ["has codes without a dictionary", Buffer.of(255, 255)],
 ])("a display that %s only empties its slot", async (_, display) => {
   phone.slate = createSlate({ updates: [createItems([0, 1]), createItems(createRange(1, 60), display)] });
   await phone.runSession(5, 0);

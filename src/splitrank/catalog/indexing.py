@@ -1,12 +1,12 @@
 """Turning changed items into the rows of a segment. Nothing here uses the store."""
 
-import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from operator import attrgetter
 
 import numpy as np
 
+from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.segments import Segment, assign_revision, create_table
@@ -31,7 +31,7 @@ from splitrank.catalog.view import (
     CatalogView,
     ItemNumbers,
 )
-from splitrank.protocol.displays import DisplayEncoder, DisplayFields, create_dictionary
+from splitrank.protocol.displays import DisplayFields
 from splitrank.protocol.items import (
     compute_bucket,
     compute_department,
@@ -42,7 +42,7 @@ from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
 MIN_PRIOR_CHANGE = 8
-_DICTIONARY_SAMPLE_SIZE = 2000
+_DICTIONARY_SAMPLE_SIZE = 20_000
 _MIN_DICTIONARY_GAIN = 0.25
 _MIN_DICTIONARY_GAIN_BYTES = 200_000
 
@@ -77,21 +77,19 @@ def _split_entries(entries: Iterable[SourceEntry]) -> tuple[ItemNumbers, list[Ca
 
 def _sample_displays(entries: Sequence[SourceEntry]) -> list[DisplayFields]:
     items = _split_entries(entries[:: len(entries) // _DICTIONARY_SAMPLE_SIZE + 1])[1]
-    items.sort(key=lambda item: hashlib.sha256(item.item_id.encode()).digest())
     return list(map(get_display_fields, items))
-
-
-def fit_dictionary(entries: Sequence[SourceEntry]) -> bytes:
-    return create_dictionary(_sample_displays(entries)[::2])
 
 
 def find_better_dictionary(
     dictionary: bytes, entries: Sequence[SourceEntry], item_count: int
 ) -> bytes | None:
     """Return a dictionary for the sample `entries` if it saves enough to repay a refill of every library."""
-    new_dictionary, held_out = fit_dictionary(entries), _sample_displays(entries)[1::2]
+    sample = _sample_displays(entries)
+    held_out = sample[::8]
+    del sample[::8]
+    new_dictionary = create_dictionary(sample)
     old_size, new_size = (
-        sum(map(len, map(DisplayEncoder(each).encode_display, held_out))) * item_count / max(len(held_out), 1)
+        sum(map(len, encode_displays(held_out, each))) * item_count / max(len(held_out), 1)
         for each in (dictionary, new_dictionary)
     )
     is_better = old_size - new_size > max(_MIN_DICTIONARY_GAIN * old_size, _MIN_DICTIONARY_GAIN_BYTES)
@@ -111,7 +109,7 @@ def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Seg
     rows["identifier_code"] = [compute_identifier_code(item.item_id) for item in items]
     key_rows = np.zeros(len(items), KEY_DTYPE)
     key_rows["item_number"], key_rows["category"] = item_numbers, rows["category"]
-    displays = list(map(DisplayEncoder(dictionary).encode_display, map(get_display_fields, items)))
+    displays = encode_displays(map(get_display_fields, items), dictionary)
     return {
         ITEMS: create_table(item_numbers, rows, displays),
         KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
@@ -222,7 +220,7 @@ def index_changes(
 
 
 def index_catalog(encoders: Mapping[bytes, ItemEncoder], entries: Sequence[SourceEntry]) -> Segment:
-    segment = index_dictionary(fit_dictionary(entries))
+    segment = index_dictionary(create_dictionary(_sample_displays(entries)))
     view = CatalogView([assign_revision(segment, 1)])
     return segment | index_changes(view, encoders, list_changes({}, entries))
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.protocol.displays import DisplayFields, decode_display, inflate_display
+from splitrank.protocol.displays import DisplayFields, decode_display, decode_fields
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import (
     ITEM_DTYPE,
@@ -188,7 +188,7 @@ class _Editor:
 
     def _derive_fields(self, display: bytes) -> tuple[bool, int, int]:
         try:
-            item_id, _, _, _, image, *_ = inflate_display(display, self._library.dictionary)
+            item_id, _, _, _, image, *_ = decode_fields(display, self._library.dictionary)
         except ProtocolError:
             return False, 0, 0
         if not 0 < len(item_id) <= MAX_ITEM_ID_LENGTH:

@@ -4,6 +4,7 @@ Its items become the inline items of one slate, which ranks until the first sync
 """
 
 import logging
+import re
 import struct
 import zlib
 from collections.abc import Iterator, Mapping
@@ -15,8 +16,8 @@ import numpy as np
 from splitrank.device.cache import EMPTY_LIBRARY, SyncState
 from splitrank.device.records import read_record
 from splitrank.device.slate import Slate, create_slate
-from splitrank.protocol.compression import deflate, inflate
-from splitrank.protocol.displays import MAX_DISPLAY_BYTES
+from splitrank.protocol.compression import inflate
+from splitrank.protocol.displays import MAX_DISPLAY_LENGTH, PLAIN_PREFIX
 from splitrank.protocol.framing import Message, ProtocolError, read_frame
 from splitrank.protocol.items import FORMAT_1_ITEM_DTYPE
 from splitrank.protocol.messages import GatewayAddress
@@ -58,6 +59,14 @@ def load_format_1_gateways(records: Mapping[str, bytes]) -> list[GatewayAddress]
     return [GatewayAddress(url) for url, _ in record.gateways] if record else []
 
 
+def _convert_display(fields: list[bytes]) -> bytes:
+    """A stored title has spaces and hyphens swapped, and so has the case of each word's first letter."""
+    item_id, title, *others = (field.replace(b"\t", b" ") for field in fields)
+    title = title.translate(bytes.maketrans(b" -", b"- "))
+    title = re.sub(rb"(?<![^ -])[A-Za-z]", lambda match: match[0].swapcase(), title)
+    return (PLAIN_PREFIX + b"\t".join([item_id, title, *others]))[:MAX_DISPLAY_LENGTH]
+
+
 def _read_groups(
     body: bytes, record: _SlateRecord, feature_space: bytes, seen_numbers: set[int]
 ) -> Iterator[tuple[ItemTable, int]]:
@@ -85,10 +94,7 @@ def _read_groups(
             attributes=items[list(ATTRIBUTE_DTYPE.names or ())],
             priors=items[list(PRIOR_DTYPE.names or ())],
             vectors=items["vector"],
-            displays=[
-                deflate([b"\t".join(field.replace(b"\t", b" ") for field in row)[:MAX_DISPLAY_BYTES]])
-                for row in rows
-            ],
+            displays=list(map(_convert_display, rows)),
             availabilities=is_available.astype(np.uint8),
             prices=prices,
             scores=planes[-count:],

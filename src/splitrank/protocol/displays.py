@@ -1,24 +1,35 @@
-"""The display fields of one item: a line of text, compressed by itself against the catalog's dictionary.
+"""The display fields of one item: a line of text, coded by itself with the catalog's dictionary.
 
-A device therefore decodes only the tiles that it shows, and a gateway never compresses text to build a
-table. journal/library-protocol.md compares this with compressing items together.
+The dictionary has a prefix code for each field. A device decodes only the tiles that it shows, and a gateway
+never compresses text to build a table. journal/library-protocol.md compares this with DEFLATE and Zstandard.
 """
 
-import re
-import zlib
-from collections.abc import Iterable
-from itertools import chain
+import string
+from collections.abc import Iterator
+from functools import lru_cache
 from typing import NamedTuple
 
-from splitrank.protocol.compression import RAW_DEFLATE, inflate
+from splitrank.protocol.compression import inflate
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.messages import MAX_DICTIONARY_BYTES
 
-MAX_DISPLAY_BYTES = 8192
-_FIELD_SEPARATOR = "\t"
-_ATTRIBUTE_SEPARATOR = "\x1f"
-_SWAP_SPACE_AND_HYPHEN = str.maketrans(" -", "- ")
-_WORD_START_PATTERN = re.compile(r"(?<![^ -])[A-Za-z]")
+MAX_DISPLAY_LENGTH = 4096  # Bytes of a plain line, and characters of any line at each step of decoding.
+MAX_CODED_BYTES = 1024
+MAX_DICTIONARY_TEXT_BYTES = 1 << 17
+MAX_CODE_LENGTH = 16
+ESCAPE_SYMBOL = ""  # A code point of CODE_POINT_BIT_COUNT bits follows it.
+CODE_POINT_BIT_COUNT = 21
+PLAIN_PREFIX = b"\0"  # UTF-8 follows it. A coded line starts with a 1 bit instead.
+FIELD_END = "\t"
+ATTRIBUTE_SEPARATOR = "\x1f"
+# A line refers to its own fields with these characters, which are expanded in this order.
+BRAND_REFERENCE, SLUG_REFERENCE, ITEM_ID_REFERENCE = "\x01", "\x02", "\x03"
+# In the dictionary, these end a symbol, the symbols of one code length, and a field's code.
+SYMBOL_END, LENGTH_END, CODE_END = "\0", "\r", "\n"
+
+_SLUG_BYTES = bytes(
+    ord(character.lower() if character in string.ascii_letters + string.digits else " ")
+    for character in map(chr, range(256))
+)
 
 
 class DisplayFields(NamedTuple):
@@ -33,56 +44,91 @@ class DisplayFields(NamedTuple):
     attributes: tuple[tuple[str, str], ...] = ()  # Names and values.
 
 
-def _transform_title(title: str) -> str:
-    """Swap spaces with hyphens, and the case of each ASCII letter that starts a word. Its own inverse.
-
-    "Rain Jacket" becomes "rain-jacket", which DEFLATE then finds in the item identifier or a URL.
-    """
-    return _WORD_START_PATTERN.sub(lambda match: match[0].swapcase(), title.translate(_SWAP_SPACE_AND_HYPHEN))
+_FIELD_COUNT = len(DisplayFields._fields)
 
 
-def format_display(display: DisplayFields) -> bytes:
-    item_id, title, category, brand, image, url, attributes = display
-    attribute_text = _ATTRIBUTE_SEPARATOR.join(chain.from_iterable(attributes))
-    fields = item_id, _transform_title(title), category, brand, image, url, attribute_text
-    return _FIELD_SEPARATOR.join(fields).rstrip(_FIELD_SEPARATOR).encode()
+class _DecodingTable(NamedTuple):
+    bit_count: int
+    # By the next `bit_count` bits: the symbol, its code length, and whether it is the escape or ends a field.
+    entries: list[tuple[str, int, bool]]
 
 
-def create_dictionary(sample: Iterable[DisplayFields]) -> bytes:
-    """Return a preset dictionary: the items of `sample` that the earlier ones compress badly."""
-    dictionary = b""
-    sizes: list[int] = []
-    for display in sample:
-        sizes.append(len(DisplayEncoder(dictionary).encode_display(display)))
-        recent_sizes = sizes[-32:]
-        if sizes[-1] * len(recent_sizes) >= sum(recent_sizes):
-            dictionary = format_display(display) + dictionary
-        if len(dictionary) >= MAX_DICTIONARY_BYTES:
-            break
-    return dictionary[-MAX_DICTIONARY_BYTES:]
+def compute_slug(title: str) -> str:
+    """Return the form that most shops give `title` in a URL: "Men's Jacket" becomes "mens-jacket"."""
+    return b"-".join(title.encode().translate(_SLUG_BYTES, b"'").split()).decode()
 
 
-class DisplayEncoder:
-    def __init__(self, dictionary: bytes) -> None:
-        # Copying a compressor is faster than indexing the dictionary again.
-        self._compressor = zlib.compressobj(9, wbits=RAW_DEFLATE, memLevel=5, zdict=dictionary)
-
-    def encode_display(self, display: DisplayFields) -> bytes:
-        compressor = self._compressor.copy()
-        return compressor.compress(format_display(display)) + compressor.flush()
+def read_codes(dictionary: bytes) -> Iterator[list[list[str]]]:
+    """Yield the canonical code of each field: its symbols with code length 1, those with 2, and so on."""
+    for code in inflate(dictionary, MAX_DICTIONARY_TEXT_BYTES).decode().split(CODE_END)[:-1][:_FIELD_COUNT]:
+        yield [symbols.split(SYMBOL_END)[:-1] for symbols in code.split(LENGTH_END)[:-1][:MAX_CODE_LENGTH]]
 
 
-def inflate_display(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
-    """Return the fields as they are encoded. Missing ones are empty, and additional ones are ignored."""
+@lru_cache(maxsize=2)
+def _create_decoding_tables(dictionary: bytes) -> list[_DecodingTable]:
+    """Return no tables for an invalid `dictionary`, so that the failure is cached too."""
+    tables = []
     try:
-        fields = inflate(encoded, MAX_DISPLAY_BYTES, dictionary).decode().split(_FIELD_SEPARATOR, 7)
-    except UnicodeDecodeError as error:
+        for code in read_codes(dictionary):
+            entries: list[tuple[str, int, bool]] = []
+            for length, symbols in enumerate(code, 1):
+                repeat_count = 1 << len(code) - length
+                for symbol in symbols[: (1 << length) - len(entries) // repeat_count]:
+                    entries += [(symbol, length, symbol[-1:] in (ESCAPE_SYMBOL, FIELD_END))] * repeat_count
+            tables.append(_DecodingTable(len(code), entries))
+    except (ProtocolError, UnicodeDecodeError):
+        return []
+    return tables
+
+
+def _check_length(length: int, max_length: int = MAX_DISPLAY_LENGTH) -> None:
+    if length > max_length:
+        raise ProtocolError(f"display fields have a length of {length}, more than {max_length}")
+
+
+def _decode_symbols(encoded: bytes | memoryview, dictionary: bytes) -> str:
+    """Raise IndexError for an unassigned code, and ValueError for truncation or an invalid code point."""
+    _check_length(len(encoded), MAX_CODED_BYTES)
+    bits, unread_count = int.from_bytes(encoded) << MAX_CODE_LENGTH, 8 * len(encoded) - 1 + MAX_CODE_LENGTH
+    symbols = []
+    for bit_count, entries in _create_decoding_tables(dictionary):
+        mask, shift = (1 << bit_count) - 1, unread_count - bit_count
+        while True:
+            symbol, length, is_special = entries[bits >> shift & mask]
+            shift -= length
+            symbols.append(symbol)
+            if is_special:
+                if symbol != ESCAPE_SYMBOL:
+                    break
+                shift -= CODE_POINT_BIT_COUNT
+                code_point = bits >> shift + bit_count & (1 << CODE_POINT_BIT_COUNT) - 1
+                symbols.append(code_point.to_bytes(4).decode("utf-32-be"))
+        unread_count = shift + bit_count
+    if unread_count < MAX_CODE_LENGTH:
+        raise ValueError("the last code is truncated")
+    _check_length(sum(map(len, symbols)))
+    return "".join(symbols)
+
+
+def decode_fields(encoded: bytes | memoryview, dictionary: bytes) -> list[str]:
+    """Return the text of each field. Missing ones are empty, and additional ones are ignored."""
+    _check_length(len(encoded))
+    try:
+        line = _decode_symbols(encoded, dictionary) if encoded[0] >> 7 else str(encoded[1:], "utf-8")
+    except (IndexError, ValueError) as error:
         raise ProtocolError(f"invalid display fields: {error}") from error
-    return (fields + [""] * 6)[:7]
+    padding = FIELD_END * _FIELD_COUNT
+    for reference, index in (BRAND_REFERENCE, 3), (SLUG_REFERENCE, 1), (ITEM_ID_REFERENCE, 0):
+        if reference in line:
+            text = (line + padding).split(FIELD_END, index + 1)[index]
+            text = compute_slug(text) if reference == SLUG_REFERENCE else text
+            _check_length(len(line) + line.count(reference) * (len(text) - 1))
+            line = line.replace(reference, text)
+    return (line + padding).split(FIELD_END, _FIELD_COUNT)[:-1]
 
 
 def decode_display(encoded: bytes | memoryview, dictionary: bytes) -> DisplayFields:
-    item_id, title, category, brand, image, url, attribute_text = inflate_display(encoded, dictionary)
-    parts = attribute_text.split(_ATTRIBUTE_SEPARATOR)
+    item_id, title, category, brand, image, url, attribute_text = decode_fields(encoded, dictionary)
+    parts = attribute_text.split(ATTRIBUTE_SEPARATOR)
     attributes = tuple(zip(parts[::2], parts[1::2], strict=False))
-    return DisplayFields(item_id, _transform_title(title), category, brand, image, url, attributes)
+    return DisplayFields(item_id, title, category, brand, image, url, attributes)

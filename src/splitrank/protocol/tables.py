@@ -57,7 +57,7 @@ class ItemTable:
     priors: NDArray[np.void] | None = None
     feature_space: bytes = b""
     vectors: NDArray[np.uint8] | None = None
-    displays: Sequence[bytes] | None = None  # Each from `DisplayEncoder.encode_display`.
+    displays: Sequence[bytes] | None = None  # Each for `decode_display`.
     availabilities: NDArray[np.uint8] | None = None  # 0 hides the item; 1, the default, lists it.
     prices: Sequence[str] | None = None  # Decimal numbers such as "129.99"; empty if unknown.
     currencies: Sequence[str] | None = None
