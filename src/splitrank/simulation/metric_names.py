@@ -29,6 +29,7 @@ METRIC_NAMES = (
     "valid_tile_fraction",
     "fallback_tile_fraction",  # Displayed tiles in server order.
     "empty_feed_fraction",  # Tiles demanded online that the device could not supply.
+    "exhausted_feed_fraction",  # The same, without the tiles that precede a device's first response.
     # Tiles displayed online that the session had shown before. A restart of the app begins a new session.
     "repeated_tile_fraction",
     # Tiles re-ranked while the device was offline or its last sync had failed, among those that its library

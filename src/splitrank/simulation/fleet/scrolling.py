@@ -219,5 +219,7 @@ class Scroller:
         statistics.add_total("current_app_demanded_tiles", VIEWPORT_TILE_COUNT * can_rerank)
         statistics.add_total("online_displayed_tiles", len(tiles))
         statistics.add_total("empty_tiles", VIEWPORT_TILE_COUNT - len(tiles))
+        if self._app.client.cache.slate is not None:
+            statistics.add_total("exhausted_tiles", VIEWPORT_TILE_COUNT - len(tiles))
         statistics.add_total("repeated_tiles", sum(repeats))
         statistics.add_total("valid_tiles", valid_count * is_fresh)

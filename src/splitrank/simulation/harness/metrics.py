@@ -27,6 +27,7 @@ def compute_tile_metrics(statistics: FleetStatistics, removed_item_count: int, t
         "fallback_tile_fraction": get_ratio("fallback_tiles", "current_app_tiles"),
         "old_app_fallback_tile_fraction": get_ratio("old_app_tiles", "displayed_tiles"),
         "empty_feed_fraction": get_ratio("empty_tiles", "online_demanded_tiles"),
+        "exhausted_feed_fraction": get_ratio("exhausted_tiles", "online_demanded_tiles"),
         "repeated_tile_fraction": get_ratio("repeated_tiles", "online_displayed_tiles"),
         "offline_rerank_fraction": get_ratio("offline_reranked_tiles", "offline_tiles"),
         "reaction_fraction": get_ratio("reactions", "strong_signals"),
