@@ -146,7 +146,7 @@ async def test_served_and_previous_spaces_outlive_unpublished_ones(tmp_path):
 
 async def test_paused_import_does_not_drop_a_space_that_was_published_meanwhile(tmp_path, monkeypatch):
     # The lease of a paused process expires.
-    monkeypatch.setattr("splitrank.catalog.writer.hold_lease", lambda *_: contextlib.nullcontext())
+    monkeypatch.setattr("splitrank.catalog.rebuilds.hold_lease", lambda *_: contextlib.nullcontext())
     async with open_operator(LocalCluster.create(tmp_path).config) as operator:
         await operator.import_catalog(create_items(10))
         await operator.reencode_catalog()

@@ -90,7 +90,7 @@ class Operator:
         field_paths: Collection[str] | None = None,
         check_replacement: Callable[[int], None] | None = None,
     ) -> ChangeResult:
-        """See `CatalogWriter.import_items`. The first import also publishes version 1."""
+        """See `Importer.import_items`. The first import also publishes version 1."""
         async with self.run_command("catalog import", f"{len(items)} items") as (stores, catalog, _):
             result = await catalog.import_items(
                 items, report_progress, field_paths=field_paths, check_replacement=check_replacement

@@ -1,0 +1,89 @@
+"""Committing what is derived from the items: libraries, pages, signals and the range of new items."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from splitrank.catalog.committer import Committer
+from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.item_signals import index_item_signals
+from splitrank.catalog.pages import plan_pages
+from splitrank.catalog.plans import plan_libraries
+from splitrank.catalog.rebuilds import (
+    Rebuilder,
+)
+from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.segments import (
+    PENDING_REVISION,
+    Segment,
+    assign_revision,
+)
+from splitrank.catalog.view import PLANS, PRIORS, RELATED, CatalogView
+from splitrank.model.weights import Weights
+from splitrank.store.quota import allow_reserved_space
+
+
+class Planner:
+    def __init__(self, builder: RevisionBuilder, committer: Committer, rebuilder: Rebuilder) -> None:
+        self._builder = builder
+        self._committer = committer
+        self._rebuilder = rebuilder
+
+    async def plan_libraries(self, swap_count: int = 0) -> CatalogHead:
+        """See `plans.plan_libraries`."""
+        return await self._append_plans(lambda view, revision: plan_libraries(view, revision, swap_count))
+
+    async def apply_model(self, feature_space: bytes, weights: Weights) -> None:
+        """Plan the pages for the current libraries and the model with `weights`."""
+
+        def create_pages(view: CatalogView, revision: int) -> Segment:
+            return assign_revision(
+                plan_pages(view, feature_space, weights, view.list_suffixes(PLANS)), revision
+            )
+
+        await self._append_plans(create_pages)
+
+    async def apply_item_signals(self, z_scores: NDArray[np.floating], max_row_count: int) -> None:
+        """See `index_item_signals`."""
+        await self._append_plans(
+            lambda view, revision: assign_revision(
+                index_item_signals(view, z_scores, max_row_count), revision
+            )
+        )
+
+    async def start_new_item_period(self) -> None:
+        started_at = (await self._rebuilder.migrate()).new_item_period_start
+
+        async def advance_numbers(head: CatalogHead) -> CatalogHead:
+            if head.new_item_period_start != started_at:
+                return head
+            numbers = head.new_item_numbers[1], head.next_item_number
+            return replace(head, new_item_numbers=numbers, new_item_period_start=time.time())
+
+        await self._committer.update_head(advance_numbers)
+
+    async def _append_plans(self, create_segment: Callable[[CatalogView, int], Segment]) -> CatalogHead:
+        """A plan stays valid through changes of items. It is discarded if plans or related items changed."""
+        base_head, base_view = await self._rebuilder.load_view()
+        segment = await asyncio.to_thread(create_segment, base_view, PENDING_REVISION)
+
+        async def append_segment(head: CatalogHead) -> CatalogHead:
+            revisions = {
+                view.get_max_revision(PLANS, RELATED)
+                for view in (base_view, await self._builder.load_view(head))
+            }
+            if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
+                return head
+            head = replace(
+                head, revision=head.revision + any(name.startswith((PLANS, PRIORS)) for name in segment)
+            )
+            return await self._builder.append_segment(head, assign_revision(segment, head.revision))
+
+        if not segment:
+            return base_head
+        with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
+            return await self._committer.update_head(append_segment)

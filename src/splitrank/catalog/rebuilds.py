@@ -1,0 +1,209 @@
+"""Rebuilds: the long operations, which read or rewrite the whole catalog.
+
+A rebuild prepares a segment without blocking changes. Its commit adds the rows for the changes made
+meanwhile, and fails if another rebuild was committed first.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.catalog import indexing
+from splitrank.catalog.committer import Committer
+from splitrank.catalog.compaction import merge_chains
+from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
+from splitrank.catalog.head import CatalogHead, Space, commit_head
+from splitrank.catalog.item import CatalogBusyError
+from splitrank.catalog.leases import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.plans import create_snapshot
+from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.segments import (
+    Segment,
+    encode_segment,
+    merge_segments,
+)
+from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, sample_entries
+from splitrank.catalog.view import PRIORS, CatalogView
+from splitrank.store.interface import Store
+from splitrank.store.quota import allow_reserved_space, wait_for_space
+
+ReportProgress = Callable[[str, float], None]
+
+
+class RebuildBase(NamedTuple):
+    """The state from which a rebuild starts."""
+
+    head: CatalogHead
+    view: CatalogView
+    entries: dict[str, SourceEntry]  # Without removed items.
+
+
+def ignore_progress(stage: str, fraction: float) -> None:
+    pass
+
+
+def _count_rebuild(base_head: CatalogHead, head: CatalogHead) -> CatalogHead:
+    if (head.catalog_id, head.rebuild_count) != (base_head.catalog_id, base_head.rebuild_count):
+        raise CatalogBusyError("another process rebuilt the catalog meanwhile; try again")
+    return replace(head, rebuild_count=head.rebuild_count + 1)
+
+
+def forget_new_items(head: CatalogHead) -> CatalogHead:
+    return replace(head, new_item_numbers=(head.next_item_number,) * 2, new_item_period_start=time.time())
+
+
+def exclude_priors(segment: Segment, later: Mapping[str, SourceEntry]) -> Segment:
+    """Leave out the priors that were computed from the earlier state of an item."""
+    if PRIORS not in segment:
+        return segment
+    is_outdated = np.isin(segment[PRIORS].keys, [entry.item_number for entry in later.values()])
+    return segment | {PRIORS: segment[PRIORS].select_rows(~is_outdated)}
+
+
+class Rebuilder:
+    def __init__(self, store: Store, builder: RevisionBuilder, committer: Committer) -> None:
+        self._store = store
+        self._blobs = builder.blobs
+        self._builder = builder
+        self._committer = committer
+
+    @asynccontextmanager
+    async def hold_rebuild_lease(self) -> AsyncIterator[None]:
+        async with hold_lease(self._store, REBUILD_LEASE_KEY), self._blobs.delete_uncommitted_blobs():
+            yield
+
+    async def load_view(self) -> tuple[CatalogHead, CatalogView]:
+        head = await self.migrate()
+        self._builder.release_unused_blobs(head)
+        return head, await self._builder.load_view(head)
+
+    async def migrate(self) -> CatalogHead:
+        """Return the head, after building its index if it has format 3. All else is kept."""
+        _, head = await self._committer.require_head()
+        while not head.index:
+            await wait_for_space(self._store, 0)  # The lease would delay garbage collection.
+            async with (
+                hold_lease(self._store, REBUILD_LEASE_KEY),
+                hold_lease(self._store, COMMIT_LEASE_KEY),  # Each change by a 0.1.0 node would restart it.
+                self._blobs.delete_uncommitted_blobs(),
+            ):
+                encoded, head = await self._committer.require_head()
+                if not head.index:
+                    entries = apply_entries({}, (await self._builder.load_entries(head.source)).values())
+                    new_head = await self.create_snapshots(head, list(entries.values()), ignore_progress)
+                    await commit_head(self._store, encoded, new_head)
+        return head
+
+    @asynccontextmanager
+    async def start_rebuild(self) -> AsyncIterator[RebuildBase]:
+        await self.migrate()
+        await wait_for_space(self._store, 0)  # Before minutes of work.
+        async with self.hold_rebuild_lease():
+            # The snapshots are loaded first: they take longer than a replaced delta is kept.
+            _, head = await self._committer.require_head()
+            await self._builder.load_view(replace(head, index=head.index[:1]))
+            entries = await self._builder.load_entries(head.source[:1])
+            _, base_head = await self._committer.require_head()
+            _count_rebuild(head, base_head)
+            view = await self._builder.load_view(base_head)
+            delta_entries = await self._builder.load_entries(base_head.source[1:])
+            yield RebuildBase(base_head, view, apply_entries(entries, delta_entries.values()))
+
+    async def commit_rebuild(
+        self,
+        base: RebuildBase,
+        build_head: Callable[[CatalogHead, Mapping[str, SourceEntry]], Awaitable[CatalogHead]],
+    ) -> None:
+        """`build_head` also gets the entries that have changed since `base`."""
+
+        async def add_later_entries(head: CatalogHead) -> CatalogHead:
+            head = _count_rebuild(base.head, head)
+            entries = await self._builder.load_entries([b for b in head.source if b not in base.head.source])
+            later = {
+                item_id: entry
+                for item_id, entry in entries.items()
+                if (entry if entry.item else None) != base.entries.get(item_id)
+            }
+            return await build_head(head, later)
+
+        await self._committer.update_head(add_later_entries)
+
+    async def create_space(
+        self, entries: Iterable[SourceEntry], report_progress: ReportProgress
+    ) -> tuple[Space, ItemEncoder]:
+        """Fit an encoder with a random seed, so that the tag and the vectors differ from all earlier ones."""
+        report_progress("Fitting the encoder", 0.0)
+        encoder = await asyncio.to_thread(
+            fit_encoder, [each.item for each in entries if each.item], os.urandom(16)
+        )
+        serialized = await asyncio.to_thread(serialize_encoder, encoder)
+        blob = await self._blobs.put_blob(serialized)
+        return Space(feature_space=compute_feature_space(serialized), encoder=blob), encoder
+
+    async def create_snapshots(
+        self, head: CatalogHead, entries: Sequence[SourceEntry], report_progress: ReportProgress
+    ) -> CatalogHead:
+        encoders = await self._builder.load_encoders(head)
+
+        def encode_snapshots() -> tuple[bytes, bytes]:
+            report_progress("Encoding items", 0.0)
+            segment = indexing.index_catalog(encoders, entries)
+            report_progress("Planning the libraries", 0.0)
+            return encode_source(entries), encode_segment(create_snapshot(segment, head.revision))
+
+        source, index = await asyncio.to_thread(encode_snapshots)
+        report_progress("Saving the catalog", 0.0)
+        await wait_for_space(self._store, len(source) + len(index))
+        return replace(
+            forget_new_items(head),
+            catalog_id=os.urandom(4),
+            source=(await self._blobs.put_blob(source),),
+            index=(await self._blobs.put_blob(index),),
+            spaces=tuple(replace(space, segments=()) for space in head.spaces),
+        )
+
+    async def compact(self, is_full: bool = True) -> None:
+        """Merge blobs: all of them, or only as far as needed. The content and the revision are kept."""
+        await self.migrate()
+        async with self.hold_rebuild_lease():
+            _, base_head = await self._committer.require_head()
+            with allow_reserved_space():  # It frees more than it writes.
+                source, index = await merge_chains(self._blobs, base_head, is_full)
+
+            async def replace_blobs(head: CatalogHead) -> CatalogHead:
+                return replace(
+                    _count_rebuild(base_head, head),
+                    source=source.append_later_deltas(head.source),
+                    index=index.append_later_deltas(head.index),
+                )
+
+            await self._committer.update_head(replace_blobs)
+
+    async def improve_dictionary(self) -> None:
+        """Replace a display dictionary that no longer suits the snapshot. Every device then refills."""
+        head, view = await self.load_view()
+        (table,) = await self._builder.load_tables(head.source[:1])
+        dictionary = await asyncio.to_thread(
+            lambda: indexing.find_better_dictionary(
+                view.display_dictionary, sample_entries(table, 500), head.item_count
+            )
+        )
+        if dictionary is None:
+            return
+        index_descriptions = partial(indexing.index_descriptions, dictionary)
+        async with self.start_rebuild() as base:
+            segment = await asyncio.to_thread(index_descriptions, base.entries.values())
+            segment |= indexing.index_dictionary(dictionary)
+            await self.commit_rebuild(
+                base,
+                lambda head, later: self._builder.append_revision(
+                    head, merge_segments([segment, index_descriptions(later.values())])
+                ),
+            )
