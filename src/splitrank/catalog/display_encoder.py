@@ -9,7 +9,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain, groupby
-from operator import call
 
 from splitrank.protocol.compression import deflate
 from splitrank.protocol.displays import (
@@ -42,7 +41,6 @@ _PHRASE_SAMPLE_SIZE = 1000
 # These have a code of about 11 bits or less in every field, for text that is unlike the sample.
 _BASE_SYMBOLS = (ESCAPE_SYMBOL, FIELD_END, *map(chr, range(32, 127)))
 _MIN_BASE_SYMBOL_FRACTION = 2**-11
-_CACHED_TEXT_COUNT = 8192  # For each field. Categories, brands and URL templates repeat.
 
 
 def _list_field_texts(display: DisplayFields) -> tuple[str, ...]:
@@ -144,36 +142,39 @@ class _CharacterCodes(dict[int, str]):
         return f"{self._escape_code}{code_point:0{CODE_POINT_BIT_COUNT}b}"
 
 
-def _create_field_encoder(code: Sequence[Sequence[str]]) -> Callable[[str], str]:
-    codes, next_code = {}, 0
-    for length, symbols in enumerate(code, 1):
-        codes.update({symbol: f"{value:0{length}b}" for value, symbol in enumerate(symbols, next_code)})
-        next_code = 2 * (next_code + len(symbols))
-    split_text = _compile_tokenizer(
-        each for each in codes if len(each) > 1 and not _WORD_PATTERN.fullmatch(each)
-    )
-    get_code, character_codes = codes.get, _CharacterCodes(codes)
+class _FieldEncoder:
+    def __init__(self, code: Sequence[Sequence[str]]) -> None:
+        self._codes: dict[str, str] = {}  # A space follows the digits of a symbol that ends the field.
+        next_code = 0
+        for length, symbols in enumerate(code, 1):
+            for value, symbol in enumerate(symbols, next_code):
+                self._codes[symbol] = f"{value:0{length}b}" + " " * symbol.endswith(FIELD_END)
+            next_code = 2 * (next_code + len(symbols))
+        self._character_codes = _CharacterCodes(self._codes)
+        self._split_text = _compile_tokenizer(
+            symbol for symbol in self._codes if len(symbol) > 1 and not _WORD_PATTERN.fullmatch(symbol)
+        )
 
-    @lru_cache(maxsize=_CACHED_TEXT_COUNT)
-    def encode_field(text: str) -> str:
-        tokens = split_text(text + FIELD_END)
-        return "".join([get_code(token) or token.translate(character_codes) for token in tokens])
-
-    return encode_field
+    def encode_column(self, texts: Sequence[str]) -> Iterable[str]:
+        distinct_texts, get_code = dict.fromkeys(texts), self._codes.get
+        tokens = self._split_text(FIELD_END.join(distinct_texts) + FIELD_END)
+        digits = "".join([get_code(token) or token.translate(self._character_codes) for token in tokens])
+        return map(dict(zip(distinct_texts, digits.split(), strict=True)).__getitem__, texts)
 
 
 @lru_cache(maxsize=2)
-def _create_field_encoders(dictionary: bytes) -> list[Callable[[str], str]]:
-    return list(map(_create_field_encoder, read_codes(dictionary)))
+def _create_field_encoders(dictionary: bytes) -> list[_FieldEncoder]:
+    return list(map(_FieldEncoder, read_codes(dictionary)))
 
 
 def encode_displays(displays: Iterable[DisplayFields], dictionary: bytes) -> list[bytes]:
     """An item stays plain if its codes would be longer."""
-    field_encoders, encoded_displays = _create_field_encoders(dictionary), []
-    for texts in map(_list_field_texts, displays):
-        bits = "1" + "".join(map(call, field_encoders, texts))
-        coded = (int(bits, 2) << -len(bits) % 8).to_bytes(-(-len(bits) // 8))
-        plain = FIELD_END.join(texts).encode()
-        is_coded = len(coded) <= min(len(plain), MAX_CODED_BYTES)
-        encoded_displays.append(coded if is_coded else PLAIN_PREFIX + plain)
+    rows, encoded_displays = list(map(_list_field_texts, displays)), []
+    columns = map(_FieldEncoder.encode_column, _create_field_encoders(dictionary), zip(*rows, strict=True))
+    for texts, codes in zip(rows, zip(*columns, strict=True), strict=True):
+        digits, plain = "1" + "".join(codes), FIELD_END.join(texts).encode()
+        if (size := (len(digits) + 7) // 8) <= len(plain) and size <= MAX_CODED_BYTES:
+            encoded_displays.append((int(digits, 2) << 8 * size - len(digits)).to_bytes(size))
+        else:
+            encoded_displays.append(PLAIN_PREFIX + plain)
     return encoded_displays

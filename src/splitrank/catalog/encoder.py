@@ -8,10 +8,11 @@ import hashlib
 import math
 import re
 import zlib
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache, lru_cache
 from statistics import median_low
 
 import msgspec
@@ -153,6 +154,8 @@ def encode_catalog(items: Sequence[CatalogItem], seed: bytes = b"") -> ItemArray
 
 def compute_numbering_key(item: CatalogItem) -> str:
     """Return the key of natural order (A2 before A10), in which one batch of items receives its numbers."""
+    if item.item_id.isascii() and item.item_id.isdigit():
+        return item.item_id.zfill(20)
     return _DIGITS_PATTERN.sub(lambda match: match[0].zfill(20), item.item_id)
 
 
@@ -206,16 +209,28 @@ def _extract_style_tokens(item: CatalogItem) -> set[str]:
 
 
 def _build_token_matrix(items: Sequence[CatalogItem], vocabulary: dict[str, int]) -> sparse.csr_array:
-    columns: list[int] = []
-    row_ends = [0]
-    for item in items:
-        columns += [vocabulary[token] for token in _extract_style_tokens(item) if token in vocabulary]
-        row_ends.append(len(columns))
-    matrix = sparse.csr_array(
-        (np.ones(len(columns), np.float32), columns, row_ends), shape=(len(items), len(vocabulary))
+    """Return a 1 for each of `_extract_style_tokens`. Titles differ, but their words repeat."""
+
+    @cache
+    def pack_columns(text: str) -> bytes:
+        return array(
+            "q", [vocabulary[token] for token in _tokenize_name(text) if token in vocabulary]
+        ).tobytes()
+
+    def compute_cells(rows: list[bytes]) -> NDArray[np.int64]:
+        columns = np.frombuffer(b"".join(rows), np.int64)
+        counts = np.fromiter(map(len, rows), np.intp) // columns.itemsize
+        return np.unique_counts(np.arange(len(rows)).repeat(counts) << 32 | columns).values
+
+    cells = np.setdiff1d(
+        compute_cells([b"".join(map(pack_columns, item.title.split())) for item in items]),
+        compute_cells([pack_columns(item.category) + pack_columns(item.brand) for item in items]),
+        assume_unique=True,
     )
-    matrix.sort_indices()  # Set order varies between processes, and would change the rounding of sums.
-    return matrix
+    row_starts = cells.searchsorted(np.arange(len(items) + 1) << 32)
+    return sparse.csr_array(
+        (np.ones(len(cells), np.float32), cells & 0xFFFFFFFF, row_starts), shape=(len(items), len(vocabulary))
+    )
 
 
 def _fit_token_vectors(

@@ -9,7 +9,7 @@ import numpy as np
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.segments import Segment, assign_revision, create_table
+from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
 from splitrank.catalog.source import SourceEntry, compute_item_keys
 from splitrank.catalog.validation import MAX_REGION_COUNT
 from splitrank.catalog.view import (
@@ -42,12 +42,15 @@ from splitrank.protocol.tables import PRIOR_DTYPE
 
 # A prior is rewritten, and so sent to devices, only once it is off by this much: a factor of 2.
 MIN_PRIOR_CHANGE = 8
+_BATCH_SIZE = 2000  # So many items stay in the CPU's cache through the passes over them.
 _DICTIONARY_SAMPLE_SIZE = 20_000
 _MIN_DICTIONARY_GAIN = 0.25
 _MIN_DICTIONARY_GAIN_BYTES = 200_000
 
 ItemChange = tuple[CatalogItem | None, SourceEntry]  # The item before, and its entry afterwards.
 _RegionalRows = dict[str, tuple[object, ...]]
+
+_AVAILABLE_EVERYWHERE: _RegionalRows = {DEFAULT_REGION: (True, Availability.AVAILABLE.value)}
 
 _get_display_values = attrgetter(*DisplayFields._fields)
 # `regions` is included because devices in an added region have none of the item's fields.
@@ -109,7 +112,9 @@ def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Seg
     rows["identifier_code"] = [compute_identifier_code(item.item_id) for item in items]
     key_rows = np.zeros(len(items), KEY_DTYPE)
     key_rows["item_number"], key_rows["category"] = item_numbers, rows["category"]
-    displays = encode_displays(map(get_display_fields, items), dictionary)
+    displays: list[bytes] = []
+    for start in range(0, len(items), _BATCH_SIZE):
+        displays += encode_displays(map(_get_display_values, items[start : start + _BATCH_SIZE]), dictionary)
     return {
         ITEMS: create_table(item_numbers, rows, displays),
         KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
@@ -165,6 +170,8 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
 
 
 def _list_availabilities(item: CatalogItem) -> _RegionalRows:
+    if item.available and not (item.regions or item.offers):
+        return _AVAILABLE_EVERYWHERE
     flags = dict.fromkeys(item.regions or [DEFAULT_REGION], item.available)
     for offer in item.offers:
         if offer.available is not None and (offer.region in flags or not item.regions):
@@ -186,7 +193,7 @@ def _index_regional_rows(
     for old_item, entry in changes:
         old_rows = list_rows(old_item) if old_item else {}
         rows = list_rows(entry.item) if entry.item else {DEFAULT_REGION: unset_row}
-        for region in rows | old_rows:
+        for region in rows | old_rows if old_rows else rows:
             if rows.get(region) != old_rows.get(region):
                 tables[region][entry.item_number] = rows.get(region, unset_row)
     return {
@@ -199,7 +206,13 @@ def index_changes(
     view: CatalogView, encoders: Mapping[bytes, ItemEncoder], changes: Sequence[ItemChange]
 ) -> Segment:
     """Return only the rows that differ. `encoders` is by feature space, newest first."""
+    batches = (changes[start : start + _BATCH_SIZE] for start in range(0, len(changes), _BATCH_SIZE))
+    return merge_segments(_index_batch(view, encoders, batch) for batch in batches)
 
+
+def _index_batch(
+    view: CatalogView, encoders: Mapping[bytes, ItemEncoder], changes: Sequence[ItemChange]
+) -> Segment:
     def select_changes(get_values: Callable[[CatalogItem], object]) -> list[ItemChange]:
         return [
             (old, entry)

@@ -61,6 +61,7 @@ def normalize_category(text: str) -> str:
     return CATEGORY_SEPARATOR.join(filter(None, levels))
 
 
+@lru_cache(maxsize=1 << 12)
 def compute_price_bucket(price: str) -> int:
     if not price:
         return 0
@@ -73,6 +74,8 @@ def compute_identifier_code(item_id: str) -> int:
 
     Shoppers browse neighbours in the shop's own numbering: the same page, series or delivery.
     """
+    if item_id.isascii() and item_id.isdigit():
+        return int(item_id[-9:])
     *parts, suffix = _DIGITS_PATTERN.split(item_id)
     if not parts:
         return zlib.crc32(suffix.encode())
