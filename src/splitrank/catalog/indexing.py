@@ -114,7 +114,7 @@ def index_descriptions(dictionary: bytes, entries: Iterable[SourceEntry]) -> Seg
     key_rows["item_number"], key_rows["category"] = item_numbers, rows["category"]
     displays: list[bytes] = []
     for start in range(0, len(items), _BATCH_SIZE):
-        displays += encode_displays(map(_get_display_values, items[start : start + _BATCH_SIZE]), dictionary)
+        displays += encode_displays(map(get_display_fields, items[start : start + _BATCH_SIZE]), dictionary)
     return {
         ITEMS: create_table(item_numbers, rows, displays),
         KEYS: create_table(compute_item_keys(item.item_id for item in items), key_rows),
