@@ -84,7 +84,7 @@ With category biases as its only history-free feature, after 10 versions (one se
 Training lowers the popularity weight to about half of its prior, so the fixed 128 understated the rest. The scale
 now follows that weight, up to 512, and the demand gain is 4, which leaves room for the biases to grow. The model
 then gained two price features, the first that distinguish items within a category.
-[docs/backend/catalog.md](../docs/backend/catalog.md#feed-quality) has the result over three seeds: 6 to 11% on server order, and 1 to
+The manual of release 0.1.0 has the result over three seeds: 6 to 11% on server order, and 1 to
 3% on the re-ranked feed. The second is small, as the device applies the same priors to whatever it receives.
 
 ## Planning cost

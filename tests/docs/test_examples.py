@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from fixtures.waiting import wait_until
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
@@ -52,6 +53,14 @@ def run_script(script, directory, **variables):
     return output_path.read_text()
 
 
+@contextlib.asynccontextmanager
+async def run_node(directory):
+    """Do what `splitrank up` does. Commands refuse to run until the node has created its data directory."""
+    async with LocalCluster.create(directory / "splitrank-data") as cluster:
+        await wait_until(cluster.config.data_directory.is_dir)
+        yield cluster
+
+
 def fetch_prices(gateways, token):
     device = Device(gateways=gateways, token=token, storage=MemoryStorage())
     with BackgroundRunner(device):
@@ -73,7 +82,7 @@ async def test_app_example_shows_the_dwelled_category(tmp_path, page_name, langu
     shutil.copy(STATIC_DIRECTORY / "splitrank.js", tmp_path / "splitrank.mjs")
     program = read_example(page_name, language).replace("@splitrank/device", "./splitrank.mjs")
     (tmp_path / file_name).write_text(program)
-    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+    async with run_node(tmp_path) as cluster:
         await asyncio.to_thread(run_script, "splitrank catalog import examples/products.csv", tmp_path)
         await cluster.wait_until_ready()
         script = f'{interpreter} {file_name} {cluster.gateway_urls[0]} "$(splitrank token my-phone)"'
@@ -84,7 +93,7 @@ async def test_app_example_shows_the_dwelled_category(tmp_path, page_name, langu
 
 
 async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
-    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+    async with run_node(tmp_path) as cluster:
         script = read_example("backend/admin-api.md", "sh")
         output = await asyncio.to_thread(run_script, script, tmp_path, ADMIN_URL=cluster.config.admin_url)
         monkeypatch.chdir(cluster.config.secrets_directory)
@@ -95,7 +104,7 @@ async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
 
 
 async def test_contributor_example_counts_one_upload(tmp_path):
-    async with LocalCluster.create(tmp_path / "splitrank-data") as cluster:
+    async with run_node(tmp_path) as cluster:
         example = read_example("contributor/architecture.md", "python")
         program, replacement_count = re.subn(r"http://127\.0\.0\.1:\d+", cluster.gateway_urls[0], example)
         assert replacement_count == 1
