@@ -7,9 +7,7 @@ import multiprocessing
 import os
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from unittest.mock import patch
 
-from benchmarks.serving.cluster import CLIENT_TLS_CONFIG
 from benchmarks.serving.load import LoadPlan, run_load
 from benchmarks.serving.results import LoadResult
 
@@ -33,8 +31,7 @@ async def run_fleet(plan: LoadPlan, cores: Sequence[int]) -> LoadResult:
     loop, merged = asyncio.get_running_loop(), LoadResult()
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(process_count, context, os.sched_setaffinity, (0, cores)) as executor:
-        with patch.dict(os.environ, OPENSSL_CONF=str(CLIENT_TLS_CONFIG)):
-            futures = [loop.run_in_executor(executor, run_load, part) for part in parts]
+        futures = [loop.run_in_executor(executor, run_load, part) for part in parts]
         for result in await asyncio.gather(*futures):
             merged.merge(result)
     return merged

@@ -35,7 +35,7 @@ from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
 from splitrank.protocol.token_format import get_device_id
 from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
-from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection
+from splitrank.simulation.fleet.sockets import HarnessConnection, PooledConnection, create_fleet_tls_context
 
 MEAN_SESSION_SECONDS = 250.0  # With one upload a session: 12,000 uploads/s from 3 million devices.
 BACKGROUND_UPLOAD_FRACTION = 0.3
@@ -97,10 +97,7 @@ class Fleet(Clock):
         self.result = LoadResult()
         self.rng = Random(plan.seed)
         self.token_keys = load_token_keys(SecretFiles(plan.config.secrets_directory).token_keys)
-        # As phones do, offer X25519. The certificate's chain is not verified, which only saves client time.
-        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.tls_context.check_hostname, self.tls_context.verify_mode = False, ssl.CERT_NONE
-        self.tls_context.set_ecdh_curve("X25519")
+        self.tls_context = create_fleet_tls_context(None)
         self.directory = GatewayDirectory(plan.config)
         self.directory.set_live_nodes(plan.nodes or plan.config.nodes)
         self.model_version = plan.history.fill_cursors[-1].model_version

@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.device.transport import create_tls_context
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.checker.part import PartChecker
@@ -19,6 +18,7 @@ from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.catalog_view import CatalogView
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.fleet.snapshots import LibrarySnapshots
+from splitrank.simulation.fleet.sockets import create_fleet_tls_context
 from splitrank.simulation.fleet.statistics import FleetStatistics
 from splitrank.simulation.sampling import create_random, draw_bernoulli
 from splitrank.simulation.shop.shoppers import Profile, create_preferences
@@ -41,7 +41,7 @@ class PartContext:
         self.preferences = create_preferences(plan.create_inventory(), workload)
         _ = self.preferences.calibration  # Slow, so it is computed before the run.
         self.catalog = CatalogView(self.preferences.inventory)
-        self.tls_context = create_tls_context(plan.ca_certificate_path)
+        self.tls_context = create_fleet_tls_context(plan.ca_certificate_path)
         self.statistics = FleetStatistics()
         self.usage_counts: Counter[str] = Counter()  # How often each parameter took effect.
         self.snapshots = LibrarySnapshots(plan)

@@ -2,8 +2,12 @@
 
 import asyncio
 import itertools
+import ssl
 import sys
+from pathlib import Path
 from typing import ClassVar
+
+import utls
 
 from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.gateways import Endpoint
@@ -13,6 +17,20 @@ MAX_BACKEND_CONNECTION_COUNT = 128  # For each process, gateway port and path.
 _BACKEND_TIMEOUT_SECONDS = 10.0
 _SOURCE_ADDRESS_COUNT = 250 * 250
 _source_numbers = itertools.count()
+
+
+def create_fleet_tls_context(ca_certificate: Path | None) -> ssl.SSLContext:
+    """Offer X25519, as phones do. BoringSSL's handshake takes a third of OpenSSL's time.
+
+    Without `ca_certificate`, the chain is not verified, which only saves client time.
+    """
+    context = utls.SSLContext(utls.PROTOCOL_TLS_CLIENT)
+    context.set_ecdh_curve("X25519")
+    if ca_certificate:
+        context.load_verify_locations(ca_certificate)
+    else:
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
 
 
 def _choose_source(host: str) -> tuple[str, int] | None:
