@@ -2,12 +2,12 @@ import numpy as np
 import pytest
 
 from splitrank.membership.heartbeats import NodeLoad
-from splitrank.membership.weights import WeightController
+from splitrank.membership.weights import WeightController, compute_store_share
 
 
 def simulate_utilizations(capacities, fixed_costs, total_rate, seconds, move_seconds=250):
     """A device follows the weights after `move_seconds`, on average."""
-    controllers = [WeightController(1, 0) for _ in capacities]
+    controllers = [WeightController(NodeLoad(1), 30) for _ in capacities]
     rates, history = np.full(len(capacities), total_rate / len(capacities)), []
     for _ in range(seconds):
         history.append(fixed_costs + rates / capacities)
@@ -36,9 +36,30 @@ def test_lightly_loaded_cluster_keeps_the_configured_weights():
 
 
 def test_idle_newcomer_rises_steadily_to_its_weight():
-    controller, weights = WeightController(2, ramp_seconds=30), []
-    for _ in range(31):
+    controller, weights = WeightController(NodeLoad(2, is_gateway_node=True), ramp_seconds=32), []
+    for _ in range(33):
         weights.append(controller.announced_weight)
-        controller.update_weight(NodeLoad(2, 0, 0.03), [NodeLoad(2, 1000, 0.8)], 1)
+        controller.update_weight(NodeLoad(2, 0, 0.03, True), [NodeLoad(2, 1000, 0.8)], 1)
     assert weights == sorted(weights)
-    assert (weights[0], weights[15], weights[30]) == (0.2, 1, 2)
+    assert (weights[0], weights[16], weights[32]) == (0.2, 1, 2)
+
+
+@pytest.mark.parametrize(
+    ("gateway_node_count", "utilization", "expected_share"),
+    [(0, 0.1, 1), (1, 0.1, 1), (2, 0.1, 0), (3, 0.375, 0.5), (3, 0.9, 1), (5, 0.9, 1 / 3), (6, 1.0, 0)],
+)
+def test_store_nodes_take_only_what_few_gateway_nodes_cannot(gateway_node_count, utilization, expected_share):
+    loads = [NodeLoad(1, 100, utilization, index >= 3) for index in range(3 + gateway_node_count)]
+    assert compute_store_share(loads) == pytest.approx(expected_share)
+
+
+def test_store_node_sheds_its_devices_gradually_and_takes_them_back_at_once():
+    own_load, gateway_loads = NodeLoad(1, 100, 0.2), [NodeLoad(1, 100, 0.2, True)] * 2
+    controller, weights = WeightController(own_load, ramp_seconds=4), []
+    for other_loads in [gateway_loads] * 5 + [[]]:
+        controller.update_weight(own_load, other_loads, 1)
+        weights.append(controller.announced_weight)
+    assert weights == [0.75, 0.5, 0.25, 0, 0, 1]
+    restarted = WeightController(own_load, ramp_seconds=4)
+    restarted.update_weight(own_load, gateway_loads, 1, is_ready=False)
+    assert restarted.announced_weight == 0

@@ -32,9 +32,8 @@ class NodeAnnouncer:
         self.membership = MembershipFollower(config, store)
         self._start_deadline = time.monotonic() + _START_TIMEOUT_SECONDS
         self._has_stalled_worker = False
-        self._load = NodeLoad(config.address.weight)
-        ramp_seconds = RAMP_SECONDS / config.time_scale if config.is_gateway_node else 0
-        self._controller = WeightController(config.address.weight, ramp_seconds)
+        self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
+        self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
 
     def record_report(self, report: NodeReport) -> None:
         self._has_stalled_worker = report.has_stalled_worker
@@ -61,9 +60,8 @@ class NodeAnnouncer:
             self._store, config.name, is_ready=is_ready, address=address, load=self._load, health=health
         )
         await self.membership.poll_store()
-        if is_ready:
-            other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
-            self._controller.update_weight(self._load, other_loads, HEARTBEAT_INTERVAL_SECONDS)
+        other_loads = [load for name, load in self.membership.get_loads().items() if name != config.name]
+        self._controller.update_weight(self._load, other_loads, HEARTBEAT_INTERVAL_SECONDS, is_ready=is_ready)
         if not config.is_gateway_node:
             for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)

@@ -12,10 +12,30 @@ _SMOOTHING_SECONDS = 15.0
 _MIN_BALANCED_UTILIZATION = 0.3  # Of the busiest node. Below it, fixed costs hide a node's capacity.
 _MAX_WEIGHT_FACTOR = 4.0  # Between the weight and the configured one, in either direction.
 _MIN_ANNOUNCED_CHANGE = 0.03  # Each change makes every gateway worker rebuild its directory.
+_MIN_GATEWAY_NODE_COUNT = 2  # With fewer, store nodes keep their devices.
+# Store nodes take devices back as the gateway nodes' utilization without their help goes through this range.
+_OVERFLOW_UTILIZATIONS = 0.6, 0.9
 
 
 def _estimate_capacity(load: NodeLoad) -> float:
     return load.sync_rate / max(load.utilization, 0.01)
+
+
+def compute_store_share(loads: Sequence[NodeLoad]) -> float:
+    """Return the fraction of their weight that store nodes keep, because devices delay etcd and aggregators.
+
+    It is 0 if the gateway nodes can carry all devices. It is also 0, even under overload, if they have twice
+    the store nodes' weight: those would add little capacity and put every upload at risk.
+    """
+    gateway_loads = [load for load in loads if load.is_gateway_node]
+    store_weight = sum(load.base_weight for load in loads if not load.is_gateway_node)
+    if len(gateway_loads) < _MIN_GATEWAY_NODE_COUNT or not store_weight:
+        return 1.0
+    capacity = sum(map(_estimate_capacity, gateway_loads))
+    utilization = sum(load.sync_rate for load in loads) / max(capacity, 1.0)
+    low, high = _OVERFLOW_UTILIZATIONS
+    max_share = 2 - sum(load.base_weight for load in gateway_loads) / store_weight
+    return max(min((utilization - low) / (high - low), max_share, 1.0), 0.0)
 
 
 class WeightController:
@@ -24,14 +44,14 @@ class WeightController:
     Devices move only at a later sync or session, so a controller that integrated the error would overshoot.
     """
 
-    def __init__(self, base_weight: float, ramp_seconds: float) -> None:
-        self._base_weight = self._weight = base_weight
+    def __init__(self, own_load: NodeLoad, ramp_seconds: float) -> None:
+        self._base_weight = self._weight = own_load.base_weight
         self._ramp_seconds = ramp_seconds
-        self._ready_seconds = 0.0
-        self.announced_weight = base_weight * (_INITIAL_RAMP_FRACTION if ramp_seconds else 1)
+        self._share = 0.0 if own_load.is_gateway_node else 1.0  # The fraction of `_weight` that is in use.
+        self._min_share = _INITIAL_RAMP_FRACTION if own_load.is_gateway_node else 0.0
+        self.announced_weight = self._weight * max(self._share, self._min_share)
 
-    def _compute_target(self, own_load: NodeLoad, other_loads: Sequence[NodeLoad]) -> float:
-        loads = [own_load, *other_loads]
+    def _compute_target(self, own_load: NodeLoad, loads: Sequence[NodeLoad]) -> float:
         total_capacity = sum(map(_estimate_capacity, loads))
         if max(load.utilization for load in loads) < _MIN_BALANCED_UTILIZATION or not total_capacity:
             return self._base_weight
@@ -43,14 +63,23 @@ class WeightController:
         is_below_mean = own_load.utilization < statistics.fmean(load.utilization for load in loads)
         return max(target, self._weight) if is_below_mean else min(target, self._weight)
 
-    def update_weight(self, own_load: NodeLoad, other_loads: Sequence[NodeLoad], seconds: float) -> None:
-        """Account for `seconds` in which this node was ready."""
-        smoothing = 1 - math.exp(-seconds / _SMOOTHING_SECONDS)
-        self._weight += smoothing * (self._compute_target(own_load, other_loads) - self._weight)
-        is_ramping = self._ready_seconds < self._ramp_seconds
-        self._ready_seconds += seconds
-        if is_ramping:
-            ramp_fraction = min(max(self._ready_seconds / self._ramp_seconds, _INITIAL_RAMP_FRACTION), 1)
-            self.announced_weight = self._weight * ramp_fraction
-        elif abs(self._weight / self.announced_weight - 1) >= _MIN_ANNOUNCED_CHANGE:
-            self.announced_weight = self._weight
+    def update_weight(
+        self, own_load: NodeLoad, other_loads: Sequence[NodeLoad], seconds: float, *, is_ready: bool = True
+    ) -> None:
+        """Account for the last `seconds`. `other_loads` are those of the other ready nodes."""
+        loads = [own_load, *other_loads]
+        store_share = compute_store_share(loads)
+        if store_share < 1:  # The utilization of a store node is then mostly its fixed cost.
+            loads = [load for load in loads if load.is_gateway_node == own_load.is_gateway_node]
+        max_step = seconds / self._ramp_seconds
+        if own_load.is_gateway_node:
+            self._share = min(self._share + max_step * is_ready, 1.0)
+        else:
+            self._share = max(store_share, self._share - max_step if is_ready else 0.0)
+        if is_ready:
+            smoothing = 1 - math.exp(-seconds / _SMOOTHING_SECONDS)
+            self._weight += smoothing * (self._compute_target(own_load, loads) - self._weight)
+        weight = self._weight * max(self._share, self._min_share)
+        change = abs(weight - self.announced_weight)
+        if change >= _MIN_ANNOUNCED_CHANGE * self._weight or weight in (0, self._base_weight):
+            self.announced_weight = weight
