@@ -9,7 +9,8 @@ from splitrank.config.section import PositiveFloat, PositiveInt, Section
 from splitrank.protocol.framing import UInt32
 from splitrank.protocol.messages import Port, RetryParameters
 
-_CONNECTIONS_PER_CORE = 60_000
+# Three workers a core need 30% more CPU time than one. See journal/scale-run.md.
+_CONNECTIONS_PER_CORE = 25_000
 _MAX_WORKERS_PER_CORE = 3
 _DEVICE_IDLE_TIMEOUT_SECONDS = 150.0
 _PROXY_IDLE_TIMEOUT_SECONDS = (
@@ -50,8 +51,8 @@ class GatewayConfig(Section, frozen=True):
         return self.idle_timeout_seconds or default_seconds
 
     def get_worker_count(self, core_count: int, open_file_limit: int) -> int:
-        """Default to one worker a core, or to several if one cannot hold a core's connections."""
-        workers_per_core = 1
-        if not self.load_balancer_url:
-            workers_per_core = min(math.ceil(_CONNECTIONS_PER_CORE / open_file_limit), _MAX_WORKERS_PER_CORE)
-        return self.worker_count or core_count * workers_per_core
+        """Default to one worker a core, or to more if those cannot hold the node's connections."""
+        needed_count = 0 if self.load_balancer_url else _CONNECTIONS_PER_CORE * core_count / open_file_limit
+        return self.worker_count or min(
+            max(math.ceil(needed_count), core_count), _MAX_WORKERS_PER_CORE * core_count
+        )
