@@ -10,12 +10,14 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
 from splitrank.gateway.directory import MAX_LISTED_GATEWAYS, GatewayDirectory
 from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.wire import encode_fields
 
 NODES = tuple(NodeAddress(name=f"server{index}", host=f"host{index}") for index in range(8))
 DEVICE_IDS = [compute_digest(b"%d" % index) for index in range(20_000)]
 
 
-def list_urls(live_nodes, gateway_config=GatewayConfig(), nodes=NODES):  # noqa: B008
+def create_directory(live_nodes, gateway_config=GatewayConfig(), nodes=NODES):  # noqa: B008
     config = NodeConfig(
         name=live_nodes[0].name,
         nodes=nodes,
@@ -24,7 +26,11 @@ def list_urls(live_nodes, gateway_config=GatewayConfig(), nodes=NODES):  # noqa:
         store=StoreConfig(backend="etcd"),
         gateway=gateway_config,
     )
-    directory = GatewayDirectory(config)
+    return GatewayDirectory(config)
+
+
+def list_urls(live_nodes, *arguments, **options):
+    directory = create_directory(live_nodes, *arguments, **options)
     directory.set_live_nodes(live_nodes)
     return [[gateway.url for gateway in directory.list_gateways(device_id)] for device_id in DEVICE_IDS]
 
@@ -74,3 +80,15 @@ def test_every_gateway_lists_itself_after_the_same_preferred_nodes():
     for first_urls, last_urls in zip(list_urls(NODES), list_urls(NODES[::-1]), strict=True):
         assert first_urls[:MAX_LISTED_GATEWAYS] == last_urls[:MAX_LISTED_GATEWAYS]
         assert first_urls.count("https://host0:7400") == last_urls.count("https://host7:7400") == 1
+
+
+def test_nodes_adopted_in_steps_give_the_same_encoded_lists():
+    stepwise, direct = create_directory(NODES), create_directory(NODES)
+    direct.set_live_nodes(NODES)
+    for _ in range(4):
+        stepwise.set_live_nodes(NODES, max_new_count=2)
+    for device_id in DEVICE_IDS[:200]:
+        expected_field = encode_fields(SyncResponse, gateways=direct.list_gateways(device_id))
+        assert stepwise.encode_gateways(device_id) == expected_field
+    direct.set_live_nodes(())
+    assert direct.encode_gateways(DEVICE_IDS[0]) == b""

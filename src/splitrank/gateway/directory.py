@@ -2,15 +2,18 @@
 
 import hashlib
 import struct
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.messages import GatewayAddress, SyncResponse
+from splitrank.protocol.wire import encode_fields
 
 MAX_LISTED_GATEWAYS = 4
 _BUCKET_COUNT = 16384
+_INDEX_MASK = np.uint32(0xFFF)  # The membership holds at most 4,096 nodes.
 
 
 def _draw_variates(node_name: str) -> NDArray[np.float32]:
@@ -22,13 +25,18 @@ def _draw_variates(node_name: str) -> NDArray[np.float32]:
     return variates
 
 
-def _rank_nodes(scores: NDArray[np.float32]) -> NDArray[np.uint16]:
-    """Return the indexes of the lowest `scores` of each bucket. With too few nodes, index 0 fills the row."""
-    rankings = np.empty((_BUCKET_COUNT, MAX_LISTED_GATEWAYS), np.uint16)
-    for rank in range(MAX_LISTED_GATEWAYS):
-        rankings[:, rank] = indexes = scores.argmin(axis=1)
-        scores[np.arange(_BUCKET_COUNT), indexes] = np.inf
-    return rankings
+def _rank_nodes(node_scores: Iterable[NDArray[np.float32]]) -> bytes:
+    """Return, for each bucket, the 16-bit indexes of up to MAX_LISTED_GATEWAYS nodes with the lowest scores.
+
+    Positive floats sort like their bits, so a score whose last bits hold the index is a complete sort key.
+    """
+    lowest_keys: list[NDArray[np.uint32]] = []
+    for index, scores in enumerate(node_scores):
+        keys = scores.view(np.uint32) & ~_INDEX_MASK | np.uint32(index)
+        for rank, other_keys in enumerate(lowest_keys):
+            lowest_keys[rank], keys = np.minimum(keys, other_keys), np.maximum(keys, other_keys)
+        lowest_keys = [*lowest_keys, keys][:MAX_LISTED_GATEWAYS]
+    return (np.stack(lowest_keys, axis=1) & _INDEX_MASK).astype(np.uint16).tobytes() if lowest_keys else b""
 
 
 class GatewayDirectory:
@@ -44,40 +52,47 @@ class GatewayDirectory:
         self._live_nodes: tuple[NodeAddress, ...] = ()
         self._variates: dict[str, NDArray[np.float32]] = {}  # By node name.
         self._addresses: list[GatewayAddress] = []
-        self._own_indexes: list[int] = []  # Empty unless this node is live.
-        self._rankings = memoryview(bytes(8 * _BUCKET_COUNT)).cast("Q")  # Four 16-bit indexes a bucket.
-        self._lists: dict[int, tuple[GatewayAddress, ...]] = {}  # By ranking.
+        self._encoded_addresses: list[bytes] = []
+        self._own_index: int | None = None  # None unless this node is live.
+        self._rankings = b""
+        self._ranking_struct = struct.Struct("")
         self.set_live_nodes((config.address,))
 
-    def set_live_nodes(self, live_nodes: tuple[NodeAddress, ...]) -> None:
-        if live_nodes == self._live_nodes or self._config.gateway.load_balancer_url:
+    def set_live_nodes(self, live_nodes: tuple[NodeAddress, ...], max_new_count: int | None = None) -> None:
+        """Adopt at most `max_new_count` unknown nodes, which take 1 ms each. Later calls adopt the rest."""
+        if self._config.gateway.load_balancer_url:
+            live_nodes = (self._config.address,)
+        if live_nodes == self._live_nodes:
             return
-        self._live_nodes = live_nodes
-        addresses = list(map(self._config.get_gateway_address, live_nodes))
-        if addresses != self._addresses or len(self._lists) > 2 * _BUCKET_COUNT:
-            self._addresses, self._lists = addresses, {}
-        self._own_indexes = [index for index, node in enumerate(live_nodes) if node.name == self._config.name]
-        known = self._variates
-        self._variates = {
-            node.name: known[node.name] if node.name in known else _draw_variates(node.name)
-            for node in live_nodes
-        }
-        if live_nodes:
-            scores = np.stack([self._variates[node.name] / node.weight for node in live_nodes])
-            self._rankings = memoryview(_rank_nodes(scores.T.copy()).tobytes()).cast("Q")
+        names = {node.name for node in live_nodes}
+        self._variates = {name: variates for name, variates in self._variates.items() if name in names}
+        for name in sorted(names - self._variates.keys())[:max_new_count]:
+            self._variates[name] = _draw_variates(name)
+        self._live_nodes = tuple(node for node in live_nodes if node.name in self._variates)
+        nodes = sorted(self._live_nodes, key=lambda node: node.name)
+        if (addresses := list(map(self._get_address, nodes))) != self._addresses:
+            self._addresses = addresses
+            self._encoded_addresses = [encode_fields(SyncResponse, gateways=(each,)) for each in addresses]
+        self._own_index = {node.name: index for index, node in enumerate(nodes)}.get(self._config.name)
+        self._rankings = _rank_nodes(self._variates[node.name] / np.float32(node.weight) for node in nodes)
+        self._ranking_struct = struct.Struct(f"{min(len(nodes), MAX_LISTED_GATEWAYS)}H")
 
-    def list_gateways(self, device_id: bytes) -> tuple[GatewayAddress, ...]:
-        # The first four bytes select the shard.
-        ranking = self._rankings[(device_id[4] | device_id[5] << 8) % _BUCKET_COUNT]
-        gateways = self._lists.get(ranking)
-        if gateways is None:
-            gateways = self._lists[ranking] = self._order_gateways(ranking)
-        return gateways
-
-    def _order_gateways(self, ranking: int) -> tuple[GatewayAddress, ...]:
+    def _get_address(self, node: NodeAddress) -> GatewayAddress:
         gateway = self._config.gateway
         if gateway.load_balancer_url:
             ports = gateway.load_balancer_first_slate_port, gateway.load_balancer_background_port
-            return (GatewayAddress(gateway.load_balancer_url, *ports),)
-        indexes = dict.fromkeys([*struct.unpack("4H", struct.pack("Q", ranking)), *self._own_indexes])
-        return tuple([self._addresses[index] for index in indexes]) if self._addresses else ()
+            return GatewayAddress(gateway.load_balancer_url, *ports)
+        return self._config.get_gateway_address(node)
+
+    def _list_indexes(self, device_id: bytes) -> tuple[int, ...]:
+        bucket = (device_id[4] | device_id[5] << 8) % _BUCKET_COUNT  # The first four bytes select the shard.
+        indexes = self._ranking_struct.unpack_from(self._rankings, bucket * self._ranking_struct.size)
+        own_index = self._own_index
+        return indexes if own_index is None or own_index in indexes else (*indexes, own_index)
+
+    def list_gateways(self, device_id: bytes) -> tuple[GatewayAddress, ...]:
+        return tuple(map(self._addresses.__getitem__, self._list_indexes(device_id)))
+
+    def encode_gateways(self, device_id: bytes) -> bytes:
+        """Return `list_gateways` as the `gateways` field of a SyncResponse."""
+        return b"".join(map(self._encoded_addresses.__getitem__, self._list_indexes(device_id)))

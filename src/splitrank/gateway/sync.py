@@ -3,7 +3,6 @@
 import contextlib
 import time
 from collections.abc import Callable
-from functools import lru_cache
 from typing import NamedTuple
 
 from splitrank.candidates.index import CandidateIndex
@@ -13,7 +12,7 @@ from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.gateway.variants import VariantSelector
-from splitrank.protocol.messages import GatewayAddress, Outcome, OutcomeStatus, SyncRequest, SyncResponse
+from splitrank.protocol.messages import Outcome, OutcomeStatus, SyncRequest, SyncResponse
 from splitrank.protocol.receipts import LogPosition, verify_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.tokens import TokenClaims
@@ -24,11 +23,6 @@ _INVALID_RECEIPT = Outcome(OutcomeStatus.INVALID_RECEIPT, 0)
 _MAX_REPORTED_LAG = 5
 _OVERLOAD_INTERVAL_FACTOR = 2
 _FILL_BYTES = {ShedLevel.NONE: DEFAULT_FILL_BYTES, ShedLevel.UPLOADS: 1}  # One block, and above that none.
-
-
-@lru_cache(maxsize=1 << 14)
-def _encode_gateways(gateways: tuple[GatewayAddress, ...]) -> bytes:
-    return encode_fields(SyncResponse, gateways=gateways)
 
 
 class Release(NamedTuple):
@@ -83,7 +77,7 @@ class SyncService:
                 key,
                 self._encode_shared_fields(now, shed_level, index),
             )
-        fields = self._shared_fields + _encode_gateways(self.directory.list_gateways(claims.device_id))
+        fields = self._shared_fields + self.directory.encode_gateways(claims.device_id)
         if request.receipts:
             fields += encode_fields(
                 SyncResponse, outcomes=self._resolve_receipts(claims.device_id, request.receipts)
