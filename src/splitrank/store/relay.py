@@ -64,7 +64,7 @@ class StoreRelay:
 
     async def _wait_until_read_due(self, request: bytes, method_name: str) -> None:
         if request in self._cooldowns:
-            await self._cooldowns[request]
+            await asyncio.wait([self._cooldowns[request]])  # Resumes only after its done callback.
         if method_name == "get_value":
             now = asyncio.get_running_loop().time()
             start_time = max(self._next_value_read_time, now)
