@@ -5,29 +5,31 @@ import asyncio
 import psutil
 import pytest
 
-from fixtures.aggregation import create_device_id, create_upload, intercept_stores, is_writing
+from fixtures.aggregation import (
+    acknowledge_uploads,
+    create_device_id,
+    create_upload,
+    intercept_stores,
+    is_writing,
+    start_scripted_aggregator,
+)
 from fixtures.waiting import wait_until
-from splitrank.aggregation.transport import AppendRequest, read_message
+from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS
 from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, send_heartbeat
-from splitrank.runtime.secrets import SecretFiles
-from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.protocol.refusals import RefusalError
 from splitrank.store.fencing import INCARNATION_KEY
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
 
 
 async def start_silent_aggregator(harness, index):
     """Return a list that receives the upload count of each request. No request is answered."""
-    upload_counts, config = [], harness.configs[index]
+    upload_counts = []
 
-    async def read_request(reader, writer):
-        harness.exit_stack.callback(writer.transport.abort)
-        upload_counts.append(len((await read_message(reader, AppendRequest)).uploads))
+    async def record_request(request):
+        upload_counts.append(len(request.uploads))
+        await asyncio.Future()
 
-    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
-    server = await asyncio.start_server(
-        read_request, config.listen_host, config.address.aggregator_port, ssl=context
-    )
-    harness.exit_stack.callback(server.close)
+    await start_scripted_aggregator(harness, index, record_request)
     return upload_counts
 
 
@@ -71,6 +73,58 @@ async def test_lasting_store_error_moves_uploads_to_a_ready_standby(start_harnes
     harness.start_aggregator(1)
     await wait_until_listening(harness, 0)
     await harness.assert_counted_once([await harness.submit(create_upload())])
+
+
+async def start_heartbeats(harness):
+    async def repeat_heartbeats():
+        while True:
+            for config in harness.configs:
+                await send_heartbeat(harness.stores.control, config.name, is_ready=True)
+            await harness.membership.poll_store()
+            await asyncio.sleep(0.05)
+
+    harness.start_task(repeat_heartbeats())
+    await wait_until(lambda: harness.membership.has_polled)
+
+
+@pytest.mark.slow
+async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+    store_is_fast = asyncio.Event()
+
+    async def delay_append(name, keywords, call):
+        if is_writing(keywords, "/segments/"):
+            await store_is_fast.wait()
+        return await call()
+
+    harness.start_aggregator(0, intercept_stores(harness.stores, delay_append))
+    await start_heartbeats(harness)
+    await wait_until_listening(harness, 0)
+    store_is_fast.set()
+    position = await harness.submit(create_upload(), first_client := harness.create_client())
+    await first_client.close()
+    store_is_fast.clear()
+    standby_upload_counts = await start_silent_aggregator(harness, 1)
+    with pytest.raises(RefusalError) as raised:
+        await harness.client.submit_upload(*(upload := create_upload()))
+    assert (standby_upload_counts, raised.value.refusal.retry_after_ms) == ([], 5000)
+    store_is_fast.set()
+    await harness.assert_counted_once([position, await harness.submit(upload)])
+
+
+@pytest.mark.slow
+async def test_late_aggregator_of_a_live_node_is_waited_for(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
+
+    async def reply_late(request):
+        await asyncio.sleep(REPLY_DEADLINE_SECONDS + 1)
+        return acknowledge_uploads(request)
+
+    await start_scripted_aggregator(harness, 0, reply_late)
+    standby_upload_counts = await start_silent_aggregator(harness, 1)
+    await start_heartbeats(harness)
+    assert await harness.client.submit_upload(*create_upload())
+    assert standby_upload_counts == []
 
 
 async def test_node_whose_heartbeats_stopped_gets_no_upload(start_harness):

@@ -24,10 +24,11 @@ from splitrank.cluster.etcd.status import is_node_voting
 from splitrank.cluster.joining import follow_store_nodes, format_join_credential, join_cluster
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.ports import reserve_port_block
-from splitrank.config.node import NodeAddress, load_node_config
+from splitrank.config.node import MIN_WEIGHT, NodeAddress, load_node_config
 from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
+from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.secrets import SecretFiles
 
@@ -143,6 +144,28 @@ async def test_uploads_survive_the_replacement_of_every_store_node(tmp_path):
         await node.start()
         assert await node.process.wait() == 1
         assert "was removed from the cluster; disable" in node.log_path.read_text()
+
+
+async def test_store_node_leaves_its_devices_to_two_gateway_nodes(tmp_path):
+    settings, observer = {"store": {"backend": "etcd"}, "time_scale": 10}, RecordingObserver()
+    async with (
+        run_cluster(tmp_path, settings=settings | {"gateway": {"worker_count": 2}}) as (cluster, operator),
+        contextlib.AsyncExitStack() as stack,
+    ):
+        membership = MembershipFollower(cluster.config, operator.stores.control)
+
+        async def has_weights(*expected_weights):
+            await membership.poll_store()
+            return sorted(node.weight for node in membership.list_nodes()) == list(expected_weights)
+
+        for _ in range(2):
+            await (await cluster.add_gateway_node()).start()
+        await wait_until(lambda: has_weights(MIN_WEIGHT, 1, 1))
+        await cluster.nodes[-1].stop()
+        await wait_until(lambda: has_weights(1, 1))
+        uploading = add_uploading_devices(stack, cluster.gateways[1:2], operator, observer)
+        stack.callback(asyncio.create_task(uploading).cancel)
+        await wait_for_new_acknowledgments(observer)  # Through a forwarder.
 
 
 async def test_join_needs_the_credential_and_gives_a_fitting_certificate(tmp_path):

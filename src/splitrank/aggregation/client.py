@@ -3,12 +3,14 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import msgspec
 
 from splitrank.aggregation import metrics
-from splitrank.aggregation.routing import ShardRoute
+from splitrank.aggregation.forwarding import ForwardedRoute
+from splitrank.aggregation.routing import ShardRoute, create_routes
 from splitrank.aggregation.schedule import SendSchedule
 from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
@@ -20,12 +22,12 @@ from splitrank.protocol.receipts import LogPosition, sign_receipt
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.token_format import compute_shard
 from splitrank.runtime.secrets import SecretFiles, read_secret
-from splitrank.runtime.tls import create_mutual_tls_context
 
 _MAX_QUEUED_BYTES = 2 * MAX_TABLE_BYTES  # For each shard: about 6,000 codebook uploads.
 _UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an upload was queued.
 _RETRY_DELAY_SECONDS = 0.1
 _RETRY_AFTER_MS = 1000
+_BUSY_RETRY_AFTER_MS = 5000
 
 _REFUSALS = {
     Verdict.RATE_LIMITED: (RefusalCode.RATE_LIMITED, "this device has used its upload quota; retry later"),
@@ -65,7 +67,7 @@ class _ShardSender:
     def __init__(
         self,
         config: NodeConfig,
-        route: ShardRoute,
+        route: ShardRoute | ForwardedRoute,
         receipt_key: bytes,
         membership: MembershipFollower,
         is_busy: Callable[[], bool],
@@ -84,7 +86,7 @@ class _ShardSender:
 
     def queue_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
-            raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _RETRY_AFTER_MS)
+            raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _BUSY_RETRY_AFTER_MS)
         receipt: asyncio.Future[bytes] = self._loop.create_future()
         self._queue.append(_QueuedUpload(device_id, request, receipt, time.monotonic()))
         self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
@@ -118,23 +120,23 @@ class _ShardSender:
             reply = await self._route.send_uploads(table)
             if reply.error:
                 metrics.FAILOVERS.inc()
-                self._expire_uploads()
+                self._expire_uploads(_BUSY_RETRY_AFTER_MS if reply.is_busy else _RETRY_AFTER_MS)
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
                 self._resolve_batch(reply, resent_count)
 
-    def _expire_uploads(self) -> None:
+    def _expire_uploads(self, retry_after_ms: int) -> None:
         oldest_time = time.monotonic() - _UPLOAD_TIMEOUT_SECONDS
         for upload in self._batch:
             if upload.queued_at < oldest_time:
                 _refuse_upload(
-                    upload, RefusalCode.UNAVAILABLE, "the upload log is unavailable", _RETRY_AFTER_MS
+                    upload, RefusalCode.UNAVAILABLE, "the upload log is unavailable", retry_after_ms
                 )
         self._batch = [upload for upload in self._batch if not upload.receipt.done()]
         while self._queue and self._queue[0].queued_at < oldest_time:
             upload = self._queue.popleft()
             self._queued_bytes -= ROW_OVERHEAD_BYTES + len(upload.request.payload)
-            _refuse_upload(upload, RefusalCode.OVERLOADED, "the upload log is unavailable", _RETRY_AFTER_MS)
+            _refuse_upload(upload, RefusalCode.OVERLOADED, "the upload log is unavailable", retry_after_ms)
 
     def _resolve_batch(self, reply: AppendReply, resent_count: int) -> None:
         batch, self._batch = self._batch, []
@@ -165,18 +167,22 @@ class _ShardSender:
 
 
 class UploadClient:
+    """Sends through the node's forwarder at `forwarder_path`, or without one to the aggregators."""
+
     def __init__(
-        self, config: NodeConfig, membership: MembershipFollower, is_busy: Callable[[], bool] = bool
+        self,
+        config: NodeConfig,
+        membership: MembershipFollower,
+        is_busy: Callable[[], bool] = bool,
+        forwarder_path: Path | None = None,
     ) -> None:
-        secret_files = SecretFiles(config.secrets_directory)
-        context = create_mutual_tls_context(secret_files, is_server=False)
-        receipt_key = read_secret(secret_files.receipt_key)
-        self._senders = [
-            _ShardSender(
-                config, ShardRoute(config, shard, context, membership), receipt_key, membership, is_busy
-            )
-            for shard in range(config.aggregation.shard_count)
-        ]
+        receipt_key = read_secret(SecretFiles(config.secrets_directory).receipt_key)
+        routes: Sequence[ShardRoute | ForwardedRoute] = (
+            [ForwardedRoute(config, shard, forwarder_path) for shard in range(config.aggregation.shard_count)]
+            if forwarder_path
+            else create_routes(config, membership)
+        )
+        self._senders = [_ShardSender(config, route, receipt_key, membership, is_busy) for route in routes]
 
     def submit_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         """Return the future receipt. A refusal is a RefusalError, raised here or by the future."""

@@ -1,9 +1,10 @@
 """A gateway's choice of aggregator for one shard. Gateways need not agree: a wrong choice only costs time.
 
-Each shard has two warm aggregators on consecutive nodes. The gateway sends the same uploads to the other one
-after a timeout or two missed heartbeats; after an error, only once the other reports that it is ready. If
+Each shard has two warm aggregators on consecutive nodes. Two that append at once slow each other down, so a
+gateway stays with one that is busy, or late while its node sends heartbeats. It moves to the other after a
+timeout or two missed heartbeats; after repeated errors, only once the other reports that it is ready. If
 neither is reachable, the next node loads the shard on demand. The gateway returns to the preferred
-aggregator once a probe finds it ready.
+aggregator once a probe finds it ready. See journal/upload-overload.md.
 """
 
 import asyncio
@@ -18,51 +19,55 @@ from splitrank.aggregation.transport import (
     WARM_AGGREGATOR_COUNT,
     AppendReply,
     AppendRequest,
+    Channel,
+    describe_failure,
     list_aggregators,
-    read_message,
-    write_message,
 )
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
-from splitrank.membership.heartbeats import MembershipFollower
-from splitrank.protocol.framing import ProtocolError
+from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
 
 logger = logging.getLogger(__name__)
 
-_SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5
+MAX_LIVE_SILENCE_SECONDS = 5.0  # After this, the aggregator of a live node is hung or cut off.
+_SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5  # Unless its node has a recent heartbeat.
+_HEARTBEAT_CHECK_INTERVAL_SECONDS = 0.1
 _PROBE_INTERVAL_SECONDS = 3.0
-_MAX_LIVE_SILENCE_SECONDS = 20.0  # Until then, a silent aggregator on a live node counts as overloaded.
+_MIN_COLD_FAILOVER_SECONDS = 20.0  # Of consecutive timeouts on a live node.
+_MIN_FAILOVER_ERROR_COUNT = 2  # A slow store causes single errors.
 
 
 class _Connection:
-    """Opened on demand. One task uses it at a time."""
-
-    def __init__(self, node: NodeAddress, context: ssl.SSLContext) -> None:
+    def __init__(self, node: NodeAddress, context: ssl.SSLContext, membership: MembershipFollower) -> None:
         self.node = node
         self.is_reachable = True
         self.checked_at = -math.inf  # When `is_reachable` was last set, on the monotonic clock.
         self.silent_since: float | None = None  # The first of the latest consecutive timeouts.
-        self._context = context
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._membership = membership
+        self._loop = asyncio.get_running_loop()
+        self._channel = Channel(lambda: asyncio.open_connection(node.host, node.aggregator_port, ssl=context))
 
     async def exchange_messages(self, request: AppendRequest) -> AppendReply:
-        if self._streams is not None and (self._streams[0].at_eof() or self._streams[1].is_closing()):
-            self.close()
+        timer: asyncio.TimerHandle
+
+        def expire_unless_alive() -> None:
+            nonlocal timer
+            if self._membership.has_recent_heartbeat(self.node.name):
+                timer = self._loop.call_later(_HEARTBEAT_CHECK_INTERVAL_SECONDS, expire_unless_alive)
+            elif not timeout.expired():
+                timeout.reschedule(0)
+
+        timer = self._loop.call_later(_SILENCE_TIMEOUT_SECONDS, expire_unless_alive)
         try:
-            async with asyncio.timeout(_SILENCE_TIMEOUT_SECONDS):
-                if self._streams is None:
-                    self._streams = await asyncio.open_connection(
-                        self.node.host, self.node.aggregator_port, ssl=self._context
-                    )
-                reader, writer = self._streams
-                write_message(writer, request)
-                reply = await read_message(reader, AppendReply)
-            if not reply.error and not len(reply.verdicts) == len(reply.sequences) == len(request.uploads):
-                raise ProtocolError(f"expected {len(request.uploads)} verdicts, got {len(reply.verdicts)}")
+            async with asyncio.timeout(MAX_LIVE_SILENCE_SECONDS) as timeout:
+                reply = await self._channel.exchange_messages(request)
         except CONNECTION_ERRORS as error:
-            self.close()
             self.set_reachable(False, is_timeout=isinstance(error, TimeoutError))
-            return AppendReply(f"no answer ({type(error).__name__}: {error})")
+            return describe_failure(error)
+        finally:
+            timer.cancel()
         self.set_reachable(True)
         return reply
 
@@ -71,9 +76,7 @@ class _Connection:
         self.silent_since = (self.silent_since or self.checked_at) if is_timeout else None
 
     def close(self) -> None:
-        if self._streams is not None:
-            self._streams[1].transport.abort()
-            self._streams = None
+        self._channel.close()
 
 
 class ShardRoute:
@@ -86,18 +89,21 @@ class ShardRoute:
         self._context = context
         self._config = config
         self._nodes = self._list_nodes()
-        self._connections = [_Connection(node, context) for node in self._nodes]
+        self._connections = [_Connection(node, context, membership) for node in self._nodes]
         self._current = self._connections[0]
         self._failover_task: asyncio.Task[None] | None = None
         self._failback_task: asyncio.Task[None] | None = None
         self._is_failing = False
+        self._error_count = 0  # Since the last verdict, without busy replies.
 
     async def send_uploads(self, uploads: UploadTable) -> AppendReply:
         """Make one attempt. After a failure, the next one may go to another aggregator."""
         if (nodes := self._list_nodes()) != self._nodes:
             self._adopt_nodes(nodes)
-        # Otherwise each route of each worker would wait for the silence timeout at its own next batch.
-        if self._membership.get_loss_time(self._current.node.name) > self._current.checked_at:
+        # Otherwise each route would wait for the silence timeout at its own next batch.
+        # An answer just before the loss was noticed shows that only the node's heartbeats are late.
+        loss_time = self._membership.get_loss_time(self._current.node.name)
+        if loss_time > self._current.checked_at + HEARTBEAT_INTERVAL_SECONDS:
             self._current.close()
             self._current.set_reachable(False)
             self._start_failover(self._current)
@@ -106,8 +112,12 @@ class ShardRoute:
         if reply.error:
             if not self._is_failing:
                 logger.warning("shard %d failed on %s: %s", self.shard, connection.node.name, reply.error)
-            if connection is self._current:
+            self._error_count += not reply.is_busy
+            has_lasting_error = not reply.is_busy and self._error_count >= _MIN_FAILOVER_ERROR_COUNT
+            if connection is self._current and (has_lasting_error or not connection.is_reachable):
                 self._start_failover(connection)
+        else:
+            self._error_count = 0
         self._is_failing = bool(reply.error)
         return reply
 
@@ -123,7 +133,7 @@ class ShardRoute:
         previous = {connection.node: connection for connection in self._connections}
         self._nodes = nodes
         self._connections = [
-            previous.pop(node, _Connection(node, self._context))
+            previous.pop(node, _Connection(node, self._context, self._membership))
             for node in dict.fromkeys([*nodes, self._current.node])
         ]
         for connection in previous.values():
@@ -136,7 +146,7 @@ class ShardRoute:
         """
         return connection.is_reachable or (
             connection.silent_since is not None
-            and time.monotonic() - connection.silent_since < _MAX_LIVE_SILENCE_SECONDS
+            and time.monotonic() - connection.silent_since < _MIN_COLD_FAILOVER_SECONDS
             and self._membership.is_alive(connection.node.name)
         )
 
@@ -158,7 +168,7 @@ class ShardRoute:
 
     async def _probe_node(self, connection: _Connection) -> bool:
         """Return whether the aggregator is ready, without occupying `connection`."""
-        probe = _Connection(connection.node, self._context)
+        probe = _Connection(connection.node, self._context, self._membership)
         try:
             reply = await probe.exchange_messages(
                 AppendRequest(self.shard, self._shard_count, UploadTable(b"", []))
@@ -195,3 +205,8 @@ class ShardRoute:
             await asyncio.wait([task])
         for connection in self._connections:
             connection.close()
+
+
+def create_routes(config: NodeConfig, membership: MembershipFollower) -> list[ShardRoute]:
+    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
+    return [ShardRoute(config, shard, context, membership) for shard in range(config.aggregation.shard_count)]

@@ -1,7 +1,6 @@
 """A node's aggregator process: a mutual TLS listener in front of its shard aggregators."""
 
 import asyncio
-import contextlib
 import logging
 import time
 
@@ -9,15 +8,12 @@ from splitrank.aggregation import metrics
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.transport import (
-    CONNECTION_ERRORS,
-    MAX_TABLE_BYTES,
     WARM_AGGREGATOR_COUNT,
     AppendReply,
-    AppendRequest,
+    AppendServer,
     list_aggregators,
-    read_message,
-    write_message,
 )
+from splitrank.aggregation.uploads import UploadTable
 from splitrank.aggregation.version_records import VersionSource
 from splitrank.config.node import NodeConfig
 from splitrank.runtime.secrets import SecretFiles
@@ -27,7 +23,6 @@ from splitrank.store.stores import Stores
 logger = logging.getLogger(__name__)
 
 _COLD_SHARD_IDLE_SECONDS = 300.0
-_CONNECTION_IDLE_SECONDS = 600.0
 _TOPOLOGY_INTERVAL_SECONDS = 1.0
 
 
@@ -37,7 +32,6 @@ class _AggregatorService:
     def __init__(
         self, config: NodeConfig, stores: Stores, versions: VersionSource, tasks: asyncio.TaskGroup
     ) -> None:
-        self.is_closed = False
         self._config = config
         self._stores = stores
         self._tasks = tasks
@@ -78,49 +72,20 @@ class _AggregatorService:
         metrics.INDEX_ENTRIES.labels(shard).set(0)
         metrics.PENDING_UPLOADS.labels(shard).set(0)
 
-    async def _answer_request(self, request: AppendRequest) -> AppendReply:
-        shard, shard_count = request.shard, self._config.aggregation.shard_count
-        if request.shard_count != shard_count or shard >= shard_count:
-            return AppendReply(f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}")
-        if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
-            return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
+    async def submit_uploads(self, shard: int, uploads: UploadTable) -> AppendReply:
         if shard not in self._shards:
             logger.warning("loading shard %d, because a gateway cannot reach its own aggregators", shard)
         self._request_shard(shard)
-        return await self._shards[shard].submit_uploads(request.uploads)
-
-    def accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if self.is_closed:  # Its handshake began before the listener was closed.
-            writer.transport.abort()
-            return
-        task = self._tasks.create_task(self._serve_connection(reader, writer))
-        task.add_done_callback(lambda _: writer.transport.abort())
-
-    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.suppress(*CONNECTION_ERRORS):
-            while True:
-                async with asyncio.timeout(_CONNECTION_IDLE_SECONDS):
-                    await writer.drain()
-                    request = await read_message(reader, AppendRequest)
-                reply = await self._answer_request(request)
-                if writer.is_closing():
-                    return
-                write_message(writer, reply)
+        return await self._shards[shard].submit_uploads(uploads)
 
 
 async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSource) -> None:
     context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
     async with asyncio.TaskGroup() as tasks:
         service = _AggregatorService(config, stores, versions, tasks)
-        server = await asyncio.start_server(
-            service.accept_connection,
-            config.listen_host,
-            config.address.aggregator_port,
-            ssl=context,
-            backlog=1024,
+        tasks.create_task(service.follow_topology())
+        server = AppendServer(config, service.submit_uploads, tasks)
+        address = config.listen_host, config.address.aggregator_port
+        await server.serve(
+            await asyncio.start_server(server.accept_connection, *address, ssl=context, backlog=1024)
         )
-        try:
-            await service.follow_topology()
-        finally:
-            service.is_closed = True
-            server.close()

@@ -8,7 +8,6 @@ import asyncio
 import logging
 import time
 from collections import deque
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +24,14 @@ from splitrank.aggregation.log import (
 )
 from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.aggregation.sums import sum_uploads
-from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS, AppendReply
+from splitrank.aggregation.transport import (
+    BUSY_PREFIX,
+    REPLY_DEADLINE_SECONDS,
+    AppendReply,
+    QueuedRequest,
+    distribute_reply,
+    take_requests,
+)
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.aggregation.verdicts import (
     Classification,
@@ -56,12 +62,6 @@ _LOADING_DEADLINE_SECONDS = 0.3  # A rebuild can take a minute, and another aggr
 _NO_UPLOADS = UploadTable(b"", [])
 
 
-class _Request(NamedTuple):
-    uploads: UploadTable
-    byte_count: int
-    reply: asyncio.Future[AppendReply]
-
-
 class ShardAggregator:
     def __init__(self, settings: AggregationConfig, log: ShardLog, versions: VersionSource) -> None:
         self._settings = settings
@@ -69,7 +69,7 @@ class ShardAggregator:
         self._versions = versions
         self._revoked_devices = RevokedDevices(log)
         self._reset_state(epoch=0)
-        self._requests: deque[_Request] = deque()
+        self._requests: deque[QueuedRequest] = deque()
         self._has_requests = asyncio.Event()
         self._appended_at = self._usage_read_at = -np.inf
         self._is_store_full = False
@@ -91,25 +91,28 @@ class ShardAggregator:
         while self._requests and self._requests[0].reply.done():
             self._requests.popleft()
         if len(self._requests) >= _MAX_QUEUED_REQUEST_COUNT:
-            return AppendReply(f"the queue of shard {self._log.shard} is full")
+            return AppendReply(f"{BUSY_PREFIX}the queue of shard {self._log.shard} is full")
         reply: asyncio.Future[AppendReply] = asyncio.get_running_loop().create_future()
-        self._requests.append(_Request(uploads, uploads.compute_byte_count(), reply))
+        self._requests.append(QueuedRequest(uploads, uploads.compute_byte_count(), reply))
         self._has_requests.set()
         timeout = REPLY_DEADLINE_SECONDS if self._is_loaded else _LOADING_DEADLINE_SECONDS
         try:
             async with asyncio.timeout(timeout):
                 return await reply
         except TimeoutError:
-            cause = f"had no verdict within {timeout} s" if self._is_loaded else "is loading its log"
-            return AppendReply(f"shard {self._log.shard} {cause}")
+            if not self._is_loaded:
+                return AppendReply(f"shard {self._log.shard} is loading its log")
+            return AppendReply(
+                self._last_error or f"{BUSY_PREFIX}shard {self._log.shard} had no verdict within {timeout} s"
+            )
 
     async def run(self) -> None:
         while True:
-            requests: list[_Request] = []
+            requests: list[QueuedRequest] = []
             try:
                 if not self._is_current or not self._requests:
                     await self._catch_up()
-                requests = self._take_requests()
+                requests = take_requests(self._requests, _MAX_BATCH_BYTES)
                 await self._serve_requests(requests)
                 if requests:
                     await self._seal_if_due()
@@ -119,7 +122,7 @@ class ShardAggregator:
             except SplitRankError as error:
                 if isinstance(error, FencedError):  # A recovery may have lost batches that are indexed.
                     self._reset_state(self._head.epoch)
-                self._fail_requests(requests + self._take_requests(), str(error))
+                self._fail_requests(requests + take_requests(self._requests, _MAX_BATCH_BYTES), str(error))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             await self._wait_for_requests()
 
@@ -133,14 +136,7 @@ class ShardAggregator:
             interval = self._settings.commit_interval_seconds
             await asyncio.sleep(max(interval / 10, self._appended_at + interval / 4 - time.monotonic()))
 
-    def _take_requests(self) -> list[_Request]:
-        requests, byte_count = [], 0
-        while self._requests and byte_count + self._requests[0].byte_count <= _MAX_BATCH_BYTES:
-            requests.append(self._requests.popleft())
-            byte_count += requests[-1].byte_count
-        return requests
-
-    def _fail_requests(self, requests: list[_Request], error: str) -> None:
+    def _fail_requests(self, requests: list[QueuedRequest], error: str) -> None:
         self._is_current = False
         if not self._last_error and self._versions.latest_record is not None:
             logger.warning("shard %d is unavailable: %s", self._log.shard, error)
@@ -253,7 +249,7 @@ class ShardAggregator:
         revoked_rows = await self._revoked_devices.find_rows(uploads)
         return Policy(head, format_by_version, quotas, self._is_store_full, revoked_rows)
 
-    async def _serve_requests(self, requests: list[_Request]) -> None:
+    async def _serve_requests(self, requests: list[QueuedRequest]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""
         while requests := [request for request in requests if not request.reply.done()]:
             uploads = concatenate_tables([request.uploads for request in requests])
@@ -283,14 +279,9 @@ class ShardAggregator:
         self._adopt_head(head)
         return True
 
-    def _send_replies(self, requests: list[_Request], classification: Classification) -> None:
+    def _send_replies(self, requests: list[QueuedRequest], classification: Classification) -> None:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
-        end = 0
-        for request in requests:
-            start, end = end, end + len(request.uploads)
-            if not request.reply.done():
-                reply = AppendReply("", self._head.epoch, verdicts[start:end], sequences[start:end])
-                request.reply.set_result(reply)
+        distribute_reply(AppendReply("", self._head.epoch, verdicts, sequences), requests)
         for verdict in set(verdicts):
             metrics.VERDICTS.labels(Verdict(verdict).name.lower()).inc(verdicts.count(verdict))
 

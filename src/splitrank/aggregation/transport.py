@@ -1,6 +1,10 @@
 """The exchange between a gateway and an aggregator: `u32 length | message`, one request at a time."""
 
 import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,9 +16,13 @@ from splitrank.protocol.framing import Message, MessageT, ProtocolError, UInt32
 
 MAX_MESSAGE_BYTES = 128 << 10
 MAX_TABLE_BYTES = MAX_MESSAGE_BYTES - 1024
-REPLY_DEADLINE_SECONDS = 1.5  # An aggregator answers within this time, so a longer silence is a failure.
+REPLY_DEADLINE_SECONDS = 1.5  # An aggregator that has no verdict by then answers that it is busy.
 WARM_AGGREGATOR_COUNT = 2
 CONNECTION_ERRORS = (OSError, EOFError, ProtocolError)
+BUSY_PREFIX = "busy: "  # Of an error that another aggregator would not help with.
+_CONNECTION_IDLE_SECONDS = 600.0
+
+_Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class AppendRequest(Message, frozen=True):
@@ -30,6 +38,39 @@ class AppendReply(Message, frozen=True):
     epoch: UInt32 = 0
     verdicts: bytes = b""
     sequences: list[int] = msgspec.field(default_factory=list)
+
+    @property
+    def is_busy(self) -> bool:
+        return self.error.startswith(BUSY_PREFIX)
+
+
+class QueuedRequest(NamedTuple):
+    uploads: UploadTable
+    byte_count: int
+    reply: asyncio.Future[AppendReply]
+
+
+def take_requests(queue: deque[QueuedRequest], max_byte_count: int) -> list[QueuedRequest]:
+    requests, byte_count = [], 0
+    while queue and byte_count + queue[0].byte_count <= max_byte_count:
+        requests.append(queue.popleft())
+        byte_count += requests[-1].byte_count
+    return requests
+
+
+def distribute_reply(reply: AppendReply, requests: Iterable[QueuedRequest]) -> None:
+    """Give each of `requests` its rows of `reply`, which answers their concatenated uploads."""
+    end = 0
+    for request in requests:
+        start, end = end, end + len(request.uploads)
+        if not request.reply.done():
+            request.reply.set_result(
+                AppendReply(reply.error, reply.epoch, reply.verdicts[start:end], reply.sequences[start:end])
+            )
+
+
+def describe_failure(error: Exception) -> AppendReply:
+    return AppendReply(f"no answer ({type(error).__name__}: {error})")
 
 
 def list_aggregators(config: NodeConfig, shard: int) -> list[NodeAddress]:
@@ -51,3 +92,80 @@ async def read_message(reader: asyncio.StreamReader, message_type: type[MessageT
             f"{message_type.__name__} must have at most {MAX_MESSAGE_BYTES} bytes, got {length}"
         )
     return decode_message(await reader.readexactly(length), message_type)
+
+
+class Channel:
+    """The client's side of a connection, opened on demand. One task uses it at a time."""
+
+    def __init__(self, open_streams: Callable[[], Awaitable[_Streams]]) -> None:
+        self._open_streams = open_streams
+        self._streams: _Streams | None = None
+
+    async def exchange_messages(self, request: AppendRequest) -> AppendReply:
+        """A cancellation closes the connection, as does any of CONNECTION_ERRORS."""
+        if self._streams is not None and (self._streams[0].at_eof() or self._streams[1].is_closing()):
+            self.close()
+        try:
+            reader, writer = self._streams = self._streams or await self._open_streams()
+            write_message(writer, request)
+            reply = await read_message(reader, AppendReply)
+            if not reply.error and not len(reply.verdicts) == len(reply.sequences) == len(request.uploads):
+                raise ProtocolError(f"expected {len(request.uploads)} verdicts, got {len(reply.verdicts)}")
+        except BaseException:
+            self.close()
+            raise
+        return reply
+
+    def close(self) -> None:
+        if self._streams is not None:
+            self._streams[1].transport.abort()
+            self._streams = None
+
+
+class AppendServer:
+    """Passes each valid request to `submit_uploads(shard, uploads)`. Connections run in `tasks`."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        submit_uploads: Callable[[int, UploadTable], Awaitable[AppendReply]],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._shard_count = config.aggregation.shard_count
+        self._submit_uploads = submit_uploads
+        self._tasks = tasks
+        self._is_closed = False
+
+    async def serve(self, listener: asyncio.Server) -> None:
+        """Run until cancelled. `listener` must call `accept_connection`."""
+        try:
+            await asyncio.Future()
+        finally:
+            self._is_closed = True
+            listener.close()
+
+    def accept_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if self._is_closed:  # Its handshake began before the listener was closed.
+            writer.transport.abort()
+            return
+        task = self._tasks.create_task(self._serve_connection(reader, writer))
+        task.add_done_callback(lambda _: writer.transport.abort())
+
+    async def _answer_request(self, request: AppendRequest) -> AppendReply:
+        shard, shard_count = request.shard, self._shard_count
+        if request.shard_count != shard_count or shard >= shard_count:
+            return AppendReply(f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}")
+        if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
+            return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
+        return await self._submit_uploads(shard, request.uploads)
+
+    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            while True:
+                async with asyncio.timeout(_CONNECTION_IDLE_SECONDS):
+                    await writer.drain()
+                    request = await read_message(reader, AppendRequest)
+                reply = await self._answer_request(request)
+                if writer.is_closing():
+                    return
+                write_message(writer, reply)

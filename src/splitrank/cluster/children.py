@@ -21,7 +21,7 @@ class Role(StrEnum):
     GATEWAY = "gateway"
     AGGREGATOR = "aggregator"
     CONTROL = "control"
-    FOLLOWER = "follower"  # Reads and watches the store for the gateway workers.
+    FOLLOWER = "follower"  # Reads and watches the store for the gateway workers, and forwards their uploads.
 
 
 def get_pinning_prefix(cores: Sequence[int]) -> list[str]:

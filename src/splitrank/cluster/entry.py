@@ -20,6 +20,7 @@ from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
+from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.relay import RelayedStore, StoreRelay
 from splitrank.store.stores import Stores
@@ -27,6 +28,21 @@ from splitrank.store.stores import Stores
 _BULK_NICENESS_OFFSET = 4  # Such a thread gets 0.4 times the CPU share of a gateway worker.
 
 logger = logging.getLogger(__name__)
+
+
+def _get_forwarder_path(config: NodeConfig) -> Path | None:
+    """Return the socket through which workers send uploads. A single worker has nothing to merge."""
+    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
+    return get_metrics_directory(config) / "uploads.sock" if worker_count > 1 else None
+
+
+async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
+    services = [StoreRelay(stores.control).serve(relay_path)]
+    if forwarder_path := _get_forwarder_path(config):
+        from splitrank.aggregation.forwarding import run_forwarder
+
+        services.append(run_forwarder(config, RelayedStore(relay_path), forwarder_path))
+    await asyncio.gather(*services)
 
 
 async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
@@ -40,12 +56,14 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
 
         while not relay_path.exists():
             await asyncio.sleep(0.05)
-        return await run_gateway_worker(config, Stores((RelayedStore(relay_path),)))
+        return await run_gateway_worker(
+            config, Stores((RelayedStore(relay_path),)), _get_forwarder_path(config)
+        )
     async with contextlib.AsyncExitStack() as stack:
         stores = await open_stores(config)
         stack.push_async_callback(stores.close)
         if role is Role.FOLLOWER:
-            return await StoreRelay(stores.control).serve(relay_path)
+            return await _run_follower(config, stores, relay_path)
         if role is Role.AGGREGATOR:
             from splitrank.aggregation.service import run_aggregator
             from splitrank.versions.follower import VersionFollower

@@ -39,6 +39,7 @@ from splitrank.versions.follower import VersionFollower
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
 _BUSY_UTILIZATION = 0.6
 _RELEASE_POLL_SECONDS = 0.25
+_MAX_NEW_NODES_PER_POLL = 4
 _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
@@ -73,14 +74,17 @@ async def _reload_on_change(paths: list[Path], reload: Callable[[], None]) -> No
 
 
 class GatewayWorker:
-    def __init__(self, config: NodeConfig, stores: Stores) -> None:
+    def __init__(self, config: NodeConfig, stores: Stores, forwarder_path: Path | None = None) -> None:
         self._config = config
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
         self._catalog = CatalogReplica(stores.control, get_cache_directory(config), config.time_scale)
         self._membership = MembershipFollower(config, stores.control)
         self._upload_client = UploadClient(
-            config, self._membership, lambda: self.load_monitor.utilization >= _BUSY_UTILIZATION
+            config,
+            self._membership,
+            lambda: self.load_monitor.utilization >= _BUSY_UTILIZATION,
+            forwarder_path,
         )
         self._revocations = RevocationFollower(stores.control)
         self._settings = SettingsFollower(stores.control)
@@ -178,7 +182,7 @@ class GatewayWorker:
         live_nodes = self._membership.live_nodes
         if self._is_draining:
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
-        service.directory.set_live_nodes(live_nodes)
+        service.directory.set_live_nodes(live_nodes, _MAX_NEW_NODES_PER_POLL if service.release else None)
         has_polled = self._membership.has_polled and self._revocations.has_polled
         if manifest is None or settings is None or not has_polled:
             return
@@ -212,7 +216,7 @@ class GatewayWorker:
                 gauge.labels(path.name).set(get_expiry_time(read_certificates(path)))
 
 
-async def run_gateway_worker(config: NodeConfig, stores: Stores) -> None:
-    worker = GatewayWorker(config, stores)
+async def run_gateway_worker(config: NodeConfig, stores: Stores, forwarder_path: Path | None = None) -> None:
+    worker = GatewayWorker(config, stores, forwarder_path)
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()
