@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.demand import BEST_SELLER_COUNT, compute_popularities, estimate_demand, order_library
 from splitrank.catalog.encoder import encode_catalog
 from splitrank.catalog.item import CatalogItem
@@ -103,3 +104,24 @@ def test_external_item_has_the_attributes_that_the_catalog_gives_it_and_no_vecto
     for name in ("category", "department", "brand", "price_bucket", "identifier_code"):
         assert item[name] == expected[name] != 0
     assert not unpack_vectors(item["vector"]).any()
+
+
+def test_unranked_library_prefers_large_brands_and_complete_records_without_excluding_others():
+    records = create_records(40_000)
+    groups = np.arange(40_000) // 10_000
+    records["brand"] = np.where(groups % 2, 1 + np.arange(40_000) % 100, 1000 + np.arange(40_000) // 4)
+    records["category"] = groups // 2
+    counts = np.bincount(groups[order_library(records, 8000)])
+    assert counts[0] > 50 and counts[3] > 2 * counts[1] > 4 * counts[0] and counts[3] > 2 * counts[2]
+
+
+def test_review_counts_order_the_library_of_an_unranked_catalog():
+    texts = ["12,000", "1.500", "40.0", "3", "many"]
+    items = [
+        CatalogItem(f"item-{9 - index}", attributes=(("review_count", text),))
+        for index, text in enumerate(texts)
+    ]
+    catalog = LocalCatalog(items)
+    records = catalog.get_records(item.item_id for item in items)
+    assert records["popularity"].tolist() == [182, 170, 149, 136, UNRANKED_POPULARITY]
+    assert catalog.view.get_plan("")[0].tolist() == records["item_number"].tolist()

@@ -1,5 +1,9 @@
 """Expected demand from an order history, and the order of a library. See journal/library-retrieval.md."""
 
+import math
+import re
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,6 +19,10 @@ _MAX_ROUND_END_SLOT = 8192
 _IDENTIFIER_RUN_LENGTHS = (256, 32)
 _GROUP_PSEUDO_COUNT = 2.0
 _BUYER_COUNT_CAP_QUANTILE = 0.85  # Of sold items. One best seller must not lift its whole group.
+_MAX_BRAND_SIZE = 1024  # Keeps a brand such as "Generic" from taking the whole library.
+_KNOWN_FIELD_WEIGHT = 3.0
+_POPULARITY_PER_REVIEW_DOUBLING = POPULARITY_PER_DOUBLING / 2  # Reviews also grow with an item's age.
+_GROUP_SEPARATOR = re.compile(r"[.,'\s](?=[0-9]{3})")
 _HASH_MULTIPLIER = np.uint32(2654435761)
 
 
@@ -44,14 +52,34 @@ def compute_popularities(demand: NDArray[np.floating]) -> NDArray[np.uint8]:
     return np.asarray(255 - np.rint(np.log2(ranks) * POPULARITY_PER_DOUBLING), np.uint8)
 
 
+def estimate_popularity(attributes: Iterable[tuple[str, str]]) -> int:
+    """Return the popularity of a new item without a sales rank: its reviews are evidence of earlier sales."""
+    digits = _GROUP_SEPARATOR.sub("", dict(attributes).get("review_count", "")).removesuffix(".0")
+    review_count = int(digits) if digits.isdecimal() and len(digits) < 10 else 0
+    return UNRANKED_POPULARITY + round(_POPULARITY_PER_REVIEW_DOUBLING * math.log2(1 + review_count))
+
+
+def _compute_tie_breakers(records: ItemArray) -> NDArray[np.floating]:
+    """Return sort keys for a weighted random order, which follows from a hash of `item_number`.
+
+    A shop stocks more of the brands that sell, and completes the records of the items that matter to it.
+    """
+    brands = records["brand"]
+    brand_sizes = np.minimum(np.bincount(brands, minlength=1), _MAX_BRAND_SIZE)
+    brand_sizes[0] = 1
+    weights = np.sqrt(brand_sizes)[brands]
+    for name in ("category", "price_bucket"):
+        weights[records[name] > 0] *= _KNOWN_FIELD_WEIGHT
+    return np.asarray(-np.log1p(records["item_number"] * _HASH_MULTIPLIER / -(2.0**32)) / weights, np.float32)
+
+
 def order_library(records: ItemArray, slot_count: int) -> IndexArray:
     """Return the indexes of up to `slot_count` of `records`, in the order in which a device receives them.
 
     The best sellers come first. Rounds over all categories then give each up to CATEGORY_ITEM_COUNT items.
-    The rest follow by popularity. A hash of `item_number` breaks ties, so that no part of the catalog
-    is favoured and a plan changes little when items are added.
+    The rest follow by popularity. Ties are broken so that a plan changes little when items are added.
     """
-    order = np.lexsort((records["item_number"] * _HASH_MULTIPLIER, ~records["popularity"]))
+    order = np.lexsort((_compute_tie_breakers(records), ~records["popularity"]))
     category_ranks = count_earlier_occurrences(records["category"][order])
     rounds = 1 + np.minimum(category_ranks, CATEGORY_ITEM_COUNT) // _CATEGORY_ROUND_SIZE
     rounds[:BEST_SELLER_COUNT] = 0

@@ -6,6 +6,7 @@ from operator import attrgetter
 
 import numpy as np
 
+from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
@@ -134,9 +135,9 @@ def index_priors(view: CatalogView, encoder: ItemEncoder, changes: Sequence[Item
     unranked_numbers = {entry.item_number for old, entry in changes if old and old.sales_rank is None}
     rows = view.get_chain(PRIORS).get_rows(item_numbers, PRIOR_DTYPE)
     rows["popularity"] = [
-        stored
-        if item.sales_rank is None and number in unranked_numbers
-        else compute_popularity(item.sales_rank)
+        compute_popularity(item.sales_rank)
+        if item.sales_rank
+        else (stored if number in unranked_numbers else estimate_popularity(item.attributes))
         for number, item, stored in zip(
             item_numbers.tolist(), items, rows["popularity"].tolist(), strict=True
         )

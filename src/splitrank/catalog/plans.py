@@ -27,7 +27,7 @@ from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
-MAX_LIBRARY_BYTES = 2_050_000  # On the wire, over the life of an installation.
+MAX_LIBRARY_BYTES = 2_250_000  # On the wire, over the life of an installation.
 # Text is paid for again whenever a title, an image or the item itself is replaced.
 _TEXT_DOWNLOAD_COUNT = 1.5
 MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.

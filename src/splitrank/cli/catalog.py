@@ -44,7 +44,6 @@ app = typer.Typer(
 FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/backend/catalog-files.md.")]
 
 _SAMPLE_SIZE = 10
-_TYPICAL_LIBRARY_SIZE = 30_000
 _SAMPLE_COLUMNS = ("item_id", "title", "category", "brand", "price")
 
 
@@ -172,15 +171,6 @@ def import_catalog(
     _print_result(result)
     if unavailable_count := len(catalog.unavailable_items):
         console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
-    if (
-        len(catalog.items) > _TYPICAL_LIBRARY_SIZE
-        and result.revision == 1
-        and not any(item.sales_rank for item in catalog.items)
-    ):
-        console.print(
-            "No item has a sales_rank, so devices get an arbitrary part of the catalog: add that column,"
-            " or run `splitrank catalog import-orders`."
-        )
     if len(catalog.items) > 2 * previous_count:
         console.print(
             f"The catalog grew from {previous_count} items, and its feature space predates the new ones:"

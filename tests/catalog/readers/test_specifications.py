@@ -1,6 +1,7 @@
 """What each format's specification or exporter says about drafts, expiry, categories and prices."""
 
 import json
+import re
 
 import pytest
 from typer.testing import CliRunner
@@ -229,3 +230,26 @@ lamp,MEDIA,,,,https://x.test/2.jpg,,,,
     (lamp,) = report["sample"]
     values = [lamp[name] for name in ("category", "price", "regular_price", "image")]
     assert (report["format"], values) == ("wix", ["home", "30", "45", "https://x.test/1.jpg"])
+
+
+@pytest.mark.parametrize("create_feed", [create_tsv, create_rss])
+def test_higher_popularity_rank_of_a_merchant_feed_sells_better(check_file, create_feed):
+    items = [{"id": f"p{text}", "popularity_rank": text} for text in ("100", "95.5", "12", "1", "0")]
+    ranks = list(get_values(check_file(create_feed(*items)), "sales_rank").values())
+    assert len(ranks) == 5 and ranks == sorted(set(ranks))
+    assert "from 0 to 100" in check_file(create_feed({"id": "a", "popularity_rank": "250"}))["error"]
+
+
+def test_units_sold_give_the_same_sales_ranks_in_a_partial_file(read_text):
+    whole = read_text('sku,Units sold,popularity_rank\na,"1,200",\nb,3,\nc,0,\nd,n/a,\ne,0,7\n')
+    assert [item.sales_rank for item in whole.items] == [83, 25_000, 100_000, None, 7]
+    (patch,) = read_text("sku,Units sold\nb,3\n").create_patches()
+    assert patch.values == {"sales_rank": 25_000}
+
+
+@pytest.mark.parametrize(
+    ("column", "source"), [("brand", "brand sizes"), ("review_count", "review counts"), ("units_sold", None)]
+)
+def test_large_catalog_without_sales_data_gets_a_warning(check_file, column, source):
+    report = check_file(f"item_id,title,{column}\n" + "".join(f"{index},Cap,5\n" for index in range(20_001)))
+    assert re.findall(r"guessed from ([a-z ]+)", report["warnings"]) == ([source] if source else [])

@@ -32,6 +32,8 @@ _SUPPLIED_FIELDS = {
     "structured_title": ("title",),
     "google_product_category": ("category",),
     "category_slugs": ("category",),
+    "popularity_rank": ("sales_rank",),
+    "units_sold": ("sales_rank",),
     "variant_image": ("image",),
     "availability": ("available",),
     "inventory_quantity": ("available",),
@@ -41,6 +43,7 @@ _SUPPLIED_FIELDS = {
     "sale_start": (),
     "sale_end": (),
 }
+_MAX_UNRANKED_ITEM_COUNT = 20_000  # A device holds all of a smaller catalog within a day.
 _MARKET_COLUMN = re.compile(r"\s*(price|included) / ", re.IGNORECASE)
 
 
@@ -91,6 +94,13 @@ class CatalogFile:
         if blank_ids and (self.ignored_columns or "title" in self.field_paths):
             warnings.append(
                 f"{len(blank_ids)} products, such as {blank_ids[0]!r}, have no title, category or image."
+            )
+        if len(self.items) > _MAX_UNRANKED_ITEM_COUNT and not any(item.sales_rank for item in self.items):
+            source = "review counts" if "attributes.review_count" in self.columns else "brand sizes"
+            warnings.append(
+                f"None of the {len(self.items)} products has a sales_rank or units_sold. Add either column,"
+                " or run `splitrank catalog import-orders` if you have not: otherwise the best sellers, which"
+                f" devices download first, are guessed from {source}."
             )
         return warnings
 

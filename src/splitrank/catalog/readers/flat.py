@@ -15,6 +15,8 @@ from splitrank.catalog.readers.options import CatalogFormat
 from splitrank.catalog.readers.values import (
     check_currency,
     choose_category,
+    convert_percentile,
+    convert_units_sold,
     is_false_word,
     parse_flag,
     parse_item_id,
@@ -57,7 +59,9 @@ COLUMN_NAMES: ColumnNames = {
     "image": ("image_link", "g:image_link", "image_url", "image_src", "base_image", "picture", "photo",
               "thumbnail", "bild", "bild_url", "bildlink"),
     "url": ("link", "g:link", "product_url", "product_link", "permalink"),
-    "sales_rank": ("rank", "best_seller_rank", "popularity_rank"),
+    "sales_rank": ("rank", "best_seller_rank"),
+    "popularity_rank": ("g:popularity_rank", "beliebtheitsrang"),
+    "units_sold": ("total_sales", "quantity_sold", "qty_sold", "sold_count", "sales_count", "order_count"),
     "vector": ("embedding",),
     "regions": (),
     "region": ("region_id", "g:region_id", "region_code", "market"),
@@ -91,6 +95,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         STATE_FIELDS
     )
 
+    parse_popularity_rank = parse_sales_rank if context.format == CatalogFormat.CSV else convert_percentile
+
     @lru_cache(maxsize=1 << 12)
     def find_exclusion(cells: Row) -> Exclusion | None:
         return _find_exclusion(cells, context)
@@ -99,7 +105,8 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
         (
             item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
             brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
-            image, url, sales_rank, vector, regions, offer_regions, availability, _, _, _, _, _, _,
+            image, url, sales_rank, popularity_rank, units_sold, vector, regions, offer_regions, availability,
+            _, _, _, _, _, _,
         ) = row  # fmt: skip
         item_id = parse_item_id(item_id)
         if structured_title and not title.strip():
@@ -116,7 +123,9 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             _clean_brand(brand),
             price,
             image and clean_text("image", image),
-            parse_sales_rank(sales_rank) if sales_rank else None,
+            parse_sales_rank(sales_rank)
+            or parse_popularity_rank(popularity_rank)
+            or convert_units_sold(units_sold),
             parse_vector(vector) if vector else b"",
             parse_regions(regions) if regions else (),
             url and clean_url(url),

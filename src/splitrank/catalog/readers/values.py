@@ -39,6 +39,8 @@ _DEFAULT_CATEGORIES = frozenset(map(normalize_name, (
 # fmt: on
 _NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,'\s][0-9]+)*)")  # Exports put an apostrophe before a minus sign.
 _GROUPED_INTEGER = re.compile(r"([0-9]{1,3}(?:[.,'\s][0-9]{3})+|[0-9]{1,12})(?:[.,]0{1,2})?")
+_PERCENTILE = re.compile(r"[0-9]{1,2}([.,][0-9]+)?|100([.,]0+)?")
+_NOMINAL_ITEM_COUNT = 100_000  # A fixed scale, so that a partial file gives the same ranks as a whole one.
 _SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
 
@@ -78,15 +80,38 @@ def choose_category(*texts: str) -> str:
     return next((name for name in categories if name and normalize_name(name) not in _DEFAULT_CATEGORIES), "")
 
 
+def _parse_integer(text: str) -> int | None:
+    if len(text) < 10 and text.isdecimal():
+        return int(text)
+    if len(text) < 32 and (match := _GROUPED_INTEGER.fullmatch(text.strip())):
+        return int(re.sub(r"\D", "", match[1]))
+    return None
+
+
 def parse_sales_rank(text: str) -> int | None:
     if not text.strip():
         return None
-    if len(text) < 10 and text.isdecimal():
-        return check_sales_rank(int(text))
-    match = _GROUPED_INTEGER.fullmatch(text.strip()) if len(text) < 32 else None
-    if match is None:
+    if (sales_rank := _parse_integer(text)) is None:
         raise CatalogError(f"sales_rank must be a positive integer, got {text[:40]!r}")
-    return check_sales_rank(int(match[1] if match[1].isdigit() else re.sub(r"\D", "", match[1])))
+    return check_sales_rank(sales_rank)
+
+
+def convert_percentile(text: str) -> int | None:
+    """Return a nominal sales rank for Google Merchant's `popularity_rank`, whose best value is 100."""
+    if not text.strip():
+        return None
+    if not _PERCENTILE.fullmatch(text.strip()):
+        raise CatalogError(
+            f"popularity_rank must be from 0 to 100, got {text[:40]!r}; if 1 is the best seller, pass"
+            " --column sales_rank=popularity_rank"
+        )
+    return round((100.05 - float(text.replace(",", "."))) / 100 * _NOMINAL_ITEM_COUNT)
+
+
+def convert_units_sold(text: str) -> int | None:
+    """Return a nominal sales rank by Zipf's law. A cell that is no count, such as "1k+", is unknown."""
+    unit_count = _parse_integer(text) if text else None
+    return None if unit_count is None else max(_NOMINAL_ITEM_COUNT // (1 + unit_count), 1)
 
 
 def parse_vector(text: str) -> bytes:
