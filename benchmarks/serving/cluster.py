@@ -60,17 +60,23 @@ def get_supervisors(cluster: LocalCluster) -> list[psutil.Process]:
 
 @contextlib.asynccontextmanager
 async def run_cluster(
-    directory: Path, node_cores: Sequence[Sequence[int]], item_count: int, settings: Mapping[str, Any]
+    directory: Path,
+    node_cores: Sequence[Sequence[int]],
+    item_count: int,
+    settings: Mapping[str, Any],
+    *,
+    hosts: Sequence[str] = (),
+    command_prefix: Sequence[str] = (),
 ) -> AsyncIterator[LocalCluster]:
     """Run one node on each list of cores. A cluster that is already in `directory` is reused as it is."""
     is_new = not directory.exists()
     cluster = (
-        LocalCluster.create(directory, node_count=len(node_cores), settings=settings)
+        LocalCluster.create(directory, node_count=len(node_cores), hosts=hosts, settings=settings)
         if is_new
         else LocalCluster(directory)
     )
     for node, cores in zip(cluster.nodes, node_cores, strict=True):
-        node.cores = cores
+        node.cores, node.command_prefix = cores, command_prefix
     async with cluster:
         if is_new:
             async with open_operator(cluster.config) as operator:

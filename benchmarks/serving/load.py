@@ -74,6 +74,10 @@ def _create_connection_type(fleet: "Fleet") -> type[Connection]:
     path_prefix = fleet.plan.protocol.path_prefix.encode()
 
     class MeasuredConnection(PooledConnection if fleet.plan.is_pooled else HarnessConnection):
+        async def connect(self) -> None:
+            fleet.count_event("connect")
+            await super().connect()
+
         async def start_tls(self, context: ssl.SSLContext) -> None:
             await super().start_tls(context)
             fleet.count_event("handshake")
