@@ -11,7 +11,7 @@ from fixtures.scripted_gateway import GATEWAYS, VirtualPhone
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
-from splitrank.device.connection import Connection
+from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.exchange import Request
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
@@ -227,13 +227,94 @@ async def test_request_that_the_main_port_drops_moves_to_the_background_port_and
     assert events == [("connect", 1), ("close", 1), ("connect", 3), ("close", 3)]
 
 
-async def test_lost_response_does_not_prevent_hedging_the_next_request(start_server):
+class QueuedConnection(Connection):
+    """Port 1 drops SYNs. On any other port, the handshake waits until `is_served` is set."""
+
+    def __init__(self, endpoint, ports, is_served):
+        super().__init__(endpoint)
+        ports.append(endpoint.port)
+        self.is_served = is_served
+
+    async def connect(self):
+        if self.endpoint.port == 1:
+            await asyncio.Future()
+
+    async def start_tls(self, context):
+        await self.is_served.wait()
+
+    async def exchange(self, request):
+        return HttpResponse(200, b"slate", b"")
+
+
+@pytest.fixture
+async def advance_time(monkeypatch):
+    """Stop the event loop's clock, and return a function that advances it in steps of 10 ms."""
+    clock = [0.0]
+    monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: clock[0])
+
+    async def advance(seconds):
+        for _ in range(round(100 * seconds)):
+            clock[0] += 0.01
+            for _ in range(3):
+                await asyncio.sleep(0)
+
+    return advance
+
+
+def send_to_queue(*, is_background=False):
+    ports, is_served = [], asyncio.Event()
+    transport = Transport(create_connection=lambda endpoint: QueuedConnection(endpoint, ports, is_served))
+    request = create_request(*(GatewayAddress(f"https://{port}.test:1", 2, port) for port in (3, 4, 5)))
+    sending = asyncio.create_task(transport.send(dataclasses.replace(request, is_background=is_background)))
+    return sending, ports, is_served
+
+
+async def test_refused_sync_waits_in_the_background_queue_without_retrying(advance_time):
+    sending, ports, is_served = send_to_queue()
+    await advance_time(0.99)  # Before the kernel would retransmit a SYN.
+    assert ports == [1, 1, 5]
+    await advance_time(29)
+    assert ports == [1, 1, 5]
+    await advance_time(25)
+    is_served.set()
+    assert (await sending).body == b"slate" and ports == [1, 1, 5, 3]
+
+
+async def test_wait_in_the_background_queue_ends_as_an_overload(advance_time):
+    sending, ports, _ = send_to_queue(is_background=True)
+    await advance_time(29)
+    assert ports == [3, 4]  # The first gateway might only have been paused.
+    await advance_time(40)
+    assert not sending.done()
+    await advance_time(22)
+    assert sending.exception().is_overload
+
+
+async def test_hedges_that_replace_lost_messages_spend_no_budget(start_server):
     silent, healthy = await start_server(), await start_server()
     silent.is_answering.clear()
     transport = Transport(config=TransportConfig(timeout_seconds=60, slow_hedge_seconds=120))
-    for _ in range(2):
-        response = await transport.send(create_request(silent.address, healthy.address))
-        assert response.gateway == healthy.address
+    for _ in range(8):
+        response = await transport.send(create_request(silent.address, healthy.address, healthy.address))
+        assert response.gateway == healthy.address and transport.hedge_credit >= 2
+
+
+async def test_proxy_refusal_of_a_hedge_does_not_cancel_the_admitted_attempt(start_server):
+    admitting, refusing = await start_server(), await start_server()
+    refusing.response = b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"
+
+    class ObservedConnection(Connection):
+        async def exchange(self, request):
+            response = await super().exchange(request)
+            admitting.is_answering.set()
+            return response
+
+    transport = Transport(config=NO_HEDGING, create_connection=ObservedConnection)
+    admitting.is_answering.set()
+    await transport.send(create_request(admitting.address))
+    admitting.is_answering.clear()
+    transport.config = HEDGING
+    assert (await transport.send(create_request(admitting.address, refusing.address))).status == 200
 
 
 async def test_paused_gateway_is_hedged_during_the_handshake(start_server, secret_files, unserved_socket):

@@ -2,11 +2,12 @@ import contextlib
 import math
 import select
 import socket
+import statistics
 
 import pytest
 
 from splitrank.gateway.admission import SourceReputation
-from splitrank.gateway.listener import Listener
+from splitrank.gateway.listener import BackgroundListener, Listener
 
 
 @pytest.fixture
@@ -31,7 +32,7 @@ def serve_indexes(listener, now):
     listener.shed_late_connections(now)
     indexes = []
     while listener.queue:
-        with listener.take_socket(listener.queue, now).socket as accepted:
+        with listener.queue.take_socket(now).socket as accepted:
             indexes.append(int.from_bytes(accepted.recv(2)))
     return indexes
 
@@ -69,10 +70,53 @@ def test_kernel_drops_a_flood_until_the_port_has_run_empty(queue_connections):
     listener, _ = queue_connections(300)
     serve_indexes(listener, 2.0)
     assert count_completed_connects(listener) < 50
-    while listener.is_flooded:
-        listener.accept_sockets(1000, 2.0)
-        serve_indexes(listener, 2.0)
-    assert count_completed_connects(listener) > 50
+    listener.accept_sockets(1000, 2.0)
+    assert not listener.is_flooded and count_completed_connects(listener) > 50
+
+
+def test_overload_floods_the_port_early_and_resets_no_admitted_connection(queue_connections):
+    listener, _ = queue_connections(50)
+    listener.queue.last_shed_time = 0.0
+    listener.shed_late_connections(0.05)
+    assert count_completed_connects(listener) < 50
+    listener.accept_sockets(1000, 0.1)
+    assert listener.is_flooded and sorted(serve_indexes(listener, 0.1)) == list(range(50))
+
+
+@pytest.fixture
+def create_background_listener(monkeypatch):
+    monkeypatch.setattr("splitrank.gateway.listener._BACKLOG", 64)
+    with contextlib.ExitStack() as stack:
+
+        def create(max_waiting_count, connection_count):
+            listener = BackgroundListener("127.0.0.1", 0, SourceReputation(), 1.0, max_waiting_count)
+            stack.callback(listener.close)
+            for index in range(connection_count):
+                client = stack.enter_context(socket.create_connection(listener.socket.getsockname()))
+                client.sendall(index.to_bytes(2))
+            return listener
+
+        yield create
+
+
+def test_background_connections_beyond_one_backlog_wait_in_the_kernel_in_order(create_background_listener):
+    listener, indexes = create_background_listener(512, 200), []
+    while len(indexes) < 200:
+        assert select.select([listener.descriptor], [], [], 60)[0]
+        listener.accept_sockets(1000, len(indexes))
+        assert len(listener.queue) <= 16
+        indexes += serve_indexes(listener, len(indexes) + 3)
+    assert sorted(indexes) == list(range(200)) and statistics.correlation(indexes, range(200)) > 0.5
+
+
+def test_full_background_port_drops_syns_for_seconds_although_it_has_room_again(create_background_listener):
+    listener = create_background_listener(64, 60)
+    for now in (0.0, 1.0, 1.9):
+        listener.accept_sockets(1000, now)
+        serve_indexes(listener, now)
+    assert count_completed_connects(listener) == 0
+    listener.accept_sockets(1000, 2.1)
+    assert len(serve_indexes(listener, 2.1)) == 12 and count_completed_connects(listener) > 30
 
 
 def test_flood_from_a_suspect_is_reset_and_leaves_the_port_open(queue_connections):

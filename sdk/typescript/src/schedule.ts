@@ -17,7 +17,7 @@ export const resolveRetrySettings = (retry = RetryParameters.defaultValue) => ({
   hedgeBudgetPercent: clamp(retry.hedgeBudgetPercent || 10, 1, 50),
 });
 
-const drawBetween = (low: number, high: number) => low + (high - low) * Math.random();
+export const drawBetween = (low: number, high: number) => low + (high - low) * Math.random();
 
 export class Schedule {
   dueTime = -Infinity; // On the clock of `performance.now`.

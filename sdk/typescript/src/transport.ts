@@ -2,10 +2,13 @@
 
 import { type HttpResponse, sendPost } from "./http.js";
 import { SYNC_PATH, type SyncResponse } from "./messages.js";
-import { type Schedule, resolveRetrySettings } from "./schedule.js";
+import { type Schedule, drawBetween, resolveRetrySettings } from "./schedule.js";
 
 const MAX_GATEWAY_COUNT = 16;
 const TIMEOUT_MS = 10_000;
+// The background port serves connections in order, so waiting there costs a gateway less than a retry. With equal
+// timeouts, such as Chromium's 30 s for a handshake, it would serve only those that are about to be abandoned.
+const BACKGROUND_TIMEOUT_MS = [20_000, 29_000] as const;
 const INITIAL_HEDGE_CREDIT = 2;
 const MAX_HEDGE_CREDIT = 3;
 const ACKNOWLEDGMENT_MS = 900; // How much longer an upload may take, for batching and replication.
@@ -97,6 +100,7 @@ export class Transport {
   /**
    * Return the first response, or the last error if none arrives. A late request also goes to the second gateway:
    * at once while the hedge budget lasts, and otherwise after a further wait. A retry is not hedged.
+   * A hedge that succeeds first is free. A sync whose hedges are late too gives up, to retry on the background port.
    */
   async send(
     path: string,
@@ -110,8 +114,18 @@ export class Transport {
     // `fetch` hides whether a connection is new, which triples the time to the response.
     const expectedMs = 3 * (this.responseMs ?? INITIAL_RESPONSE_MS) + this.retry.hedgeDelayMs;
     const isHedgeImmediate = this.hedgeCredit >= 1;
-    const timers = [setTimeout(() => controller.abort(), TIMEOUT_MS)];
+    const hasBackgroundPort = (primary.backgroundUrl ?? primary.url) !== primary.url;
+    const mayQueue = hasBackgroundPort && endpoint === "backgroundUrl";
+    const timeoutMs = mayQueue ? drawBetween(...BACKGROUND_TIMEOUT_MS) : TIMEOUT_MS;
+    const timers = [setTimeout(() => controller.abort(), timeoutMs)];
+    const hedgeDelayMs =
+      expectedMs + (isSync ? 0 : ACKNOWLEDGMENT_MS) + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
     let hasResponseStarted = false;
+    // An overloaded main port drops SYNs, whose retransmissions would prolong its overload.
+    if (isSync && hasBackgroundPort && endpoint === "url") {
+      const mainTimeoutMs = hedgeDelayMs + Math.max(expectedMs, SLOW_HEDGE_MS);
+      timers.push(setTimeout(() => hasResponseStarted || controller.abort(), mainTimeoutMs));
+    }
     if (isSync && schedule.failureCount === 0)
       this.hedgeCredit = Math.min(this.hedgeCredit + this.retry.hedgeBudgetPercent / 100, MAX_HEDGE_CREDIT);
     const post = async (gateway: GatewayAddress): Promise<GatewayResponse> => {
@@ -119,7 +133,7 @@ export class Transport {
       const url = (gateway[endpoint] ?? gateway.url).replace(/\/$/, "") + path;
       const onHeaders = (status: number) => {
         hasResponseStarted = true;
-        if (!isSync || status !== 200) return;
+        if (!isSync || mayQueue || status !== 200) return;
         const elapsedMs = performance.now() - startTime;
         this.responseMs = ((this.responseMs ?? elapsedMs) + elapsedMs) / 2;
       };
@@ -132,20 +146,30 @@ export class Transport {
       let pendingCount = 0;
       const startAttempt = (gateway: GatewayAddress) => {
         pendingCount++;
-        post(gateway).then(resolve, (cause) => {
+        const handleResponse = (response: GatewayResponse) => {
+          // A proxy refuses its excess at once, while a gateway may be working on the other attempt.
+          if (--pendingCount > 0 && response.status === 502) return;
+          if (
+            gateway !== primary &&
+            isHedgeImmediate &&
+            response.status === 200 &&
+            !controller.signal.aborted
+          )
+            this.hedgeCredit++;
+          resolve(response);
+        };
+        post(gateway).then(handleResponse, (cause) => {
           if (--pendingCount === 0)
             resolve(new Error(`no response from ${gateway.url}: ${cause?.cause ?? cause}`, { cause }));
         });
       };
       startAttempt(primary);
       if (secondary && schedule.failureCount === 0) {
-        const delayMs =
-          expectedMs + (isSync ? 0 : ACKNOWLEDGMENT_MS) + (isHedgeImmediate ? 0 : SLOW_HEDGE_MS);
         const startHedge = () => {
           if (isHedgeImmediate) this.hedgeCredit--;
           startAttempt(secondary);
         };
-        timers.push(setTimeout(() => hasResponseStarted || startHedge(), delayMs));
+        timers.push(setTimeout(() => hasResponseStarted || startHedge(), hedgeDelayMs));
       }
     }).finally(() => {
       timers.forEach(clearTimeout);

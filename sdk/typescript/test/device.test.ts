@@ -71,12 +71,57 @@ test("retries follow the server's backoff within bounds, and use the main port n
   expect(phone.sent[2].time - phone.sent[1].time).toBeCloseTo(20_000, -2);
 });
 
-test("hedges come later once their budget is spent", async () => {
+test.each([
+  ["come later once they have spent their budget", 1, [40, 40, 1540, 1540]],
+  ["that succeed first spend no budget", 0, [40, 40, 40, 40]],
+])("hedges %s", async (_, failedHedgeCount, expectedMs) => {
   await (await phone.restart(false)).runSession();
-  phone.answer = (...request) => (phone.sent.length % 2 ? phone.serve(...request) : new Promise(() => {}));
-  await phone.runSession(330);
-  const delaysMs = [1, 3, 5, 7].map((index) => phone.sent[index + 1].time - phone.sent[index].time);
-  expect(delaysMs.map(Math.round)).toEqual([40, 40, 1540, 1540]);
+  const fail = () => new Promise<Response>((_, reject) => setTimeout(reject, 2000));
+  const delaysMs = [];
+  for (let round = 0; round < 4; round++) {
+    const index = phone.sent.length;
+    phone.answer = (...request) =>
+      phone.sent.length > index + 1 + failedHedgeCount ? phone.serve(...request) : fail();
+    phone.device.requestSync();
+    await runFor(10);
+    delaysMs.push(Math.round(phone.sent[index + 1].time - phone.sent[index].time));
+  }
+  expect(delaysMs).toEqual(expectedMs);
+});
+
+test("a proxy's refusal of a hedge does not cancel the admitted attempt", async () => {
+  await (await phone.restart(false)).runSession();
+  phone.answer = async (url, body, signal) => {
+    if (url.includes("b.test")) return new Response("", { status: 502 });
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    return phone.serve(url, body, signal);
+  };
+  phone.device.requestSync();
+  await runFor(5);
+  expect([phone.sent.length, phone.countEvents("install")]).toEqual([3, 2]);
+});
+
+test("a sync leaves a silent main port within seconds, and waits on the background port", async () => {
+  await (await phone.restart(false)).runSession();
+  phone.slate = createSlate({
+    gateways: ["https://a.test", "https://b.test"].map((url) => ({
+      url,
+      firstSlatePort: 2,
+      backgroundPort: 3,
+    })),
+  });
+  phone.device.requestSync();
+  await runFor(2);
+  phone.answer = (url, body, signal) =>
+    new Promise((resolve, reject) => {
+      signal.addEventListener("abort", reject);
+      if (url.includes(":3/")) setTimeout(() => resolve(phone.serve(url, body, signal)), 19_000);
+    });
+  phone.device.startSession();
+  phone.device.requestSync();
+  await runFor(22);
+  expect(phone.sent.slice(2).map(({ url }) => new URL(url).host)).toEqual(["a.test", "b.test", "b.test:3"]);
+  expect(phone.countEvents("install")).toBe(3);
 });
 
 test("a device moves to a gateway that becomes first in its list", async () => {

@@ -1,8 +1,12 @@
 """The HTTP transport: keep-alive, TLS and hedging. One instance serves one device.
 
-A request fails after 10 s. If it has no connection after 1.5 s, it moves to the background port, where a
-connect or handshake may take 2.8 s. A gateway counts as overloaded if it closes a connection during the TLS
-handshake, or leaves both a connect and a handshake of one request unanswered.
+A request fails after 10 s. It moves to the background port once its connect is 0.8 s late or its handshake
+1.5 s, and fails once a connect to that port is 2.8 s late. A gateway counts as overloaded if it closes a
+connection during the TLS handshake, or leaves both a connect and a handshake of one request unanswered.
+
+The background port serves connections in order. So with that evidence, or with two late handshakes there, a
+request stays in the queue for 70 to 90 s instead of retrying, and tries one more gateway every 30 s.
+See journal/overload.md.
 
 If a connect, handshake or sync response is 40 ms later than 1.2 round trips, the transport hedges: it also
 tries the next gateway, and continues only the attempt that is furthest along. The second TCP connect may
@@ -10,16 +14,19 @@ start up to a round trip earlier, by at most 80% of that allowance. An acknowled
 gets 1.5 s more (0.4 s for a first slate) if the hedge budget is spent or the request was already hedged, and
 a retry after backoff always gets those 1.5 s. At most 3 attempts are open at a time.
 
-The hedge budget starts at 2 hedges, holds up to 3, and gains 0.1 with each sync. A hedge that only connects
-is free. After a request that was on time, the budget may be overdrawn by 2. See journal/hedging.md.
+The hedge budget starts at 2 hedges, holds up to 3, and gains 0.1 with each sync. A hedge is free if it only
+connects, or if it succeeds first. After a request that was on time, the budget may be overdrawn by 2.
+See journal/hedging.md.
 """
 
 import asyncio
+import random
 import ssl
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from functools import cache
+from http import HTTPStatus
 from pathlib import Path
 
 from splitrank.device.connection import Connection, format_request
@@ -32,6 +39,8 @@ _MAX_ATTEMPT_COUNT = 3
 _INITIAL_HEDGE_CREDIT = 2.0
 _MAX_HEDGE_CREDIT = 3.0
 _ROUND_TRIP_FACTOR = 1.2
+# With equal timeouts, a long queue would serve only the connections that are about to be abandoned.
+_MIN_QUEUE_TIMEOUT_FRACTION = 7 / 9
 _SYN_RETRANSMISSION_SECONDS = 0.99
 _MAX_CONNECT_LEAD_FRACTION = 0.8  # Of the time by which a step may exceed the round trip.
 
@@ -53,7 +62,10 @@ class TransportConfig:
     acknowledgment_seconds: float = 0.9  # How much longer an upload may take, for batching and replication.
     slow_hedge_seconds: float = 1.5  # The further wait where hedging at once is not allowed.
     first_slate_hedge_seconds: float = 0.4  # The same, for a device with an empty feed.
-    background_connect_seconds: float = 2.8  # The further wait for a step before TLS on the background port.
+    main_connect_seconds: float = 0.8  # The same, for a connect. It ends before the SYN is retransmitted.
+    background_connect_seconds: float = 2.8  # The same, for a connect to the background port.
+    queue_hedge_seconds: float = 30.0  # The same, for a handshake in the queue of an overloaded gateway.
+    queue_timeout_seconds: float = 90.0  # Replaces `timeout_seconds` in that queue.
 
 
 class _Stage(IntEnum):
@@ -101,6 +113,7 @@ class Transport:
         self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
         self.hedge_credit = _INITIAL_HEDGE_CREDIT  # A hedge that repeats a gateway's work costs 1.
         self.was_on_time = False  # Then credit may be overdrawn, so that old stalls prevent no failover.
+        self.was_reset = False  # The last request was refused during a handshake.
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
@@ -108,13 +121,10 @@ class Transport:
     async def send(self, request: Request) -> Response:
         race = _Race(self, request)
         try:
-            async with asyncio.timeout(self.config.timeout_seconds):
-                return await race.result
-        except TimeoutError:
-            message = f"no response within {self.config.timeout_seconds} s"
-            raise TransportError(message, is_overload=race.has_seen_overload()) from None
+            return await race.result
         finally:
             race.cancel()
+            self.was_reset = race.was_reset
             self.was_on_time = not race.was_late
             self.update_hedge_credit(request, has_repeated_work=race.has_repeated_work)
 
@@ -176,21 +186,37 @@ class _Race:
         self._attempt_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._is_connect_hedged = False
-        self._was_reset = False  # A gateway closed a connection during the handshake.
+        self.was_reset = False  # A gateway closed a connection during the handshake.
         self._was_syn_lost = False
+        self._is_queued = False  # A handshake waits on the background port of an overloaded gateway.
         self._is_hedged = False  # A handshake or response was hedged at once.
         self.was_late = False
-        self.has_repeated_work = False  # Such a hedge got beyond its connect.
+        self.has_repeated_work = False  # Such a hedge got beyond its connect, and did not succeed first.
         self.result: asyncio.Future[Response] = self._loop.create_future()
+        self._deadline = self._start_timeout(transport.config.timeout_seconds)
         self._start_attempt()
 
     def cancel(self) -> None:
+        self._deadline.cancel()
+        self._cancel_attempts()
+
+    def _start_timeout(self, seconds: float) -> asyncio.TimerHandle:
+        return self._loop.call_later(seconds, self._abandon_request, f"no response within {seconds:.3g} s")
+
+    def _set_queued(self, is_queued: bool) -> None:
+        if is_queued != self._is_queued:
+            config, self._is_queued = self._transport.config, is_queued
+            self._deadline.cancel()
+            queue_seconds = config.queue_timeout_seconds * random.uniform(_MIN_QUEUE_TIMEOUT_FRACTION, 1)
+            self._deadline = self._start_timeout(queue_seconds if is_queued else config.timeout_seconds)
+
+    def _cancel_attempts(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         for attempt in list(self._tasks):
             self._cancel_attempt(attempt)
 
-    def has_seen_overload(self) -> bool:
+    def _has_seen_overload(self) -> bool:
         """Return whether a gateway reset a handshake, or acts as if its accept queue overflows.
 
         Such a queue drops some SYNs, and leaves the connections that it admits unanswered. A dead machine or
@@ -198,7 +224,7 @@ class _Race:
         """
         stages = {attempt.stage for attempt in self._tasks}
         was_syn_lost = self._was_syn_lost or _Stage.CONNECTING in stages
-        return self._was_reset or (was_syn_lost and max(stages, default=None) is _Stage.HANDSHAKING)
+        return self.was_reset or (was_syn_lost and max(stages, default=None) is _Stage.HANDSHAKING)
 
     def _cancel_attempt(self, attempt: _Attempt) -> None:
         self._tasks.pop(attempt).cancel()
@@ -221,6 +247,8 @@ class _Race:
         if attempt.stage is _Stage.CONNECTING:
             self._was_syn_lost |= self._loop.time() - attempt.start_time > _SYN_RETRANSMISSION_SECONDS
             self.has_repeated_work = self._is_hedged
+        if stage is _Stage.SENT:
+            self._set_queued(False)
         attempt.stage = stage
         for other in [other for other in self._tasks if other.stage < stage]:
             self._cancel_attempt(other)
@@ -252,32 +280,54 @@ class _Race:
             if is_connecting
             else not self._is_hedged
         )
-        if can_hedge and self._transport.is_hedging_allowed() and not request.is_after_backoff:
+        is_before_request = not (request.is_first_slate or self._count_attempts(_Stage.SENT))
+        is_background = is_before_request and request.is_background
+        if is_background and self._is_in_queue():
+            self._set_queued(True)
+            for other in [other for other in self._tasks if other.stage is _Stage.CONNECTING]:
+                self._cancel_attempt(other)
+            self._timer = self._loop.call_later(config.queue_hedge_seconds, self._hedge_slowly)
+        elif can_hedge and self._transport.is_hedging_allowed() and not request.is_after_backoff:
             self._is_connect_hedged |= is_connecting
             self._is_hedged |= not is_connecting
             self._start_attempt()
-        elif request.is_background and not request.is_first_slate and not self._has_sent_request():
-            self._timer = self._loop.call_later(config.background_connect_seconds, self._abandon_request)
+        elif is_background and is_connecting:
+            # A full background port drops SYNs, and backing off sends fewer than the kernel's retries.
+            message = "no gateway accepted a connection on its background port"
+            self._timer = self._loop.call_later(
+                config.background_connect_seconds, self._abandon_request, message
+            )
         else:
-            is_urgent = request.is_first_slate and not request.is_after_backoff
-            delay_seconds = config.first_slate_hedge_seconds if is_urgent else config.slow_hedge_seconds
+            delay_seconds = config.slow_hedge_seconds
+            if request.is_first_slate and not request.is_after_backoff:
+                delay_seconds = config.first_slate_hedge_seconds
+            elif is_before_request and not self._count_attempts(_Stage.HANDSHAKING):
+                delay_seconds = min(delay_seconds, config.main_connect_seconds)
             self._timer = self._loop.call_later(delay_seconds, self._hedge_slowly)
 
-    def _has_sent_request(self) -> bool:
-        return any(attempt.stage is _Stage.SENT for attempt in self._tasks)
+    def _count_attempts(self, stage: _Stage) -> int:
+        return sum(attempt.stage is stage for attempt in self._tasks)
 
-    def _abandon_request(self) -> None:
-        """A full background port drops SYNs, and backing off sends fewer than the kernel's retries."""
+    def _is_in_queue(self) -> bool:
+        """Return whether a late handshake is due to overload. One alone may be due to a paused gateway."""
+        handshake_count = self._count_attempts(_Stage.HANDSHAKING)
+        was_refused = self._transport.was_reset or self._has_seen_overload()
+        return handshake_count >= (1 if was_refused else 2)
+
+    def _abandon_request(self, message: str) -> None:
         if not self.result.done():
-            message = "no gateway accepted a connection on its background port"
-            self.result.set_exception(TransportError(message, is_overload=self.has_seen_overload()))
+            self.result.set_exception(
+                TransportError(message, is_overload=self._is_queued or self._has_seen_overload())
+            )
 
     def _hedge_slowly(self) -> None:
         """At the limit of open attempts, a silent connect gives way; a sent request may yet be answered."""
-        if not (self._request.is_first_slate or self._has_sent_request()):
+        if not (
+            self._request.is_first_slate or self._request.is_background or self._count_attempts(_Stage.SENT)
+        ):
             # The main port may be dropping packets, whose retransmissions would prolong its overload.
             self._was_syn_lost |= any(attempt.stage is _Stage.CONNECTING for attempt in self._tasks)
-            self.cancel()
+            self._cancel_attempts()
             self._request = replace(self._request, is_background=True)
         connecting = [attempt for attempt in self._tasks if attempt.stage is _Stage.CONNECTING]
         if len(self._tasks) >= _MAX_ATTEMPT_COUNT and connecting:
@@ -293,15 +343,20 @@ class _Race:
             attempt.connection.close()
             self._handle_error(attempt, error)
         else:
+            is_newest = attempt is next(reversed(self._tasks))
             del self._tasks[attempt]
-            if not self.result.done():
+            if response.status == HTTPStatus.BAD_GATEWAY and self._count_attempts(_Stage.SENT):
+                # A proxy refuses its excess at once, while a gateway may be working on the other attempt.
+                self._restart_timer(next(reversed(self._tasks)))
+            elif not self.result.done():
+                self.has_repeated_work &= not (is_newest and response.status == HTTPStatus.OK)
                 self.result.set_result(response)
 
     def _handle_error(self, attempt: _Attempt, error: Exception) -> None:
         if self.result.done():
             return
         if attempt.stage is _Stage.HANDSHAKING and isinstance(error, ConnectionError):
-            self._was_reset = True
+            self.was_reset = True
             for other in [other for other in self._tasks if other.gateway == attempt.gateway]:
                 if other.stage < _Stage.SENT:
                     self._cancel_attempt(other)
@@ -311,4 +366,4 @@ class _Race:
             self._start_attempt()
         elif not self._tasks:
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
-            self.result.set_exception(TransportError(message, is_overload=self._was_reset))
+            self.result.set_exception(TransportError(message, is_overload=self.was_reset))

@@ -13,6 +13,7 @@ RATE_WINDOW_SECONDS = 10.0
 _MAX_ANONYMOUS_CONNECTION_COUNT = 64
 _TCP_ESTABLISHED = 1
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
+_ACCEPT_QUEUE = struct.Struct("=24xII")  # For a listening socket, the queue's length and its limit.
 
 
 def get_queue_delay(connection: socket.socket) -> float:
@@ -31,6 +32,15 @@ def has_peer_closed(connection: socket.socket) -> bool:
     if sys.platform != "linux":
         return False
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
+
+
+def is_accept_queue_full(listening: socket.socket) -> bool:
+    """Return whether the queue is within an eighth of its limit, which leaves room for connects in flight."""
+    if sys.platform != "linux":
+        return False
+    tcp_info = listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACCEPT_QUEUE.size)
+    length, limit = _ACCEPT_QUEUE.unpack(tcp_info)
+    return bool(length >= limit - limit // 8)
 
 
 class ShedLevel(IntEnum):

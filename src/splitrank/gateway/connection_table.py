@@ -18,6 +18,7 @@ class ServerLimits:
     max_connections: int
     idle_timeout_seconds: float
     max_evictable_connections: int = 8192
+    max_waiting_connections: int = 8192  # In the kernel, on the background port.
     transfer_timeout_seconds: float = 15.0  # For each step of a handshake, a request or a response.
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = 5.0

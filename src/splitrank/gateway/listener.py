@@ -6,21 +6,24 @@ import sys
 from collections import deque
 from typing import NamedTuple
 
+import psutil
+
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import SourceReputation
+from splitrank.gateway.admission import SourceReputation, is_accept_queue_full
+from splitrank.gateway.poller import READABLE, Poller
 
-_MAX_BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
-_FLOOD_BACKLOG = 16
+_BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole response, and bounds the kernel memory of a slow reader.
 _HANDSHAKE_DEADLINE_SECONDS = 0.03  # A device hedges after 40 ms.
-_MIN_QUEUE_LENGTH = (
-    8  # A connection is reset only in favour of a newer one, so these are served however late.
-)
+_MIN_QUEUE_LENGTH = 8  # These are served however late, since no newer connection replaces them.
 _MAX_ACCEPT_COUNT = 256
-_RESETS_PER_HANDSHAKE = 0.2
-_MAX_RESET_BUDGET = 256.0
+_MAX_SOCKET_COUNT = 32
+# A waiting connection takes one page of TCP memory, which Linux restricts from 6% of the RAM on.
+_RAM_BYTES_PER_WAITING_CONNECTION = 32 * 4096
 _OVERLOAD_END_SECONDS = 1.0  # This long without shedding ends an overload.
+_BACKGROUND_QUEUE_LENGTH = 16  # In the process.
+_BACKGROUND_FLOOD_SECONDS = 2.0  # Many round trips, because each flood wastes the connects in flight.
 
 
 class QueuedSocket(NamedTuple):
@@ -40,94 +43,142 @@ class AdmissionQueue(deque[QueuedSocket]):
 
     def __init__(self, max_burst_seconds: float) -> None:
         self.last_shed_time = -math.inf
-        self._max_burst_seconds = max_burst_seconds
+        self.max_burst_seconds = max_burst_seconds
 
     def take_socket(self, now: float) -> QueuedSocket:
         """Return the oldest, or the newest if the oldest is late: in order, every device would be late."""
         is_late = now - self[0].accept_time > _HANDSHAKE_DEADLINE_SECONDS
-        return self.pop() if is_late and self._max_burst_seconds < math.inf else self.popleft()
+        return self.pop() if is_late and self.max_burst_seconds < math.inf else self.popleft()
 
-    def remove_late_sockets(self, now: float) -> list[QueuedSocket]:
-        """Under overload, remove and return the sockets that have missed the deadline."""
-        late_sockets = []
-        is_overloaded = now - self.last_shed_time < _OVERLOAD_END_SECONDS
-        if self and (is_overloaded or now - self[0].accept_time > self._max_burst_seconds):
-            while len(self) > _MIN_QUEUE_LENGTH and now - self[0].accept_time > _HANDSHAKE_DEADLINE_SECONDS:
-                late_sockets.append(self.popleft())
-        return late_sockets
+    def is_overloaded(self, now: float) -> bool:
+        has_shed = now - self.last_shed_time < _OVERLOAD_END_SECONDS
+        return self._has_waited(_HANDSHAKE_DEADLINE_SECONDS if has_shed else self.max_burst_seconds, now)
+
+    def shed_older_connections(self, max_delay_seconds: float, now: float) -> None:
+        self.last_shed_time = now
+        while self._has_waited(max_delay_seconds, now):
+            shed_connection(self.popleft())
+
+    def _has_waited(self, seconds: float, now: float) -> bool:
+        return len(self) > _MIN_QUEUE_LENGTH and now - self[0].accept_time > seconds
+
+
+def get_max_waiting_count(cores_per_worker: float) -> int:
+    """Return how many connections may wait for one worker, given the machine's memory for each core."""
+    ram_bytes = psutil.virtual_memory().total * cores_per_worker / (psutil.cpu_count() or 1)
+    return min(int(ram_bytes / _RAM_BYTES_PER_WAITING_CONNECTION), _MAX_SOCKET_COUNT * _BACKLOG)
+
+
+def _create_listening_socket(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listening = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
+    except OSError as error:
+        raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+    listening.setblocking(False)
+    # Accepted sockets inherit these options.
+    listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    listening.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+    if sys.platform == "linux":
+        # A connection is accepted with its first bytes, so an unused hedged connection costs nothing.
+        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)
+        # The first reply then carries the ACK of those bytes, which saves a packet.
+        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+    return listening
 
 
 class Listener:
     """Shares its port with the other workers of the node.
 
-    A reset costs a tenth of a handshake. Once resets exceed their budget the port is flooded: until it has
-    run empty, the kernel's queue is short, and drops the excess SYNs at no cost to this process.
-    With an infinite `max_burst_seconds`, connections are served in order and never reset for lateness.
+    An overloaded port is flooded until its queue has run out: it accepts nothing, and with a backlog of 0 the
+    kernel drops every SYN. So a refusal costs one packet, and an admitted connection is rarely wasted.
+    With an infinite `max_burst_seconds`, connections are served in order and never refused for lateness.
     """
 
     def __init__(self, host: str, port: int, reputation: SourceReputation, max_burst_seconds: float) -> None:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        try:
-            self.socket = socket.create_server(
-                (host, port), family=family, backlog=_MAX_BACKLOG, reuse_port=True
-            )
-        except OSError as error:
-            raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-        self.socket.setblocking(False)
-        # Accepted sockets inherit these options.
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
-        if sys.platform == "linux":
-            # A connection is accepted with its first bytes, so an unused hedged connection costs nothing.
-            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)
+        self.socket = _create_listening_socket(host, port)
+        self.descriptor = self.socket.fileno()  # Readable while the kernel has a connection to accept.
         self.queue = AdmissionQueue(max_burst_seconds)
         self.suspect_queue = AdmissionQueue(max_burst_seconds)  # From sources that present no token.
         self.is_flooded = False
+        self._sockets = [self.socket]
         self._reputation = reputation
-        self._reset_budget = _MAX_RESET_BUDGET
 
     def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
-        max_count = _FLOOD_BACKLOG - len(self.queue) if self.is_flooded else _MAX_ACCEPT_COUNT
-        try:
-            for _ in range(min(max_count, free_descriptor_count)):
-                client_socket, address = self.socket.accept()
-                if sys.platform != "linux":
-                    client_socket.setblocking(False)  # macOS ignores MSG_DONTWAIT in `send`.
-                queue = self.suspect_queue if self._reputation.is_suspect(address[0]) else self.queue
-                queue.append(QueuedSocket(client_socket, address[0], now))
-        except OSError:  # The kernel's queue is empty, or the peer has already reset the connection.
-            if self.is_flooded and not self.queue:
-                self._set_flooded(False)
-
-    def take_socket(self, queue: AdmissionQueue, now: float) -> QueuedSocket:
-        if self._reset_budget < _MAX_RESET_BUDGET:
-            self._reset_budget += _RESETS_PER_HANDSHAKE
-        if self.is_flooded:
-            self.queue.last_shed_time = now
-        return queue.take_socket(now)
+        if self.is_flooded and len(self.queue) <= _MIN_QUEUE_LENGTH:
+            self._set_flooded(False)
+        for _ in range(0 if self.is_flooded else min(_MAX_ACCEPT_COUNT, free_descriptor_count)):
+            if not self._accept_socket(self.socket, now):
+                break
 
     def shed_late_connections(self, now: float) -> None:
-        for queue in (self.queue, self.suspect_queue):
-            for queued in queue.remove_late_sockets(now):
-                self.shed_connection(queued, now)
-
-    def shed_connection(self, queued: QueuedSocket, now: float) -> None:
-        """Resets of suspects have no budget, because the kernel would drop the SYNs of all sources alike."""
-        shed_connection(queued)
-        if self._reputation.is_suspect(queued.source_host):
-            self.suspect_queue.last_shed_time = now
-            return
-        self.queue.last_shed_time = now
-        if self._reset_budget >= 1:
-            self._reset_budget -= 1
-        elif not self.is_flooded:
+        """Suspects are reset, because the kernel would drop the SYNs of all sources alike."""
+        if self.suspect_queue.is_overloaded(now):
+            self.suspect_queue.shed_older_connections(_HANDSHAKE_DEADLINE_SECONDS, now)
+        if self.queue.max_burst_seconds < math.inf and self.queue.is_overloaded(now):
+            self.queue.shed_older_connections(self.queue.max_burst_seconds, now)
             self._set_flooded(True)
 
     def close(self) -> None:
         """Stop listening. Queued sockets can still be taken."""
-        self.is_flooded, self._reset_budget = False, math.inf
-        self.socket.close()
+        self.is_flooded = False
+        while self._sockets:
+            self._sockets.pop().close()
+
+    def _accept_socket(self, listening: socket.socket, now: float) -> bool:
+        try:
+            client_socket, address = listening.accept()
+        except OSError:  # The kernel's queue is empty, or the peer has already reset the connection.
+            return False
+        if sys.platform != "linux":
+            client_socket.setblocking(False)  # macOS ignores MSG_DONTWAIT in `send`.
+        queue = self.suspect_queue if self._reputation.is_suspect(address[0]) else self.queue
+        queue.append(QueuedSocket(client_socket, address[0], now))
+        return True
 
     def _set_flooded(self, is_flooded: bool) -> None:
-        self.is_flooded = is_flooded
-        self.socket.listen(_FLOOD_BACKLOG if is_flooded else _MAX_BACKLOG)
+        if is_flooded != self.is_flooded and self._sockets:
+            self.is_flooded = is_flooded
+            for listening in self._sockets:
+                listening.listen(0 if is_flooded else _BACKLOG)
+
+
+class BackgroundListener(Listener):
+    """Up to `max_waiting_count` connections wait in the kernel, in order, until the worker has spare time.
+
+    There they take no descriptor and no CPU time, and their devices do not retry. One listening socket holds
+    only _BACKLOG of them, so several share the port. When they are full, the port is flooded.
+    """
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        reputation: SourceReputation,
+        max_burst_seconds: float,
+        max_waiting_count: int,
+    ) -> None:
+        super().__init__(host, port, reputation, max_burst_seconds)
+        self.queue = AdmissionQueue(math.inf)
+        while len(self._sockets) < max_waiting_count / _BACKLOG:
+            self._sockets.append(_create_listening_socket(host, self.socket.getsockname()[1]))
+        self._poller = Poller()
+        self._sockets_by_descriptor = {listening.fileno(): listening for listening in self._sockets}
+        for descriptor in self._sockets_by_descriptor:
+            self._poller.register(descriptor, READABLE)
+        self.descriptor = self._poller.fileno()
+        self._flood_end_time = -math.inf
+
+    def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
+        if not self.is_flooded and is_accept_queue_full(self.socket):
+            self._flood_end_time = now + _BACKGROUND_FLOOD_SECONDS
+        remaining_count = min(_MAX_ACCEPT_COUNT, free_descriptor_count)
+        while (count := min(_BACKGROUND_QUEUE_LENGTH - len(self.queue), remaining_count)) > 0:
+            # epoll reports the ready sockets in rotation, so their queues advance together.
+            if not (events := self._poller.poll(0, count)[:count]):
+                self._flood_end_time = -math.inf
+                break
+            remaining_count -= len(events)
+            for descriptor, _ in events:
+                self._accept_socket(self._sockets_by_descriptor[descriptor], now)
+        self._set_flooded(now < self._flood_end_time)

@@ -18,7 +18,7 @@ from splitrank.gateway.admission import LoadMonitor, SourceReputation, has_peer_
 from splitrank.gateway.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
 from splitrank.gateway.connection_table import ConnectionTable, ServerLimits, TableEntry
 from splitrank.gateway.http import RequestHandler
-from splitrank.gateway.listener import AdmissionQueue, Listener, shed_connection
+from splitrank.gateway.listener import AdmissionQueue, BackgroundListener, Listener, shed_connection
 from splitrank.gateway.poller import READABLE
 from splitrank.gateway.tls import TlsTerminator
 
@@ -91,9 +91,14 @@ class HttpServer:
             batch_sizes = _HANDSHAKES_PER_ROUND, 2 if port is Port.FIRST_SLATE else 1
         else:  # A new connection is then as cheap as a request, and a load balancer opens them at will.
             max_burst_seconds, batch_sizes = math.inf, (_EVENTS_PER_ROUND, _EVENTS_PER_ROUND)
-        listener = Listener(host, port_number, self._reputation, max_burst_seconds)
-        self._listeners[listener.socket.fileno()] = listener
-        self.table.poller.register(listener.socket.fileno(), READABLE)
+        arguments = host, port_number, self._reputation, max_burst_seconds
+        listener = (
+            BackgroundListener(*arguments, self._limits.max_waiting_connections)
+            if self._tls and port is Port.BACKGROUND
+            else Listener(*arguments)
+        )
+        self._listeners[listener.descriptor] = listener
+        self.table.poller.register(listener.descriptor, READABLE)
         for queue in (listener.queue, listener.suspect_queue):
             context = ConnectionContext(self.table, self._tls, self._handle_request, self._reputation)
             is_low_priority = port is Port.BACKGROUND or queue is listener.suspect_queue
@@ -220,7 +225,7 @@ class HttpServer:
     def _start_connections(self, traffic: _TrafficClass, max_count: int, now: float) -> None:
         connections: list[TableEntry] = []
         while traffic.queue and len(connections) < max_count:
-            queued = traffic.listener.take_socket(traffic.queue, now)
+            queued = traffic.queue.take_socket(now)
             queue_delay = now - queued.accept_time
             # A device closes the slower of two hedged connections; its handshake would be wasted.
             if queue_delay > self._limits.request_expiry_seconds or (
@@ -246,7 +251,8 @@ class HttpServer:
         if traffic.queue and len(traffic.queue) >= table.evictable_count // 8:
             count = math.ceil(len(traffic.queue) / 8)
             for _ in range(count):
-                traffic.listener.shed_connection(traffic.queue.popleft(), now)
+                shed_connection(traffic.queue.popleft())
+            traffic.queue.last_shed_time = now
             return count
         count = math.ceil(table.evictable_count / 64)
         for _ in range(count):

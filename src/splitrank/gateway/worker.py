@@ -25,6 +25,7 @@ from splitrank.gateway.admission import (
 from splitrank.gateway.api import DeviceApi
 from splitrank.gateway.certificate import GatewayCertificate, get_expiry_time, read_certificates
 from splitrank.gateway.connection_table import ServerLimits
+from splitrank.gateway.listener import get_max_waiting_count
 from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.utilization import UtilizationMeter
@@ -139,6 +140,7 @@ class GatewayWorker:
             max_connections=min(
                 config.gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS
             ),
+            max_waiting_connections=get_max_waiting_count(len(get_available_cores()) / self._worker_count),
             idle_timeout_seconds=config.gateway.get_idle_timeout_seconds(),
         )
         server = HttpServer(
