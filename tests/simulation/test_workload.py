@@ -114,3 +114,12 @@ def test_default_adoption_bound_covers_a_sync_interval(
 ):
     workload = Workload(run=RunConfig(duration_s=duration_seconds, time_scale=time_scale), bounds=bounds)
     assert create_settings(workload, 0.0).adoption_bound_seconds == expected_seconds
+
+
+def test_overrides_replace_single_parameters_and_are_validated(tmp_path):
+    (path := tmp_path / "workload.toml").write_text("[run]\nwarmup_s = 3\nduration_s = 9\n")
+    workload = load_workload(path, ["run.duration_s=30", "connectivity.tls_enabled = false"])
+    assert workload.run == RunConfig(warmup_s=3, duration_s=30) and not workload.connectivity.tls_enabled
+    for override, cause in ("duration_s=1", "TABLE"), ("run.duration_s", "TABLE"), ("run.length=1", "length"):
+        with pytest.raises(WorkloadError, match=cause):
+            load_workload(path, [override])

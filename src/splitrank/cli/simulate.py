@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_DEFAULT_MAX_LAG_MS = 1000.0
+
 
 def _print_report(report: "Report", workload: "Workload") -> None:
     rows = []
@@ -36,8 +38,12 @@ def _print_report(report: "Report", workload: "Workload") -> None:
         for example in check.examples:
             console.print(f"Violation of {name} ({check.title}): {example}")
     console.print(f"Not exercised: {', '.join(report.not_exercised) or 'nothing'}")
-    if "max_generator_lag_p99_ms" in report.failed_bounds:
-        console.print("The simulator fell behind, which invalidates the run; give it more cores.")
+    lag_ms = report.metrics.get("generator_lag_p99_ms", 0.0)
+    if lag_ms > workload.bounds.get("max_generator_lag_p99_ms", _DEFAULT_MAX_LAG_MS):
+        console.print(
+            "The simulator fell behind, which invalidates the run; give it more cores, or lower"
+            " run.time_scale or the population with --set."
+        )
     console.print("PASSED" if report.has_passed else "FAILED")
 
 
@@ -91,6 +97,10 @@ def simulate_workload(
         int | None, typer.Option("--processes", min=1, help="Simulator processes.")
     ] = None,
     seed: Annotated[int | None, typer.Option(help="Replace run.seed.")] = None,
+    overrides: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="TABLE.PARAMETER=VALUE", help="Replace a parameter. Repeatable."),
+    ] = None,
     directory: Annotated[Path | None, typer.Option(help="Keep the cluster's files and logs here.")] = None,
     keeps_history: Annotated[
         bool, typer.Option("--history", help="Write every record to --directory.")
@@ -126,7 +136,7 @@ def simulate_workload(
     from splitrank.simulation.harness.report import apply_bounds, encode_report
     from splitrank.simulation.workload import load_workload, scale_to_cluster
 
-    workload = load_workload(workload_path)
+    workload = load_workload(workload_path, overrides or ())
     machine_count = workload.cluster.simulator_machine_count if is_cluster and workload.cluster else 1
     role = f"{role}/{machine_count}" if role is not None and role.isdigit() else role
     workload = scale_to_cluster(workload) if is_cluster else workload

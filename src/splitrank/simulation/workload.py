@@ -7,6 +7,7 @@ runs `time_scale` times as fast. A `_median` with a `_sigma` is a log-normal dis
 standard deviation of the logarithm.
 """
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal, get_args
 
@@ -342,9 +343,23 @@ class Workload(Section, frozen=True):
                 raise ValueError(f"a key of [pass] is min_ or max_ followed by a metric, got `{bound}`")
 
 
-def load_workload(path: Path) -> Workload:
+def _parse_override(override: str) -> dict[str, dict[str, object]]:
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=Workload)
+        return msgspec.toml.decode(override, type=dict[str, dict[str, object]])
+    except msgspec.DecodeError:
+        raise WorkloadError(
+            f"--set must have the TOML form TABLE.PARAMETER=VALUE, got {override!r}"
+        ) from None
+
+
+def load_workload(path: Path, overrides: Iterable[str] = ()) -> Workload:
+    """Each of `overrides` replaces a parameter of the file, as in `run.duration_s=30`."""
+    try:
+        tables = msgspec.toml.decode(path.read_bytes())
+        for override in map(_parse_override, overrides):
+            for name, values in override.items():
+                tables[name] = msgspec.convert(tables.get(name, {}), dict) | values
+        return msgspec.convert(tables, Workload)
     except OSError as error:
         raise WorkloadError(f"cannot read the workload {path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -105,7 +105,10 @@ class Population:
                 self._arrival_timer = self._context.call_at(arrival_time, self._handle_arrival, arrival_time)
 
     def _handle_arrival(self, arrival_time: float) -> None:
-        self._start_drawn_session(arrival_time + self._draw_duration())
+        # A lagging part would otherwise end sessions at once. Each would then find a full client free, and
+        # that cost would sustain the lag.
+        duration = self._draw_duration()
+        self._start_drawn_session(max(arrival_time + duration, time.time() + duration / 2))
         self._schedule_arrival(arrival_time)
 
     def _start_drawn_session(self, end_time: float, skipped_seconds: float | None = None) -> None:
