@@ -46,8 +46,12 @@ const engine = {
 async function runSteps({ options, fillBodies, sessions }) {
   const results = [await createBenchmark(engine, options).fillLibrary(fillBodies)];
   const { imageSizes } = results[0];
-  for (const intervals of sessions) results.push(await createBenchmark(engine, options).runSession({ intervals, imageSizes }));
+  for (const intervals of sessions)
+    results.push(await createBenchmark(engine, options).runSession({ intervals, imageSizes }));
   return results;
 }
 
-runSteps(input).then((results) => print(JSON.stringify(results)), (error) => print(error.stack));
+runSteps(input).then(
+  (results) => print(JSON.stringify(results)),
+  (error) => print(error.stack),
+);

@@ -54,9 +54,10 @@ export function createBenchmark(engine, options) {
     const device = await openDevice(storage);
     for (const hex of fillBodies) await installResponse(device, hex, "install blocks");
     const imageSizes = {};
-    for (let urls; (urls = device.getPrefetchUrls({ isMetered: false })).length > 0; )
+    for (let urls; (urls = device.getPrefetchUrls({ isMetered: false })).length > 0;)
       for (const url of urls) device.recordCachedImage(url, (imageSizes[url] = 15_000));
-    for (const tile of device.getNextTiles(64)) // Fills both sequences of the history.
+    for (const tile of device.getNextTiles(64))
+      // Fills both sequences of the history.
       (device.recordTap(tile), device.recordSkip(tile), device.hideItem(tile.itemId));
     await device.close();
     const storedBytes = Object.values(await storage.load()).reduce((sum, value) => sum + value.length, 0);

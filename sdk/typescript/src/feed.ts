@@ -2,7 +2,7 @@
 
 import { type Behaviour, NO_BEHAVIOUR, TILE_BITMAP_LENGTH, hashFeatureSpace } from "./behaviour.js";
 import { EMPTY_CACHE } from "./cache.js";
-import { addImpression, listActiveCampaigns, planPlacement } from "./campaigns.js";
+import { type WithheldRows, addImpression, listActiveCampaigns, planPlacement } from "./campaigns.js";
 import {
   type BehaviourEvent,
   EMPTY_HISTORY,
@@ -13,10 +13,10 @@ import {
 } from "./history.js";
 import type { ImagePlanner } from "./images.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem, hashText } from "./items.js";
-import { scoreCandidates } from "./network.js";
 import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./pool.js";
 import { type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
 import { readOrSkip, text, uint32 } from "./schema.js";
+import { Scorer } from "./scoring.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
 import type { DisplayFields } from "./displays.js";
 import { getUnixTime, runSteps } from "./timing.js";
@@ -153,11 +153,16 @@ export class Feed {
   getNextTiles(count: number): Tile[] {
     const rows: number[] = [];
     const labels: string[] = [];
-    while (rows.length < count) {
-      const [nextRows, label] = this.selectNextRows(count - rows.length);
-      if (nextRows.length === 0) break;
-      labels[rows.length] = label;
-      rows.push(...nextRows);
+    const scorer = this.createScorer();
+    try {
+      while (rows.length < count) {
+        const [nextRows, label] = this.selectNextRows(count - rows.length, scorer);
+        if (nextRows.length === 0) break;
+        labels[rows.length] = label;
+        rows.push(...nextRows);
+      }
+    } finally {
+      scorer?.release();
     }
     const { pool } = this;
     const { featureSpace, historyId } = this.behaviour;
@@ -211,16 +216,24 @@ export class Feed {
   }
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
-  private createFilter(avoidedBitmap?: Int32Array): RowFilter {
+  private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
     const { displayed, displayedBitmap, repeatableNumbers } = this;
     const {
       isListed,
+      campaignBits,
       columns: { itemNumber, itemIdHash },
     } = this.pool;
     const { hiddenItems, orderedItems } = this.behaviour;
     const [hasHidden, hasOrdered] = [hiddenItems.size > 0, orderedItems.size > 0];
+    const withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
     return (row) => {
       if (!isListed[row]) return false;
+      if (
+        withheldBits !== 0 &&
+        campaignBits[row] & withheldBits &&
+        (campaignBits[row] & withheld!.buriedBits || withheld!.waitingRows.has(row))
+      )
+        return false;
       const number = itemNumber[row];
       const word = (number & 65535) >> 5;
       if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
@@ -232,12 +245,12 @@ export class Feed {
     };
   }
 
-  /** Leave out the previous session's tiles, except a few if the reserved category has too few other items. */
-  private createUnrepeatedFilter(): RowFilter {
+  /** Allow a few of the previous session's tiles if the reserved category has too few other items. */
+  private allowReservedRepeats(): void {
     const { pool, repeatableNumbers, selector } = this;
     const [isAvailable, isUnrepeated] = [
       this.createFilter(),
-      this.createFilter(this.behaviour.previousTiles),
+      this.createFilter(undefined, this.behaviour.previousTiles),
     ];
     const slots = findSlots(pool, "category", selector.reservedCategory);
     let missingCount = selector.reservedCount;
@@ -249,56 +262,56 @@ export class Feed {
       for (const slot of repeats.subarray(0, allowedCount))
         repeatableNumbers.add(pool.columns.itemNumber[slot]);
     }
-    return isUnrepeated;
   }
 
   /** Return up to `count` rows from one ranking, and the label of the first. */
-  private selectNextRows(count: number): [number[], string] {
+  private selectNextRows(count: number, scorer?: Scorer): [number[], string] {
     const { pool, lastPositions } = this;
     const position = this.displayed.size + 1;
     const serverTime = getUnixTime() + pool.cache.clockOffset;
     const unrepeatedCount = Math.max(UNREPEATED_TILE_COUNT - this.displayed.size, 0);
     const isAvailable = this.createFilter();
-    const isPreferred = unrepeatedCount ? this.createUnrepeatedFilter() : isAvailable;
+    if (unrepeatedCount) this.allowReservedRepeats();
+    const bitmaps = unrepeatedCount ? [this.behaviour.previousTiles, undefined] : [undefined];
     const active = listActiveCampaigns(pool, this.behaviour.impressions, serverTime);
-    const { campaign, tileCount, withheldRows } = planPlacement(
-      active,
-      position,
-      lastPositions,
-      isAvailable,
-      isPreferred,
+    const placement = planPlacement(active, position, lastPositions, isAvailable, (withheld) =>
+      bitmaps.map((bitmap) => this.createFilter(withheld, bitmap)),
     );
-    if (campaign) {
-      const [rows, { campaigns }] = [new Set(campaign.rows), pool];
+    if ("campaign" in placement) {
+      const [{ campaign, rows }, { campaigns }] = [placement, pool];
       lastPositions.set(campaign.campaignId, position);
       this.changeBehaviour(({ impressions }) => ({
         impressions: addImpression(impressions, campaign, campaigns, serverTime),
       }));
-      return [this.selectRows(1, (row) => rows.has(row), Int32Array.from(campaign.rows)), campaign.label];
+      const rowSet = new Set(scorer ? [] : rows); // Only server order needs the filter.
+      return [this.selectRows(1, (row) => rowSet.has(row), scorer, rows), campaign.label];
     }
-    const excludeWithheld = (filter: RowFilter): RowFilter =>
-      withheldRows.size > 0 ? (row) => filter(row) && !withheldRows.has(row) : filter;
-    const maxCount = Math.min(count, tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
-    for (const filter of new Set([excludeWithheld(isPreferred), excludeWithheld(isAvailable), isAvailable])) {
-      const rows = this.selectRows(maxCount, filter);
+    const maxCount = Math.min(count, placement.tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
+    for (const filter of [...placement.filters, isAvailable]) {
+      const rows = this.selectRows(maxCount, filter, scorer);
       if (rows.length > 0) return [rows, ""];
     }
     return [[], ""];
   }
 
   /** `knownRows` lists the available rows if they are too few to need retrieval. */
-  private selectRows(count: number, isAvailable: RowFilter, knownRows?: Int32Array): number[] {
-    const { pool, weights, displayed } = this;
-    const rows = weights
+  private selectRows(
+    count: number,
+    isAvailable: RowFilter,
+    scorer?: Scorer,
+    knownRows?: Int32Array,
+  ): number[] {
+    const { pool, displayed } = this;
+    const rows = scorer
       ? this.rankRows(
-          weights,
+          scorer,
           knownRows ?? retrieveRows(pool, this.behaviour.history.interests, isAvailable),
           count,
         )
       : [...listServerOrder(pool, isAvailable, count)];
     for (const row of rows) {
       const number = pool.columns.itemNumber[row];
-      if (!weights) this.selector.addTile(pool.columns.category[row]);
+      if (!scorer) this.selector.addTile(pool.columns.category[row]);
       this.displayedBitmap[(number & 65535) >> 5] |= 1 << number;
       if (displayed.add(number).size > MAX_DISPLAYED_COUNT) displayed.delete(displayed.keys().next().value!);
     }
@@ -315,19 +328,16 @@ export class Feed {
     return this.personalized.weights;
   }
 
-  private rankRows(weights: number[], rows: Int32Array, count: number): number[] {
-    const {
-      pool,
-      behaviour: { history },
-    } = this;
-    const { columns } = pool;
-    const scores = scoreCandidates(
-      this.getPersonalWeights(weights),
-      (pool.cache.cursor.rules?.frozenModel ?? pool.cache.model)?.dimensions ?? [],
-      { columns, rows },
-      history,
-      pool,
-    );
+  /** Return undefined if the tiles must be in server order. */
+  private createScorer(): Scorer | undefined {
+    const { pool, weights } = this;
+    const dimensions = (pool.cache.cursor.rules?.frozenModel ?? pool.cache.model)?.dimensions ?? [];
+    return weights && new Scorer(this.getPersonalWeights(weights), dimensions, this.behaviour.history, pool);
+  }
+
+  private rankRows(scorer: Scorer, rows: Int32Array, count: number): number[] {
+    const { columns } = this.pool;
+    const scores = scorer.scoreRows(rows);
     const { preferredHashes } = this.images;
     const hasImages = preferredHashes.size > 0;
     const categories = new Uint16Array(rows.length);

@@ -43,9 +43,20 @@ export const createEvent = (
   strength,
 });
 
+const appendEvents = (previous: BehaviourEvent[], added: BehaviourEvent[], maxCount: number) =>
+  added.length > 0 ? previous.concat(added).slice(-maxCount) : previous;
+
 export const addEvents = ({ interests, skips }: History, events: BehaviourEvent[]): History => ({
-  interests: interests.concat(events.filter((event) => event.strength > 0)).slice(-MAX_INTEREST_COUNT),
-  skips: skips.concat(events.filter((event) => event.strength === 0)).slice(-MAX_SKIP_COUNT),
+  interests: appendEvents(
+    interests,
+    events.filter((event) => event.strength > 0),
+    MAX_INTEREST_COUNT,
+  ),
+  skips: appendEvents(
+    skips,
+    events.filter((event) => event.strength === 0),
+    MAX_SKIP_COUNT,
+  ),
 });
 
 export const listEvents = ({ interests, skips }: History) => interests.concat(skips);

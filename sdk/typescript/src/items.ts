@@ -57,14 +57,20 @@ export function createColumns(items: Item[]): ItemColumns {
   return columns as ItemColumns;
 }
 
+export const getLevel = (vector: number[], axis: number) =>
+  ((vector[axis >> 1] >> (4 * (axis & 1))) & 15) - LEVEL_OFFSET;
+
 /** Return the unit vector of `item`, or undefined if it has none. */
 export function unpackVector({ vector }: Item): Float64Array | undefined {
   if (!vector.some(Boolean)) return undefined;
   const levels = new Float64Array(VECTOR_DIMENSION);
-  for (let axis = 0; axis < VECTOR_DIMENSION; axis++)
-    levels[axis] = ((vector[axis >> 1] >> (4 * (axis & 1))) & 15) - LEVEL_OFFSET;
-  const norm = Math.sqrt(levels.reduce((sum, level) => sum + level * level, 0));
-  return levels.map((level) => level / norm);
+  let squaredNorm = 0;
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
+    const level = (levels[axis] = getLevel(vector, axis));
+    squaredNorm += level * level;
+  }
+  for (let axis = 0, norm = Math.sqrt(squaredNorm); axis < VECTOR_DIMENSION; axis++) levels[axis] /= norm;
+  return levels;
 }
 
 /** Return the CRC-32 of `text`, which is 0 if it is empty. */

@@ -1,6 +1,6 @@
-/** Features and scores; see docs/contributor/model.md. The loops are written for Hermes, which has no JIT. */
+/** The features, for training; see docs/contributor/model.md. The loops are written for Hermes, which has no JIT. */
 
-import { type BehaviourEvent, type History, findAnchors, listEvents } from "./history.js";
+import { type BehaviourEvent, type History, findAnchors } from "./history.js";
 import {
   type Item,
   type ItemColumns,
@@ -16,36 +16,27 @@ import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 export const POSITION_FEATURE_INDEX = 2;
 export const CATEGORY_BIAS_SCALE = 0.5;
 
-const POPULARITY_UNIT = 48;
-const SERVER_SCORE_UNIT = 128;
-const PRICE_RADIUS = 8;
-const PRICE_RANGE_RADIUS = 24;
-const POPULARITY_RADIUS = 64;
+export const POPULARITY_UNIT = 48;
+export const SERVER_SCORE_UNIT = 128;
+export const PRICE_RADIUS = 8;
+export const PRICE_RANGE_RADIUS = 24;
+export const POPULARITY_RADIUS = 64;
 const ANCHOR_SCALE = 2;
 const ANCHOR_DECAY = 0.6;
 const REPEATED_SKIP_COUNT = 3;
 const REPEATED_SKIP_WINDOW = 12;
-const INTEREST_RATES = [0.875, 0.25, 0.0625];
-const SKIP_RATES = [0.25, 0.0625];
-const CATEGORY_SCALES = [1, 2, 2]; // By interest rate.
+export const INTEREST_RATES = [0.875, 0.25, 0.0625];
+export const SKIP_RATES = [0.25, 0.0625];
+export const CATEGORY_SCALES = [1, 2, 2]; // By interest rate.
 // Attention features are ordered by kernel and then by rate. Skips lack the last kernel.
 const KERNELS = ["category", "department", "brand", "vector", "priceBucket"] as const;
-const FIRST_INTEREST_FEATURE = 11;
-const FIRST_SKIP_FEATURE = 26;
+export const FIRST_INTEREST_FEATURE = 11;
+export const FIRST_SKIP_FEATURE = 26;
 
 /** The items `rows` of `columns`. */
 export interface Candidates {
   columns: ItemColumns;
   rows: Int32Array;
-}
-
-/**
- * Where a feature goes: `factor` times its value is added to `values`, by candidate. Scoring sends every feature
- * to one array with its weight, and training sends each to its own. So both use one definition.
- */
-interface Target {
-  values: Float64Array;
-  factor: number;
 }
 
 // A sum for each attribute value, and all zero between calls. Index 0 means unknown and is never written.
@@ -63,7 +54,7 @@ export function computeDotProduct(first: ArrayLike<number>, second: ArrayLike<nu
   return sum;
 }
 
-function computeVectorScale(vector: Uint8Array, row: number): number {
+export function computeVectorScale(vector: Uint8Array, row: number): number {
   let squaredNorm = 0;
   for (let offset = row * VECTOR_SIZE, end = offset + VECTOR_SIZE; offset < end; offset++)
     squaredNorm += SQUARED_NORMS[vector[offset]];
@@ -71,29 +62,59 @@ function computeVectorScale(vector: Uint8Array, row: number): number {
 }
 
 /**
- * Add the dot product of `query` with each candidate's unit vector. The factors stay in registers, and each is
+ * Return a function for the dot product of `query` with the levels of a row; 0 if it has no vector. Each factor is
  * divided by the position of its level in a 32-bit word, so that a mask reads a level without a shift.
  */
 // prettier-ignore
-export function addSimilarities(values: Float64Array, { columns: { vector, vectorScale }, rows }: Candidates, query: Float64Array) {
-  const words = new Int32Array(vector.buffer);
-  const offset = LEVEL_OFFSET * query.reduce((sum, value) => sum + value);
-  const [a0, a1, a2, a3, a4, a5, a6, a7, b0, b1, b2, b3, b4, b5, b6, b7, c0, c1, c2, c3, c4, c5, c6, c7] =
-    Array.from(query, (value, axis) => value / (1 << ((4 * (axis % 8)) % 28)));
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const row = rows[index];
+export function createDotProduct(query: Float64Array): (words: Int32Array, row: number) => number {
+  let offset = 0;
+  const get = (axis: number) => ((offset += LEVEL_OFFSET * query[axis]), query[axis] / (1 << ((4 * (axis % 8)) % 28)));
+  const a0 = get(0), a1 = get(1), a2 = get(2), a3 = get(3), a4 = get(4), a5 = get(5), a6 = get(6), a7 = get(7);
+  const b0 = get(8), b1 = get(9), b2 = get(10), b3 = get(11), b4 = get(12), b5 = get(13), b6 = get(14), b7 = get(15);
+  const c0 = get(16), c1 = get(17), c2 = get(18), c3 = get(19), c4 = get(20), c5 = get(21), c6 = get(22), c7 = get(23);
+  return (words, row) => {
     const a = words[3 * row], b = words[3 * row + 1], c = words[3 * row + 2];
-    if ((a | b | c) === 0) continue;
-    if (vectorScale[row] === 0) vectorScale[row] = computeVectorScale(vector, row);
-    values[index] += vectorScale[row] * (
+    return a === 0 && b === 0 && c === 0 ? 0 :
       (a & 0xf) * a0 + (a & 0xf0) * a1 + (a & 0xf00) * a2 + (a & 0xf000) * a3 +
       (a & 0xf0000) * a4 + (a & 0xf00000) * a5 + (a & 0xf000000) * a6 + (a >>> 28) * a7 +
       (b & 0xf) * b0 + (b & 0xf0) * b1 + (b & 0xf00) * b2 + (b & 0xf000) * b3 +
       (b & 0xf0000) * b4 + (b & 0xf00000) * b5 + (b & 0xf000000) * b6 + (b >>> 28) * b7 +
       (c & 0xf) * c0 + (c & 0xf0) * c1 + (c & 0xf00) * c2 + (c & 0xf000) * c3 +
       (c & 0xf0000) * c4 + (c & 0xf00000) * c5 + (c & 0xf000000) * c6 + (c >>> 28) * c7 -
-      offset);
+      offset;
+  };
+}
+
+/** Add the product of each candidate's unit vector with the query of `dotProduct`. */
+export function addSimilarities(
+  values: Float64Array,
+  { columns: { vector, vectorScale }, rows }: Candidates,
+  dotProduct: ReturnType<typeof createDotProduct>,
+): void {
+  const words = new Int32Array(vector.buffer);
+  for (let index = rows.length - 1; index >= 0; index--) {
+    const row = rows[index];
+    values[index] += dotProduct(words, row) * (vectorScale[row] ||= computeVectorScale(vector, row));
   }
+}
+
+/** Return the sum of `factors[i]` times the unit vector of `events[i]`. Eight axes at a time stay in registers. */
+// prettier-ignore
+export function sumVectors(events: BehaviourEvent[], factors: ArrayLike<number>): Float64Array {
+  const sums = new Float64Array(VECTOR_DIMENSION);
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis += 8) {
+    let s0 = 0, s1 = 0, s2 = 0, s3 = 0, s4 = 0, s5 = 0, s6 = 0, s7 = 0;
+    for (let index = factors.length - 1; index >= 0; index--) {
+      const vector = events[index].unitVector, factor = factors[index];
+      if (!vector) continue;
+      s0 += factor * vector[axis]; s1 += factor * vector[axis + 1];
+      s2 += factor * vector[axis + 2]; s3 += factor * vector[axis + 3];
+      s4 += factor * vector[axis + 4]; s5 += factor * vector[axis + 5];
+      s6 += factor * vector[axis + 6]; s7 += factor * vector[axis + 7];
+    }
+    sums.set([s0, s1, s2, s3, s4, s5, s6, s7], axis);
+  }
+  return sums;
 }
 
 /**
@@ -109,16 +130,8 @@ function addKernel(
   radius = name === "priceBucket" ? PRICE_RADIUS : 1,
 ): void {
   const { rows } = candidates;
-  if (name === "vector") {
-    const query = new Float64Array(VECTOR_DIMENSION);
-    for (let index = factors.length - 1; index >= 0; index--) {
-      const { unitVector } = events[index];
-      const factor = factors[index];
-      if (unitVector)
-        for (let axis = VECTOR_DIMENSION - 1; axis >= 0; axis--) query[axis] += factor * unitVector[axis];
-    }
-    return addSimilarities(values, candidates, query);
-  }
+  if (name === "vector")
+    return addSimilarities(values, candidates, createDotProduct(sumVectors(events, factors)));
   const sums = attributeSums;
   const column = candidates.columns[name];
   for (let index = factors.length - 1; index >= 0; index--) {
@@ -146,149 +159,102 @@ export function listRepeatedSkips(skips: BehaviourEvent[]): number[] {
   return repeated;
 }
 
-/** Add the features that depend on the candidate alone, and on whether events had its item or category. */
-function addItemFeatures(
-  targets: Target[],
-  { columns, rows }: Candidates,
-  { interests, skips }: History,
-): void {
-  const { 0: popularity, 1: groupScore, 3: revisit, 9: premium, 10: deviation, 34: repeatedSkips } = targets;
-  const interestNumbers = new Set(interests.map(({ item }) => item.itemNumber));
-  const { itemNumber, category, priceBucket, typicalPriceBucket, serverScore, popularity: priors } = columns;
-  const skippedCategories = listRepeatedSkips(skips);
-  for (const skipped of skippedCategories) attributeSums[skipped] = 1;
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const row = rows[index];
-    const prior = priors[row];
-    const price = priceBucket[row];
-    const typicalPrice = typicalPriceBucket[row];
-    popularity.values[index] += (popularity.factor * prior) / POPULARITY_UNIT;
-    groupScore.values[index] += (groupScore.factor * (serverScore[row] - prior)) / SERVER_SCORE_UNIT;
-    if (price && typicalPrice) {
-      const doublings =
-        price > typicalPrice + 16 ? 2 : price < typicalPrice - 16 ? -2 : (price - typicalPrice) / 8;
-      premium.values[index] += premium.factor * doublings;
-      deviation.values[index] += deviation.factor * (doublings < 0 ? -doublings : doublings);
-    }
-    if (interestNumbers.has(itemNumber[row])) revisit.values[index] += 2 * revisit.factor;
-    if (attributeSums[category[row]]) repeatedSkips.values[index] += repeatedSkips.factor;
-  }
-  for (const skipped of skippedCategories) attributeSums[skipped] = 0;
+/** An anchor from the feed could displace a stronger one of its category, so most anchor features use views. */
+export const findViews = (interests: BehaviourEvent[]) =>
+  findAnchors(interests.filter(({ kind }) => kind === "view"));
+
+export const computeAnchorShare = ({ strength }: BehaviourEvent, age: number) =>
+  ANCHOR_SCALE * ANCHOR_DECAY ** age * strength;
+
+function getCloseness(offset: number): number {
+  const distance = offset < 0 ? -offset : offset;
+  return distance < CLOSE_DISTANCE ? CLOSENESS[distance] / MAX_CLOSENESS : 0;
 }
 
-const addValue = ({ values, factor }: Target, index: number, value: number) =>
-  void (values[index] += factor * value);
+/** Set the features that depend on the candidate alone, and on whether events had its item or category. */
+function setItemFeatures(features: Float64Array[], { columns, rows }: Candidates, history: History): void {
+  const interestNumbers = new Set(history.interests.map(({ item }) => item.itemNumber));
+  const skippedCategories = listRepeatedSkips(history.skips);
+  rows.forEach((row, index) => {
+    const price = columns.priceBucket[row];
+    const typicalPrice = columns.typicalPriceBucket[row];
+    const premium = price && typicalPrice && Math.min(Math.max((price - typicalPrice) / 8, -2), 2);
+    features[0][index] = columns.popularity[row] / POPULARITY_UNIT;
+    features[1][index] = (columns.serverScore[row] - columns.popularity[row]) / SERVER_SCORE_UNIT;
+    features[9][index] = premium;
+    features[10][index] = premium < 0 ? -premium : premium;
+    if (interestNumbers.has(columns.itemNumber[row])) features[3][index] = 2;
+    if (skippedCategories.includes(columns.category[row])) features[34][index] = 1;
+  });
+}
 
-function addLatestFeatures(
-  targets: Target[],
-  candidates: Candidates,
-  { item, strength, unitVector }: BehaviourEvent,
-): void {
-  const {
-    columns: { identifierCode: codes },
-    rows,
-  } = candidates;
-  const [identifier, highSimilarity] = targets.slice(7, 9).map((target) => scaleTarget(target, strength));
-  const similarities = new Float64Array(rows.length);
-  if (highSimilarity.factor && unitVector) addSimilarities(similarities, candidates, unitVector);
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const similarity = similarities[index];
-    if (similarity > 0)
-      highSimilarity.values[index] +=
-        highSimilarity.factor * similarity * similarity * similarity * similarity;
-    const offset = codes[rows[index]] - item.identifierCode;
+function setLatestFeatures(features: Float64Array[], candidates: Candidates, latest: BehaviourEvent): void {
+  const { item, strength, unitVector } = latest;
+  const similarities = features[8];
+  if (unitVector) addSimilarities(similarities, candidates, createDotProduct(unitVector));
+  candidates.rows.forEach((row, index) => {
+    const square = similarities[index] > 0 ? similarities[index] * similarities[index] : 0;
+    const offset = candidates.columns.identifierCode[row] - item.identifierCode;
     const distance = offset < 0 ? -offset : offset;
-    if (distance >= CLOSE_DISTANCE) continue;
-    identifier.values[index] += (identifier.factor * 2 * CLOSENESS[distance]) / MAX_CLOSENESS;
-    if (distance === 0 || distance > 32) continue;
-    addValue(targets[offset > 0 ? 5 : 6], index, strength * (1 - (distance - 1) / 32));
-    if (offset > 0 && offset <= 4) addValue(targets[4], index, strength * (1 - (offset - 1) / 4));
-  }
+    similarities[index] = strength * square * square;
+    features[7][index] = 2 * strength * getCloseness(distance);
+    if (distance === 0 || distance > 32) return;
+    features[offset > 0 ? 5 : 6][index] = strength * (1 - (distance - 1) / 32);
+    if (offset > 0 && offset <= 4) features[4][index] = strength * (1 - (offset - 1) / 4);
+  });
 }
 
-const scaleTarget = ({ values, factor }: Target, scale: number): Target => ({
-  values,
-  factor: factor * scale,
-});
-
-function addAnchorFeatures(
-  targets: Target[],
+function addViewFeatures(
+  features: Float64Array[],
   { columns, rows }: Candidates,
   item: Item,
   share: number,
 ): void {
-  const { identifierCode: codes, priceBucket: prices, category: categories } = columns;
-  const { identifierCode, priceBucket, category, brand } = item;
-  const [identifier, identifierPrice, categoryBrand, categoryPrice, categoryPopularity] = targets
-    .slice(35, 40)
-    .map((target) => scaleTarget(target, share));
-  for (let index = rows.length - 1; index >= 0; index--) {
-    const row = rows[index];
-    const offset = codes[row] - identifierCode;
-    const distance = offset < 0 ? -offset : offset;
-    const hasCategory = categories[row] === category && category !== 0;
-    if (distance >= CLOSE_DISTANCE && !hasCategory) continue;
-    const price = prices[row];
+  rows.forEach((row, index) => {
+    const closeness = share * getCloseness(columns.identifierCode[row] - item.identifierCode);
+    const hasCategory = columns.category[row] === item.category && item.category !== 0;
+    if (!closeness && !hasCategory) return;
+    const price = columns.priceBucket[row];
     const priceKernel =
-      price &&
-      priceBucket &&
-      1 - (price > priceBucket ? price - priceBucket : priceBucket - price) / PRICE_RADIUS;
-    if (distance < CLOSE_DISTANCE) {
-      const closeness = CLOSENESS[distance] / MAX_CLOSENESS;
-      identifier.values[index] += identifier.factor * closeness;
-      if (priceKernel > 0) identifierPrice.values[index] += identifierPrice.factor * closeness * priceKernel;
-    }
-    if (!hasCategory) continue;
-    const popularity = (columns.popularity[row] - UNRANKED_POPULARITY) / POPULARITY_UNIT;
-    if (brand && columns.brand[row] === brand) categoryBrand.values[index] += categoryBrand.factor;
-    if (priceKernel > 0) categoryPrice.values[index] += categoryPrice.factor * priceKernel;
-    if (popularity > 0) categoryPopularity.values[index] += categoryPopularity.factor * popularity;
-  }
+      price && item.priceBucket && Math.max(1 - Math.abs(price - item.priceBucket) / PRICE_RADIUS, 0);
+    features[35][index] += closeness;
+    features[36][index] += closeness * priceKernel;
+    if (!hasCategory) return;
+    if (item.brand && columns.brand[row] === item.brand) features[37][index] += share;
+    features[38][index] += share * priceKernel;
+    features[39][index] +=
+      (share * Math.max(columns.popularity[row] - UNRANKED_POPULARITY, 0)) / POPULARITY_UNIT;
+  });
 }
 
-function addRelatedFeature(
-  targets: Target[],
-  { columns, rows }: Candidates,
-  item: Item,
-  share: number,
+/** Set all features but those of attention. `pool` supplies related items. */
+function setDirectFeatures(
+  features: Float64Array[],
+  candidates: Candidates,
+  history: History,
   pool: Pool,
 ): void {
-  const { relatedNumbers } = findRelatives(pool, item);
-  for (let index = relatedNumbers.size > 0 ? rows.length - 1 : -1; index >= 0; index--)
-    if (relatedNumbers.has(columns.itemNumber[rows[index]])) addValue(targets[42], index, share);
-}
-
-/** Add all features but those of attention. `pool` supplies related items. */
-function addDirectFeatures(targets: Target[], candidates: Candidates, history: History, pool: Pool): void {
   const { interests } = history;
-  addItemFeatures(targets, candidates, history);
+  setItemFeatures(features, candidates, history);
   if (interests.length === 0) return;
-  addLatestFeatures(targets, candidates, interests[interests.length - 1]);
-  const computeShare = ({ strength }: BehaviourEvent, age: number) =>
-    ANCHOR_SCALE * ANCHOR_DECAY ** age * strength;
-  findAnchors(interests).forEach((event, age) =>
-    addRelatedFeature(targets, candidates, event.item, computeShare(event, age), pool),
-  );
-  // An anchor from the feed could displace a stronger one of its category, and so lower that category.
-  const anchors = findAnchors(interests.filter(({ kind }) => kind === "view"));
-  if (anchors.length === 0) return;
-  const shares = anchors.map(computeShare);
-  anchors.forEach(({ item }, age) => addAnchorFeatures(targets, candidates, item, shares[age]));
-  const addAnchorKernel = ({ values, factor }: Target, name: keyof Item, radius: number) =>
-    addKernel(
-      values,
-      candidates,
-      anchors,
-      shares.map((share) => factor * share),
-      name,
-      radius,
-    );
-  addAnchorKernel(targets[40], "popularity", POPULARITY_RADIUS);
-  addAnchorKernel(targets[41], "priceBucket", PRICE_RANGE_RADIUS);
+  setLatestFeatures(features, candidates, interests[interests.length - 1]);
+  findAnchors(interests).forEach((anchor, age) => {
+    const { relatedNumbers } = findRelatives(pool, anchor.item);
+    if (relatedNumbers.size === 0) return;
+    candidates.rows.forEach((row, index) => {
+      if (relatedNumbers.has(candidates.columns.itemNumber[row]))
+        features[42][index] += computeAnchorShare(anchor, age);
+    });
+  });
+  const views = findViews(interests);
+  const shares = views.map(computeAnchorShare);
+  views.forEach(({ item }, age) => addViewFeatures(features, candidates, item, shares[age]));
+  addKernel(features[40], candidates, views, shares, "popularity", POPULARITY_RADIUS);
+  addKernel(features[41], candidates, views, shares, "priceBucket", PRICE_RANGE_RADIUS);
 }
 
 /** Return each event's share of a moving average whose step is `rate` times the event's strength. */
-function computeAttention(events: BehaviourEvent[], rate: number): Float64Array {
+export function computeAttention(events: BehaviourEvent[], rate: number): Float64Array {
   const shares = new Float64Array(events.length);
   for (let index = events.length - 1, remainingShare = 1; index >= 0; index--)
     remainingShare -= shares[index] = remainingShare * rate * (events[index].strength || 1);
@@ -298,12 +264,7 @@ function computeAttention(events: BehaviourEvent[], rate: number): Float64Array 
 /** Return one array for each feature, indexed by candidate. */
 export function computeFeatures(candidates: Candidates, history: History, pool: Pool): Float64Array[] {
   const features = Array.from({ length: FEATURE_COUNT }, () => new Float64Array(candidates.rows.length));
-  addDirectFeatures(
-    features.map((values) => ({ values, factor: 1 })),
-    candidates,
-    history,
-    pool,
-  );
+  setDirectFeatures(features, candidates, history, pool);
   const addAttention = (
     events: BehaviourEvent[],
     rates: number[],
@@ -329,44 +290,4 @@ export function computeFeatures(candidates: Candidates, history: History, pool: 
     category.forEach((value, index) => ((department[index] -= value), (category[index] *= scale)));
   });
   return features;
-}
-
-/** Return the weighted sum of `computeFeatures`. The weights of attention are applied to the events first. */
-export function computeScores(
-  modelWeights: number[],
-  candidates: Candidates,
-  history: History,
-  pool: Pool,
-): Float64Array {
-  const { columns, rows } = candidates;
-  const weights = modelWeights.slice(0, FEATURE_COUNT);
-  CATEGORY_SCALES.forEach((scale, rateIndex) => {
-    const index = FIRST_INTEREST_FEATURE + rateIndex;
-    weights[index] = scale * weights[index] - weights[index + INTEREST_RATES.length];
-  });
-  const values = new Float64Array(rows.length);
-  for (let index = rows.length - 1; index >= 0; index--)
-    values[index] = CATEGORY_BIAS_SCALE * modelWeights[getBiasIndex(columns.category[rows[index]])];
-  addDirectFeatures(
-    weights.map((factor) => ({ values, factor })),
-    candidates,
-    history,
-    pool,
-  );
-  const events = listEvents(history);
-  const interestAttentions = INTEREST_RATES.map((rate) => computeAttention(history.interests, rate));
-  const skipAttentions = SKIP_RATES.map((rate) => computeAttention(history.skips, rate));
-  KERNELS.forEach((name, kernel) => {
-    const factors = new Float64Array(name === "priceBucket" ? history.interests.length : events.length);
-    const addFactors = (attentions: Float64Array[], firstFeature: number, start: number) =>
-      attentions.forEach((shares, rateIndex) => {
-        const weight = weights[firstFeature + kernel * attentions.length + rateIndex];
-        for (let index = shares.length - 1; index >= 0; index--)
-          factors[start + index] += weight * shares[index];
-      });
-    addFactors(interestAttentions, FIRST_INTEREST_FEATURE, 0);
-    if (name !== "priceBucket") addFactors(skipAttentions, FIRST_SKIP_FEATURE, history.interests.length);
-    addKernel(values, candidates, events, factors, name);
-  });
-  return values;
 }

@@ -1,8 +1,8 @@
 /** The attention network, which adjusts the scores of the best candidates. splitrank/model/network.py specifies it. */
 
 import { type BehaviourEvent, type History, findAnchors } from "./history.js";
-import { type Candidates, addSimilarities, computeScores, listRepeatedSkips } from "./model.js";
-import type { Pool } from "./pool.js";
+import type { Item } from "./items.js";
+import { type Candidates, addSimilarities, createDotProduct } from "./model.js";
 import { CLOSENESS, CLOSE_DISTANCE } from "./retrieval.js";
 import { INPUT_COUNT, WEIGHT_COUNT } from "./weights.js";
 
@@ -11,154 +11,181 @@ const RAMP_SLOPE = 8;
 const HIDDEN_RATE = 4;
 const OUTPUT_RATE = 2;
 
-/** Receives one active unit: a shortlist position, the indexes of its first and its output weight, and its values. */
+/** One unit's weights for one event. In Hermes, a linked list of objects is read faster than an array. */
+interface Unit {
+  category: number;
+  department: number;
+  brand: number;
+  closeness: number;
+  priceGap: number;
+  popularityGap: number;
+  priceDistance: number;
+  popularityDistance: number;
+  similarity: number;
+  bias: number; // The sum over the inputs that are equal for all candidates.
+  output: number;
+  firstIndex: number; // In the model's weights, like `outputIndex`.
+  outputIndex: number;
+  next?: Unit;
+}
+
+interface ContextEvent {
+  item: Item;
+  strength: number;
+  sharedInputs: number[];
+  dotProduct?: ReturnType<typeof createDotProduct>;
+  firstUnit?: Unit;
+}
+
+/** Receives each active unit, with its shortlist position. */
 type UnitVisitor = (
   position: number,
-  start: number,
-  output: number,
+  unit: Unit,
   activation: number,
+  strength: number,
   inputs: number[],
 ) => void;
 
-/** Return the score that follows the SHORTLIST_LENGTH best. Selection takes a fraction of the time of a sort. */
-function findCutoff(scores: ArrayLike<number>): number {
+/** One evaluation. `ramps`, `adjustments` and the rows of `candidates` are in the order of `shortlist`. */
+export interface NetworkPass {
+  shortlist: number[];
+  ramps: number[];
+  adjustments: number[];
+  candidates: Candidates;
+}
+
+/** Return the score that follows the SHORTLIST_LENGTH best, by quickselect. */
+function findCutoff(scores: Float64Array): number {
   if (scores.length <= SHORTLIST_LENGTH) return -Infinity;
-  let [values, rank] = [scores, SHORTLIST_LENGTH];
-  for (;;) {
-    const pivot = values[values.length >> 2];
-    const higher: number[] = [];
-    const lower: number[] = [];
-    for (let index = values.length - 1, higherCount = 0, lowerCount = 0; index >= 0; index--) {
-      const value = values[index];
-      if (value > pivot) higher[higherCount++] = value;
-      else if (value < pivot) lower[lowerCount++] = value;
+  const values = scores.slice();
+  for (let low = 0, high = values.length - 1; low < high;) {
+    const pivot = values[SHORTLIST_LENGTH];
+    let left = low;
+    let right = high;
+    while (left <= right) {
+      while (values[left] > pivot) left++;
+      while (values[right] < pivot) right--;
+      if (left > right) break;
+      const value = values[left];
+      values[left++] = values[right];
+      values[right--] = value;
     }
-    if (rank < higher.length) values = higher;
-    else if ((rank -= values.length - lower.length) < 0) return pivot;
-    else values = lower;
+    if (right < SHORTLIST_LENGTH) low = left;
+    if (left > SHORTLIST_LENGTH) high = right;
+  }
+  return values[SHORTLIST_LENGTH];
+}
+
+function centerValues(values: ArrayLike<number>, ramps: number[]): number[] {
+  let sum = 0;
+  let rampSum = 0;
+  ramps.forEach((ramp, position) => ((sum += ramp * values[position]), (rampSum += ramp)));
+  return ramps.map((ramp, position) => ramp * (values[position] - sum / rampSum));
+}
+
+// prettier-ignore
+function prepareEvent(weights: number[], unitCount: number, { item, strength, unitVector }: BehaviourEvent, slot: number): ContextEvent {
+  const popularity = (item.popularity - 160) / 48, lacksCategory = item.category ? 0 : 1;
+  let next: Unit | undefined;
+  for (let unit = 0; unit < unitCount; unit++) {
+    const start = WEIGHT_COUNT + INPUT_COUNT * unit, outputIndex = WEIGHT_COUNT + (INPUT_COUNT + slot) * unitCount + unit;
+    next = {
+      category: weights[start], department: weights[start + 1], brand: weights[start + 2], closeness: weights[start + 3],
+      priceGap: weights[start + 4], popularityGap: weights[start + 5], priceDistance: weights[start + 6],
+      popularityDistance: weights[start + 7], similarity: weights[start + 8],
+      bias: weights[start + 9] * popularity + weights[start + 10] * lacksCategory + weights[start + 11],
+      output: weights[outputIndex], firstIndex: start, outputIndex, next,
+    };
+  }
+  const dotProduct = unitVector && createDotProduct(unitVector);
+  return { item, strength: strength || 1, sharedInputs: [popularity, lacksCategory, 1], dotProduct, firstUnit: next };
+}
+
+// prettier-ignore
+function addOutputs(outputs: Float64Array, candidates: Candidates, event: ContextEvent, visitUnit?: UnitVisitor): void {
+  const { columns, rows } = candidates;
+  const { item, strength, firstUnit } = event;
+  const similarities = new Float64Array(rows.length);
+  if (event.dotProduct) addSimilarities(similarities, candidates, event.dotProduct);
+  for (let position = rows.length - 1; position >= 0; position--) {
+    const row = rows[position], price = columns.priceBucket[row], similarity = similarities[position];
+    const category = columns.category[row] === item.category && item.category > 0;
+    const department = columns.department[row] === item.department && item.department > 0;
+    const brand = columns.brand[row] === item.brand && item.brand > 0;
+    const offset = columns.identifierCode[row] - item.identifierCode, distance = offset < 0 ? -offset : offset;
+    const closeness = distance < CLOSE_DISTANCE ? CLOSENESS[distance] / 8 : 0;
+    const priceRatio = price && item.priceBucket && (price - item.priceBucket) / 16;
+    const priceGap = priceRatio > 1.5 ? 1.5 : priceRatio < -1.5 ? -1.5 : priceRatio;
+    const popularityGap = (columns.popularity[row] - item.popularity) / 32;
+    const priceDistance = priceGap < 0 ? -priceGap : priceGap;
+    const popularityDistance = popularityGap < 0 ? -popularityGap : popularityGap;
+    let sum = 0;
+    for (let unit = firstUnit; unit !== undefined; unit = unit.next) {
+      let activation = unit.bias + unit.closeness * closeness + unit.priceGap * priceGap + unit.popularityGap * popularityGap +
+        unit.priceDistance * priceDistance + unit.popularityDistance * popularityDistance + unit.similarity * similarity;
+      if (category) activation += unit.category;
+      if (department) activation += unit.department;
+      if (brand) activation += unit.brand;
+      if (activation <= 0) continue;
+      sum += unit.output * activation;
+      if (visitUnit) visitUnit(position, unit, activation, strength, [+category, +department, +brand, closeness,
+        priceGap, popularityGap, priceDistance, popularityDistance, similarity].concat(event.sharedInputs));
+    }
+    outputs[position] += strength * sum;
   }
 }
 
-/** One evaluation of the network, for the candidates with the best linear scores. */
-export class NetworkPass {
-  readonly shortlist: number[] = [];
-  readonly adjustments: number[]; // In the order of `shortlist`.
-  private readonly ramps: number[] = [];
-  private readonly rampSum: number;
+/** The network for one history. */
+export class Network {
+  private readonly events: ContextEvent[];
 
-  constructor(
-    private readonly weights: number[],
-    private readonly dimensions: number[],
-    scores: ArrayLike<number>,
-    private readonly candidates: Candidates,
-    private readonly history: History,
-  ) {
-    const { shortlist, ramps } = this;
-    for (let index = scores.length - 1, cutoff = findCutoff(scores); index >= 0; index--) {
-      if (scores[index] <= cutoff) continue;
-      shortlist.push(index);
-      ramps.push(Math.min(RAMP_SLOPE * (scores[index] - cutoff), 1));
-    }
-    this.rampSum = ramps.reduce((sum, ramp) => sum + ramp, 0);
-    this.adjustments = this.centerValues(this.computeOutputs());
+  constructor(weights: number[], dimensions: number[], { interests, skips }: History) {
+    const { 0: unitCount, 1: anchorCount, 2: skipCount } = dimensions;
+    this.events = findAnchors(interests)
+      .slice(0, anchorCount)
+      .map((event, age) => prepareEvent(weights, unitCount, event, age));
+    for (let age = 0; age < skipCount && age < skips.length; age++)
+      this.events.push(prepareEvent(weights, unitCount, skips[skips.length - 1 - age], anchorCount + age));
+  }
+
+  /** Evaluate the candidates with the best linear `scores`. */
+  runPass(scores: Float64Array, { columns, rows }: Candidates): NetworkPass {
+    const cutoff = findCutoff(scores);
+    const shortlist: number[] = [];
+    for (let index = scores.length - 1; index >= 0; index--)
+      if (scores[index] > cutoff) shortlist.push(index);
+    const candidates = { columns, rows: new Int32Array(shortlist.length) };
+    const ramps = shortlist.map((index, position) => {
+      candidates.rows[position] = rows[index];
+      const ramp = RAMP_SLOPE * (scores[index] - cutoff);
+      return ramp < 1 ? ramp : 1;
+    });
+    return {
+      shortlist,
+      ramps,
+      adjustments: centerValues(this.computeOutputs(candidates), ramps),
+      candidates,
+    };
   }
 
   /** Add to `steps` the gradient of the network's weights, times each layer's rate. */
-  addSteps(steps: number[], scoreGradients: number[]): void {
-    const { weights } = this;
-    const gradients = this.centerValues(this.shortlist.map((index) => scoreGradients[index]));
-    this.computeOutputs((position, start, output, activation, inputs) => {
-      const gradient = gradients[position] * inputs[INPUT_COUNT];
-      const factor = HIDDEN_RATE * gradient * weights[output];
-      steps[output] += OUTPUT_RATE * gradient * activation;
-      for (let index = 0; index < INPUT_COUNT; index++) steps[start + index] += factor * inputs[index];
+  addSteps(steps: number[], { shortlist, ramps, candidates }: NetworkPass, scoreGradients: number[]): void {
+    const gradients = centerValues(
+      shortlist.map((index) => scoreGradients[index]),
+      ramps,
+    );
+    this.computeOutputs(candidates, (position, unit, activation, strength, inputs) => {
+      const gradient = gradients[position] * strength;
+      const factor = HIDDEN_RATE * gradient * unit.output;
+      steps[unit.outputIndex] += OUTPUT_RATE * gradient * activation;
+      for (let index = 0; index < INPUT_COUNT; index++)
+        steps[unit.firstIndex + index] += factor * inputs[index];
     });
   }
 
-  private centerValues(values: number[]): number[] {
-    const { ramps } = this;
-    const mean = ramps.reduce((sum, ramp, position) => sum + ramp * values[position], 0) / this.rampSum;
-    return ramps.map((ramp, position) => ramp * (values[position] - mean));
-  }
-
-  private computeOutputs(visitUnit?: UnitVisitor): number[] {
-    const { history, shortlist, candidates } = this;
-    const { 0: unitCount, 1: anchorCount, 2: skipCount } = this.dimensions;
-    const outputs = shortlist.map(() => 0);
-    const rows = new Int32Array(shortlist.length);
-    shortlist.forEach((index, position) => (rows[position] = candidates.rows[index]));
-    const addEvent = (event: BehaviourEvent, slot: number) =>
-      this.addOutputs(outputs, rows, event, WEIGHT_COUNT + (INPUT_COUNT + slot) * unitCount, visitUnit);
-    findAnchors(history.interests).slice(0, anchorCount).forEach(addEvent);
-    for (let age = 0, { skips } = history; age < skipCount && age < skips.length; age++)
-      addEvent(skips[skips.length - 1 - age], anchorCount + age);
+  private computeOutputs(candidates: Candidates, visitUnit?: UnitVisitor): Float64Array {
+    const outputs = new Float64Array(candidates.rows.length);
+    this.events.forEach((event) => addOutputs(outputs, candidates, event, visitUnit));
     return outputs;
   }
-
-  // prettier-ignore
-  private addOutputs(outputs: number[], rows: Int32Array, event: BehaviourEvent, firstOutput: number, visitUnit?: UnitVisitor) {
-    const { weights, candidates: { columns } } = this;
-    const { item, unitVector } = event;
-    const strength = event.strength || 1, end = WEIGHT_COUNT + INPUT_COUNT * this.dimensions[0];
-    const popularity = (item.popularity - 160) / 48, lacksCategory = item.category ? 0 : 1;
-    const similarities = new Float64Array(rows.length);
-    if (unitVector) addSimilarities(similarities, { columns, rows }, unitVector);
-    const biases: number[] = []; // By unit: the sum over the inputs that are equal for all candidates.
-    for (let start = WEIGHT_COUNT; start < end; start += INPUT_COUNT)
-      biases.push(weights[start + 9] * popularity + weights[start + 10] * lacksCategory + weights[start + 11]);
-    for (let position = rows.length - 1; position >= 0; position--) {
-      const row = rows[position], price = columns.priceBucket[row], similarity = similarities[position];
-      const category = item.category && columns.category[row] === item.category ? 1 : 0;
-      const department = item.department && columns.department[row] === item.department ? 1 : 0;
-      const brand = item.brand && columns.brand[row] === item.brand ? 1 : 0;
-      const offset = columns.identifierCode[row] - item.identifierCode, distance = offset < 0 ? -offset : offset;
-      const closeness = distance < CLOSE_DISTANCE ? CLOSENESS[distance] / 8 : 0;
-      const priceRatio = price && item.priceBucket && (price - item.priceBucket) / 16;
-      const priceGap = priceRatio > 1.5 ? 1.5 : priceRatio < -1.5 ? -1.5 : priceRatio;
-      const popularityGap = (columns.popularity[row] - item.popularity) / 32;
-      const priceDistance = priceGap < 0 ? -priceGap : priceGap;
-      const popularityDistance = popularityGap < 0 ? -popularityGap : popularityGap;
-      let sum = 0;
-      for (let start = WEIGHT_COUNT, unit = 0; start < end; start += INPUT_COUNT, unit++) {
-        let activation = biases[unit] + weights[start + 4] * priceGap + weights[start + 5] * popularityGap +
-          weights[start + 6] * priceDistance + weights[start + 7] * popularityDistance + weights[start + 8] * similarity;
-        if (category) activation += weights[start];
-        if (department) activation += weights[start + 1];
-        if (brand) activation += weights[start + 2];
-        if (closeness) activation += weights[start + 3] * closeness;
-        if (activation <= 0) continue;
-        sum += weights[firstOutput + unit] * activation;
-        visitUnit?.(position, start, firstOutput + unit, activation, [category, department, brand, closeness, priceGap,
-          popularityGap, priceDistance, popularityDistance, similarity, popularity, lacksCategory, 1, strength]);
-      }
-      outputs[position] += strength * sum;
-    }
-  }
-}
-
-/** Return the linear scores plus the network's adjustments. */
-export function scoreCandidates(
-  weights: number[],
-  dimensions: number[],
-  candidates: Candidates,
-  history: History,
-  pool: Pool,
-): Float64Array {
-  const scores = computeScores(weights, candidates, history, pool);
-  if (!dimensions[0]) return scores;
-  const { shortlist, adjustments } = new NetworkPass(weights, dimensions, scores, candidates, history);
-  const {
-    columns: { category },
-    rows,
-  } = candidates;
-  // Whatever the network has learned, it cannot lift a category that was skipped three times.
-  const skippedCategories = listRepeatedSkips(history.skips);
-  const minAdjustment = Math.min(Math.min.apply(null, adjustments), 0);
-  shortlist.forEach((index, position) => {
-    if (!skippedCategories.includes(category[rows[index]])) scores[index] += adjustments[position];
-  });
-  for (const skipped of skippedCategories)
-    for (let index = rows.length - 1; index >= 0; index--)
-      if (category[rows[index]] === skipped) scores[index] += minAdjustment;
-  return scores;
 }

@@ -16,6 +16,7 @@ import {
 import type { Cache } from "./cache.js";
 import { type Item, type ItemColumns, computeIdentifierCode, hashText } from "./items.js";
 import { BLOCK_SIZE, type CampaignRule } from "./messages.js";
+import type { Neighbours } from "./retrieval.js";
 import { createView, decodeText } from "./schema.js";
 import { decodeDisplay } from "./displays.js";
 import type { Steps } from "./timing.js";
@@ -44,11 +45,12 @@ type KeyName = "category" | "brand" | "identifierCode";
 export interface Relatives {
   relatedSlots: number[];
   relatedNumbers: Set<number>;
-  neighbours?: Uint16Array; // Slots by descending affinity.
+  neighbours?: Neighbours;
 }
 
 export interface Campaign extends CampaignRule {
-  rows: number[]; // The listed rows of its items, in the shop's order.
+  rows: number[]; // The listed rows of its items, in the shop's order, without repetitions.
+  bit: number; // In `campaignBits`.
 }
 
 /** A row is a library slot, or `slotCount` plus the index of an inline item. */
@@ -62,6 +64,7 @@ export interface Pool {
   slateRows: number[]; // The listed ones, in server order.
   slateRowsByCategory: Map<number, number[]>;
   campaigns: Campaign[];
+  campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts.
 }
@@ -222,7 +225,8 @@ function* findCampaignRows(
   }
   return rules.map((rule, index) => ({
     ...rule,
-    rows: lists[index].flatMap((number) => rowsByNumber.get(number) ?? []),
+    rows: [...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? []),
+    bit: 1 << index,
   }));
 }
 
@@ -272,6 +276,9 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
       [ITEMS, PRIORS].every((part) => block[part] === previous.blocks[index][part]),
     );
   const orders = hasSameKeys ? previous.orders : yield* createOrders(columns, slotCount);
+  const campaigns = yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed);
+  const campaignBits = new Int32Array(rowCount);
+  for (const { rows, bit } of campaigns) for (const row of rows) campaignBits[row] |= bit;
   return {
     cache,
     blocks,
@@ -280,7 +287,8 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     isListed,
     slateRows,
     slateRowsByCategory,
-    campaigns: yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed),
+    campaigns,
+    campaignBits,
     orders,
     relatives: new Map(),
   };

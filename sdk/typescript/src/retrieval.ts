@@ -3,7 +3,7 @@
 import { COLUMNS, TEXT_COLUMNS, readValues } from "./blocks.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";
 import type { Item } from "./items.js";
-import { type Pool, type Relatives, findSlots, findStart, sortSlots } from "./pool.js";
+import { type Pool, type Relatives, findSlots, findStart } from "./pool.js";
 import { MAX_SLOT_COUNT } from "./tables.js";
 
 export const MAX_CLOSENESS = 16;
@@ -17,15 +17,15 @@ const IDENTIFIER_SCAN_RADIUS = 128;
 const CATEGORY_AFFINITY = 96;
 const BRAND_AFFINITY = 48;
 const CLOSENESS_AFFINITY = 8;
-const AFFINITY_LIMIT = 1024;
+const AFFINITY_LIMIT = 256 + CATEGORY_AFFINITY + BRAND_AFFINITY + 2 * CLOSENESS_AFFINITY * MAX_CLOSENESS;
+const MAX_NEIGHBOUR_COUNT = CATEGORY_SCAN_COUNT + BRAND_SCAN_COUNT + 2 * IDENTIFIER_SCAN_RADIUS;
+const MAX_INSERTION_SORT_LENGTH = 32;
 const CACHED_ITEM_COUNT = 32;
 const INTEREST_CATEGORY_COUNT = 6;
 const ROWS_PER_CATEGORY = 4;
 const DISCOVERY_SCAN_COUNT = 320;
 
-// Working memory, zero between calls except `sortKeys`. Allocating it for each event would cause frequent garbage collections.
-const scannedBits = new Int32Array(MAX_SLOT_COUNT / 32);
-const sortKeys = new Uint16Array(MAX_SLOT_COUNT);
+// Working memory, zero between calls. Allocating it for each event would cause frequent garbage collections.
 const categoryCounts = new Uint8Array(1 << 16);
 const takenRows = new Uint8Array(2 * MAX_SLOT_COUNT);
 
@@ -33,6 +33,11 @@ const takenRows = new Uint8Array(2 * MAX_SLOT_COUNT);
 export const CLOSENESS = new Uint8Array(CLOSE_DISTANCE);
 for (let closeness = 1; closeness <= MAX_CLOSENESS; closeness++)
   CLOSENESS.fill(closeness, 0, 2 ** (MAX_CLOSENESS - closeness));
+
+// By the difference of two price buckets, plus 255.
+const PRICE_AFFINITIES = new Uint8Array(511).map(
+  (_, index) => CLOSENESS_AFFINITY * Math.max(MAX_CLOSENESS - Math.abs(index - 255), 0),
+);
 
 /** Return the held slots that the server related to `item`; none unless the library holds it. */
 function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): number[] {
@@ -48,61 +53,82 @@ function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): num
   return slots;
 }
 
-/** Return the distinct slots of `scans` in ascending order. */
-function mergeScans(scans: Uint16Array[], slotCount: number): Uint16Array {
-  const bits = scannedBits;
-  const { clz32 } = Math;
-  const slots = new Uint16Array(scans.reduce((sum, scan) => sum + scan.length, 0));
-  let count = 0;
-  for (const scan of scans) {
+/**
+ * The neighbours of an item, in buckets of equal affinity. Retrieval reads only the best few, so a bucket is
+ * sorted when it is reached.
+ */
+export class Neighbours {
+  readonly slots = new Uint16Array(MAX_NEIGHBOUR_COUNT); // The first `length` are sorted. Some repeat.
+  length = 0;
+  // Linked lists by affinity. An entry is a slot, plus 65,536 times the index of the next entry, or 0.
+  private readonly heads = new Uint16Array(AFFINITY_LIMIT);
+  private readonly entries = new Int32Array(MAX_NEIGHBOUR_COUNT + 1);
+  private entryCount = 0;
+  private affinity = AFFINITY_LIMIT; // Of the last sorted bucket.
+
+  constructor(pool: Pool, item: Item) {
+    const start = findStart(pool, "identifierCode", item.identifierCode);
+    const order = pool.orders.identifierCode;
+    this.addScan(
+      pool,
+      item,
+      order.subarray(Math.max(start - IDENTIFIER_SCAN_RADIUS, 0), start + IDENTIFIER_SCAN_RADIUS),
+    );
+    if (item.category)
+      this.addScan(pool, item, findSlots(pool, "category", item.category).subarray(0, CATEGORY_SCAN_COUNT));
+    if (item.brand)
+      this.addScan(pool, item, findSlots(pool, "brand", item.brand).subarray(0, BRAND_SCAN_COUNT));
+  }
+
+  /** Sort buckets until `length` is at least `minLength`, or none is left. */
+  sortBuckets(minLength: number): void {
+    const { slots, heads, entries, entryCount } = this;
+    let { length, affinity } = this;
+    while (length < minLength && length < entryCount) {
+      const start = length;
+      for (let next = heads[--affinity]; next !== 0; next = entries[next] >> 16)
+        slots[length++] = entries[next];
+      if (length - start > MAX_INSERTION_SORT_LENGTH) slots.subarray(start, length).sort();
+      for (let end = start + 1; end < length; end++) {
+        const slot = slots[end];
+        let index = end;
+        for (; index > start && slots[index - 1] > slot; index--) slots[index] = slots[index - 1];
+        slots[index] = slot;
+      }
+    }
+    this.length = length;
+    this.affinity = affinity;
+  }
+
+  private addScan({ columns }: Pool, item: Item, scan: Uint16Array): void {
+    const {
+      identifierCode: codes,
+      category: categories,
+      brand: brands,
+      priceBucket: prices,
+      popularity,
+    } = columns;
+    const { heads, entries } = this;
+    const { identifierCode } = item;
+    const category = item.category || -1;
+    const brand = item.brand || -1;
+    const priceAffinities = item.priceBucket
+      ? PRICE_AFFINITIES.slice(255 - item.priceBucket).fill(0, 0, 1)
+      : new Uint8Array(256);
+    let { entryCount } = this;
     for (let index = scan.length - 1; index >= 0; index--) {
       const slot = scan[index];
-      bits[slot >> 5] |= 1 << ~slot;
+      const offset = codes[slot] - identifierCode;
+      const distance = offset < 0 ? -offset : offset;
+      let affinity = popularity[slot] + priceAffinities[prices[slot]];
+      if (distance < CLOSE_DISTANCE) affinity += CLOSENESS_AFFINITY * CLOSENESS[distance];
+      if (categories[slot] === category) affinity += CATEGORY_AFFINITY;
+      if (brands[slot] === brand) affinity += BRAND_AFFINITY;
+      entries[++entryCount] = slot + 65536 * heads[affinity];
+      heads[affinity] = entryCount;
     }
+    this.entryCount = entryCount;
   }
-  for (let index = 0, end = slotCount / 32; index < end; index++) {
-    for (let word = bits[index]; word !== 0; bits[index] = 0) {
-      const bit = clz32(word);
-      slots[count++] = 32 * index + bit;
-      word ^= 1 << (31 - bit);
-    }
-  }
-  return slots.subarray(0, count);
-}
-
-function computeNeighbours(pool: Pool, { identifierCode, category, brand, priceBucket }: Item): Uint16Array {
-  const start = findStart(pool, "identifierCode", identifierCode);
-  const scans = [
-    pool.orders.identifierCode.subarray(
-      Math.max(start - IDENTIFIER_SCAN_RADIUS, 0),
-      start + IDENTIFIER_SCAN_RADIUS,
-    ),
-  ];
-  if (category) scans.push(findSlots(pool, "category", category).subarray(0, CATEGORY_SCAN_COUNT));
-  if (brand) scans.push(findSlots(pool, "brand", brand).subarray(0, BRAND_SCAN_COUNT));
-  const slots = mergeScans(scans, pool.slotCount);
-  const {
-    identifierCode: codes,
-    category: categories,
-    brand: brands,
-    priceBucket: prices,
-    popularity,
-  } = pool.columns;
-  for (let index = slots.length - 1; index >= 0; index--) {
-    const slot = slots[index];
-    const price = prices[slot];
-    const priceDistance = price > priceBucket ? price - priceBucket : priceBucket - price;
-    const offset = codes[slot] - identifierCode;
-    const distance = offset < 0 ? -offset : offset;
-    let affinity = popularity[slot];
-    if (distance < CLOSE_DISTANCE) affinity += CLOSENESS_AFFINITY * CLOSENESS[distance];
-    if (price && priceBucket && priceDistance < MAX_CLOSENESS)
-      affinity += CLOSENESS_AFFINITY * (MAX_CLOSENESS - priceDistance);
-    if (category && categories[slot] === category) affinity += CATEGORY_AFFINITY;
-    if (brand && brands[slot] === brand) affinity += BRAND_AFFINITY;
-    sortKeys[slot] = AFFINITY_LIMIT - 1 - affinity;
-  }
-  return sortSlots(slots, sortKeys, AFFINITY_LIMIT);
 }
 
 /** With the cache, an event computes the relatives of at most one item. */
@@ -134,21 +160,25 @@ class RowList {
   }
 
   /** Append the first `count` of `source` that are available and not yet taken. */
-  takeRows(source: ArrayLike<number>, count: number): void {
+  takeRows(source: ArrayLike<number>, count: number, start = 0, sourceLength = source.length): void {
     const { rows, isAvailable } = this;
     const isTaken = takenRows;
     let { length } = this;
-    for (
-      let index = 0, sourceLength = source.length, end = length + count;
-      index < sourceLength && length < end;
-      index++
-    ) {
+    for (let index = start, end = length + count; index < sourceLength && length < end; index++) {
       const row = source[index];
       if (isTaken[row] || !isAvailable(row)) continue;
       isTaken[row] = 1;
       rows[length++] = row;
     }
     this.length = length;
+  }
+
+  takeNeighbours(neighbours: Neighbours, count: number): void {
+    for (let start = 0, end = this.length + count; this.length < end; start = neighbours.length) {
+      neighbours.sortBuckets(start + count);
+      if (neighbours.length === start) return;
+      this.takeRows(neighbours.slots, end - this.length, start, neighbours.length);
+    }
   }
 
   /**
@@ -195,7 +225,7 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
   findAnchors(interests).forEach(({ item }, index) => {
     const relatives = findRelatives(pool, item);
     list.takeRows(relatives.relatedSlots, Infinity);
-    list.takeRows((relatives.neighbours ??= computeNeighbours(pool, item)), NEIGHBOUR_COUNTS[index]);
+    list.takeNeighbours((relatives.neighbours ??= new Neighbours(pool, item)), NEIGHBOUR_COUNTS[index]);
   });
   const categories = new Set<number>();
   for (let index = interests.length - 1; index >= 0 && categories.size < INTEREST_CATEGORY_COUNT; index--) {
@@ -216,4 +246,13 @@ export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: numbe
   list.takeRows(pool.slateRows, count);
   list.takeRows(pool.orders.slot, count - list.length);
   return list.release();
+}
+
+/** Return the first `count` available ones of `rows`. */
+export function filterRows(rows: number[], isAvailable: RowFilter, count: number): Int32Array {
+  const available = new Int32Array(count);
+  let length = 0;
+  for (let index = 0, end = rows.length; index < end && length < count; index++)
+    if (isAvailable(rows[index])) available[length++] = rows[index];
+  return available.subarray(0, length);
 }

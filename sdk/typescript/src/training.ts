@@ -10,7 +10,7 @@ import {
   computeFeatures,
   getBiasIndex,
 } from "./model.js";
-import { NetworkPass } from "./network.js";
+import { Network } from "./network.js";
 import type { Pool } from "./pool.js";
 import { retrieveRows } from "./retrieval.js";
 import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
@@ -102,17 +102,13 @@ function computeLinearScores(weights: number[], { features, biasIndexes }: List)
   return scores;
 }
 
-/** Add the network's adjustments to `scores`, if the model has a network. */
-function runNetwork(
-  weights: number[],
-  dimensions: number[],
-  scores: number[],
-  list: List,
-): NetworkPass | undefined {
+/** Add the adjustments of the model's network, if it has one, to `scores`. Return its `addSteps` for this pass. */
+function runNetwork(weights: number[], dimensions: number[], scores: number[], list: List) {
   if (!dimensions[0]) return undefined;
-  const pass = new NetworkPass(weights, dimensions, scores, list.candidates, list.history);
+  const network = new Network(weights, dimensions, list.history);
+  const pass = network.runPass(new Float64Array(scores), list.candidates);
   pass.shortlist.forEach((index, position) => (scores[index] += pass.adjustments[position]));
-  return pass;
+  return (steps: number[], scoreGradients: number[]) => network.addSteps(steps, pass, scoreGradients);
 }
 
 function computeLogProbabilities(scores: number[]): number[] {
@@ -155,7 +151,12 @@ export function trainSession(
     const expectedLabels = probabilities.map((probability) => labelSum * probability);
     const residuals = labels.map((label, index) => label - expectedLabels[index]);
     networkCurvature += labelSum;
-    runNetwork(weights, dimensions, scores, list)?.addSteps(
+    runNetwork(
+      weights,
+      dimensions,
+      scores,
+      list,
+    )?.(
       gradient,
       computeLogProbabilities(scores).map((value, index) => labels[index] - labelSum * Math.exp(value)),
     );

@@ -15,7 +15,7 @@ import {
 import { ImagePlanner } from "../src/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
-import { scoreCandidates } from "../src/network.js";
+import { Scorer } from "../src/scoring.js";
 import { countUpload, createItemReport, extendLog, extendSession } from "../src/training-log.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/pool.js";
 import {
@@ -87,7 +87,9 @@ function evaluateSession(pool: Pool, input: any) {
     history.interests,
     (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
   );
-  const scores = scoreCandidates(weights, dimensions, { columns, rows }, history, pool);
+  const scorer = new Scorer(weights, dimensions, history, pool);
+  const scores = scorer.scoreRows(rows);
+  scorer.release();
   const values = Float64Array.from(
     rows,
     (row, index) => scores[index] + CACHED_IMAGE_BONUS * input.image_rows.includes(row),

@@ -2,15 +2,15 @@
 
 import { beforeEach, expect, test, vi } from "vitest";
 import { BUDGET_KEY, MemoryStorage } from "../src/index.js";
-import { scoreCandidates } from "../src/network.js";
+import { Scorer } from "../src/scoring.js";
 import { trainSession } from "../src/training.js";
 import { createSlate } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
-vi.mock("../src/network.js", { spy: true });
+vi.mock("../src/scoring.js", { spy: true });
 vi.mock("../src/training.js", { spy: true });
 
-const getRankingWeights = (callIndex: number) => vi.mocked(scoreCandidates).mock.calls.at(callIndex)![0];
+const getRankingWeights = (callIndex: number) => vi.mocked(Scorer).mock.calls.at(callIndex)![0];
 
 /** Return the number of events that an empty session trains on, once the budget has refilled. */
 async function countLaterTrainedEvents() {
@@ -25,7 +25,7 @@ async function countLaterTrainedEvents() {
 
 // The third session finds the budget spent.
 beforeEach(async () => {
-  vi.mocked(scoreCandidates).mockClear();
+  vi.mocked(Scorer).mockClear();
   for (let session = 0; session < 3; session++) await phone.runSession();
 });
 

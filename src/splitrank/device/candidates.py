@@ -107,6 +107,10 @@ def _order_slate(cache: Cache) -> tuple[IndexArray, NDArray[np.int32]]:
     return rows[order], slate.server_scores[order]
 
 
+def _list_distinct_numbers(rule: CampaignRule) -> list[int]:
+    return list(dict.fromkeys(np.frombuffer(rule.item_numbers, "<u4").tolist()))
+
+
 def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet | None = None) -> CandidateSet:
     server_time, slate = unix_time + cache.state.clock_offset_seconds, cache.slate or EMPTY_SLATE
     index = _index_library(cache.library, server_time, previous.pool.library if previous else None)
@@ -138,7 +142,7 @@ def build_candidate_set(cache: Cache, unix_time: float, previous: CandidateSet |
     pool = Pool(index, inline_items, slate_rows[is_in_slate], slate_scores[is_in_slate], is_listed)
     candidates = CandidateSet(cache, pool, (keys >> 20).astype(np.uint32), sorted_rows)
     campaigns = tuple(
-        (rule, candidates.find_rows(np.frombuffer(rule.item_numbers, "<u4")).astype(np.intp))
+        (rule, candidates.find_rows(_list_distinct_numbers(rule)).astype(np.intp))
         for rule in cache.state.rules.campaigns
     )
     return replace(candidates, campaigns=campaigns)
