@@ -168,6 +168,26 @@ async def test_queue_is_bounded_and_every_upload_is_answered_without_an_aggregat
     assert {error.refusal.code for error in errors} == {RefusalCode.UNAVAILABLE, RefusalCode.OVERLOADED}
 
 
+@pytest.mark.slow
+async def test_long_outage_refuses_at_once_with_a_longer_delay_until_a_probe_succeeds(start_harness):
+    harness = await start_harness(with_aggregator=False, shard_count=1)
+    receipts = []
+
+    def find_immediate_refusal():
+        try:
+            receipts.append(harness.client.submit_upload(*create_upload()))
+        except RefusalError as error:
+            return error.refusal
+
+    refusal = await wait_until(find_immediate_refusal)
+    assert refusal.code is RefusalCode.UNAVAILABLE and refusal.retry_after_ms >= 2500
+    await asyncio.gather(*receipts, return_exceptions=True)
+    harness.start_aggregator()
+    assert isinstance(await harness.submit(create_upload()), LogPosition)
+    receipts = [harness.client.submit_upload(*create_upload()) for _ in range(3)]
+    assert len(set(await asyncio.gather(*receipts))) == 3
+
+
 async def test_cancelled_upload_does_not_disturb_its_batch(start_harness):
     harness = await start_harness(shard_count=1)
     harness.client.submit_upload(*create_upload()).cancel()

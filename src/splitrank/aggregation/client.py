@@ -1,6 +1,7 @@
 """The gateway's side of an upload: batching by shard, failover between aggregators, and receipts."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -28,6 +29,11 @@ _UPLOAD_TIMEOUT_SECONDS = 3.0  # No attempt starts later than this after an uplo
 _RETRY_DELAY_SECONDS = 0.1
 _RETRY_AFTER_MS = 1000
 _BUSY_RETRY_AFTER_MS = 5000
+# Failures for this long, with no success or longer gap between them, are an outage. A device hedges an upload
+# that waits, so only one batch then keeps trying. See journal/library-simulation.md.
+_OUTAGE_SECONDS = 10.0
+_RETRY_AFTER_MS_PER_OUTAGE_SECOND = 250
+_MAX_RETRY_AFTER_MS = 40_000
 
 _REFUSALS = {
     Verdict.RATE_LIMITED: (RefusalCode.RATE_LIMITED, "this device has used its upload quota; retry later"),
@@ -83,16 +89,35 @@ class _ShardSender:
         self._queued_bytes = 0
         self._batch: list[_QueuedUpload] = []
         self._task: asyncio.Task[None] | None = None
+        self._last_failure_time = -math.inf
+        self._failure_seconds = 0.0  # Of the current run of failures.
 
     def queue_upload(self, device_id: bytes, request: UploadRequest) -> asyncio.Future[bytes]:
         if self._queued_bytes >= _MAX_QUEUED_BYTES:
             raise RefusalError(RefusalCode.OVERLOADED, "the upload queue is full", _BUSY_RETRY_AFTER_MS)
+        if self._failure_seconds and self._batch and self._is_in_outage():
+            raise RefusalError(
+                RefusalCode.UNAVAILABLE, "the upload log is unavailable", self._get_retry_after_ms()
+            )
         receipt: asyncio.Future[bytes] = self._loop.create_future()
         self._queue.append(_QueuedUpload(device_id, request, receipt, time.monotonic()))
         self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._send_queue())
         return receipt
+
+    def _get_retry_after_ms(self) -> int:
+        delay_ms = int(self._failure_seconds * _RETRY_AFTER_MS_PER_OUTAGE_SECOND)
+        return min(delay_ms, _MAX_RETRY_AFTER_MS) if self._is_in_outage() else _RETRY_AFTER_MS
+
+    def _is_in_outage(self) -> bool:
+        return self._failure_seconds > _OUTAGE_SECONDS > time.monotonic() - self._last_failure_time
+
+    def _record_failure(self) -> None:
+        metrics.FAILOVERS.inc()
+        now = time.monotonic()
+        gap_seconds, self._last_failure_time = now - self._last_failure_time, now
+        self._failure_seconds = self._failure_seconds + gap_seconds if gap_seconds < _OUTAGE_SECONDS else 0.0
 
     def _fill_batch(self) -> None:
         byte_count = sum(ROW_OVERHEAD_BYTES + len(upload.request.payload) for upload in self._batch)
@@ -119,10 +144,11 @@ class _ShardSender:
             table = UploadTable(b"".join(rows), [upload.request.payload for upload in self._batch])
             reply = await self._route.send_uploads(table)
             if reply.error:
-                metrics.FAILOVERS.inc()
-                self._expire_uploads(_BUSY_RETRY_AFTER_MS if reply.is_busy else _RETRY_AFTER_MS)
+                self._record_failure()
+                self._expire_uploads(max(_BUSY_RETRY_AFTER_MS * reply.is_busy, self._get_retry_after_ms()))
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
+                self._last_failure_time, self._failure_seconds = -math.inf, 0.0
                 self._resolve_batch(reply, resent_count)
 
     def _expire_uploads(self, retry_after_ms: int) -> None:
