@@ -39,10 +39,45 @@ generated from them. The Shopify store's product URLs were generated from its ha
 We guessed about 100 bytes for an item compressed alone, and planned chunks of 16. The guess was wrong: with a 32 KB
 dictionary it costs 5 to 6 bytes more than such a chunk, about a tenth of a fill. In return a tile inflates 200 bytes instead
 of 3 KB, a device replaces one item without compressing anything, and a gateway builds a table by concatenation. Items are
-compressed alone. `python benchmarks/alternatives/display_chunks.py FILE` repeats the comparison on a catalog file.
+compressed alone. `python -m benchmarks.alternatives.display_coding FILE` repeats the comparison on a catalog file.
 
 Column-major text, which protocol 1 used, was 2 to 7 bytes worse than row-major with a dictionary. Filling the dictionary only
 with items that it compressed badly gave 41.8 and 45.2 bytes, on another sample of 500.
+
+## Prefix codes instead of DEFLATE
+
+With DEFLATE, no library size met both the download and the category target. Text was 59 of a row's 83 bytes, and whole rows were
+three quarters of the download. The synthetic items have about 12 bytes of entropy. DEFLATE of one short line uses its fixed code,
+so it pays about 3 bytes for every match and 8 bits for every digit of a hash.
+
+Bytes per held-out item. **References** replace an item's own identifier, brand and title slug where another field repeats them.
+
+| Coding | Synthetic | Shopify, 747 items to fit | Myntra, no URLs | REES46, no titles |
+|---|--:|--:|--:|--:|
+| Plain | 257.8 | 174.7 | 71.3 | 27.2 |
+| DEFLATE with a 32 KB dictionary | 58.8 | 40.5 | 19.5 | 11.6 |
+| The same with references | 41.5 | 40.0 | 19.4 | 10.9 |
+| Zstandard 19 with a trained 32 KB dictionary and references, without its 9 header bytes | 42.3 | 39.9 | 22.0 | 15.1 |
+| A Huffman code of words and characters for each field, with references | 33.2 | 47.4 | 15.5 | 7.8 |
+| With 32 phrases a field | 21.4 | 34.8 | 13.1 | 7.2 |
+| **With 64** | 21.4 | 33.9 | 12.9 | 7.1 |
+| With 256 | 23.0 | 33.9 | 12.1 | 6.7 |
+
+We expected Zstandard's trained tables to win, and would have preferred a library. The synthetic catalog flatters the codes,
+because its URLs follow from its other fields: real catalogs gain 16% to 39%, not 64%. A real image URL with a date and a version
+number still costs 19 bytes. The dictionary also shrank from 32 KB to between 5 and 13 KB.
+
+The cost is decoding in Python: 7 to 15 µs an item instead of 4 to 5, on busy cores. An item whose codes would be longer than its
+text stays plain, so text that is unlike the sample never grows. The first encoder was worse than DEFLATE on every catalog,
+because it took single letters for phrases.
+
+Three other ideas were measured or estimated, and dropped:
+
+| Idea | Result |
+|---|---|
+| No vector for an item without a title | REES46's validation hit rate is 0.1974 with random vectors and 0.1973 without. It would save 12 bytes, but such a catalog already fills all 65,280 slots |
+| Deriving the category and brand buckets on the device | An estimated 4.5 of 45 bytes, for a second implementation of Unicode case folding that must agree exactly |
+| Sending a changed image without its vector | An estimated 0.4 KiB a minute, for a further kind of row in both SDKs |
 
 ## Protocol Buffers
 

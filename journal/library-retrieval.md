@@ -109,7 +109,7 @@ What remains is flat: no line has a tenth of the time.
 
 - The anchor features were chosen on taps, which all have strength 1. With dwells, a weak new anchor can displace a strong one and
   lower its own category. `reaction_fraction` in `workloads/feed-quality.toml` fell from 0.98 to 0.77, which no real log showed.
-- Without orders and sales ranks, the library of a large catalog is an arbitrary part of it. A synthetic log of 250,000 items
+- Without orders and sales ranks, the library of a large catalog is only [a guess](library-server.md#a-catalog-without-sales-data). A synthetic log of 250,000 items
   with meaningless identifiers then scores 0.003, against 0.20 for item-kNN. Only popularity learned from devices can fix that.
 - Retrieval ignores vectors, because 640 dot products are too slow in an interpreter. No real log with titles was available to price that.
 - Two categories with the same 16-bit bucket are one category to the model, and to reserved tiles.

@@ -63,6 +63,52 @@ byte budget, not from a real shop's daily files.
 Protocol 1 sent up to 64 items from the style cluster of each order. At 80 bytes an inline item that is over the budget, so
 an order now brings references to its category's library items and its related items, two of them inline at most.
 
+## A catalog without sales data
+
+Without ranks and orders, a hash chose the library. These are the shares of taps that the first 20,480 of REES46's 68,569 items
+draw, in the part of the log that precedes its test sessions:
+
+| Order | Share |
+|---|--:|
+| Random | 0.30 |
+| Items with a category, a brand and a price first | 0.43 |
+| Largest brands; largest categories | 0.52; 0.53 |
+| Most expensive; cheapest | 0.48; 0.16 |
+| Lowest identifiers; highest | 0.57; 0.17 |
+
+We had guessed that the newest items would be the best choice; by identifier they are nearly the worst. Price and identifier
+were rejected, because they only find this shop's smartphones. Brand size and complete records have a reason to hold elsewhere.
+This catalog lists only items that occur in the log, which inflates the brands that sell, so other shops will gain less.
+Hit rates on 8,000 validation targets, without purchases, with one model and one seed:
+
+| Library | 4,096 items | 20,480 items |
+|---|--:|--:|
+| Hash | 0.035 | 0.096 |
+| Strictly by brand size and completeness | 0.053 | 0.119 |
+| Sampled in proportion to brand size | 0.058 | 0.121 |
+| Sampled by its square root | 0.054 | 0.121 |
+| **By the square root of at most 1,024** | 0.050 | 0.117 |
+
+The mildest form was chosen, so that one brand such as "Generic" cannot take a library. Review counts and units sold are better
+evidence where a file has them, but no public log with either was available, so their scales are unmeasured.
+
+## The first import
+
+CPU microseconds for each of 150,000 synthetic items, on cores whose speed varied by a fifth. Every step left the index byte for
+byte the same. Prefix codes had already replaced DEFLATE, which took 22 to 25 for the text alone.
+
+| Step | Before | After |
+|---|--:|--:|
+| One shared availability row for an item without regions | 2.7 | 0.4 |
+| Cached price buckets | 2.5 | 1.4 |
+| No regular expression for numeric identifiers, in numbering | 1.0 | 0.4 |
+| Vectors: a cache of each word's tokens | 6.0 | 4.6 |
+| Vectors: cached columns, and one set difference in NumPy for a batch | 4.6 | 2.3 |
+| Descriptions: one tokenizer call for a column's distinct texts, instead of one cached call for each field | 19.4 | 13.6 |
+
+A million items then took 35 CPU seconds instead of 49. What remains is flat: compressing the stored items and tokenizing their
+text are a tenth each. Worker processes could divide the rest, but an import shares its machine with gateways; they were not built.
+
 ## Partial writes
 
 An upsert is a merge patch. That was not enough: a stock file removed a sold-out item, and the next one added it again with

@@ -43,7 +43,7 @@ _BASE_SYMBOLS = (ESCAPE_SYMBOL, FIELD_END, *map(chr, range(32, 127)))
 _MIN_BASE_SYMBOL_FRACTION = 2**-11
 
 
-def _list_field_texts(display: DisplayFields) -> tuple[str, ...]:
+def list_field_texts(display: DisplayFields) -> tuple[str, ...]:
     """Return the fields, with references in place of the text that they repeat."""
     item_id, title, category, brand, image, url, attributes = display
     if len(item_id) >= _MIN_REFERENCE_LENGTH:
@@ -120,7 +120,7 @@ def _format_code(token_counts: Counter[str], max_symbol_count: int) -> str:
 
 
 def create_dictionary(sample: Sequence[DisplayFields]) -> bytes:
-    columns = zip(*map(_list_field_texts, sample or [DisplayFields("")]), strict=True)
+    columns = zip(*map(list_field_texts, sample or [DisplayFields("")]), strict=True)
     token_counts, max_symbol_count = list(map(_count_tokens, columns)), _MAX_SYMBOL_COUNT
     while True:
         codes = [_format_code(counts, max_symbol_count).encode() for counts in token_counts]
@@ -169,7 +169,7 @@ def _create_field_encoders(dictionary: bytes) -> list[_FieldEncoder]:
 
 def encode_displays(displays: Iterable[DisplayFields], dictionary: bytes) -> list[bytes]:
     """An item stays plain if its codes would be longer."""
-    rows, encoded_displays = list(map(_list_field_texts, displays)), []
+    rows, encoded_displays = list(map(list_field_texts, displays)), []
     columns = map(_FieldEncoder.encode_column, _create_field_encoders(dictionary), zip(*rows, strict=True))
     for texts, codes in zip(rows, zip(*columns, strict=True), strict=True):
         digits, plain = "1" + "".join(codes), FIELD_END.join(texts).encode()
