@@ -25,7 +25,7 @@ by the step divisor gave 0.99, 0.98 and 0.94 (together with the smaller step; no
 
 Blind averaging of deltas was expected to diverge and did not: clipping bounds each step. It oscillates instead, and
 loses up to 4.7% from one version to the next with 90% at N-3, against 0.8%. That is the reason to keep the discount. Its price is
-a miss: with 90% late, about 90% of the gain after 60 versions, not 95%. The other rules are in `benchmarks/alternatives/staleness_rules.py`.
+a miss: with 90% late, about 90% of the gain after 60 versions, not 95%. The other rules are in `benchmarks/alternatives/update_rules.py`.
 
 ## Poisoning: a miss
 

@@ -64,11 +64,12 @@ def compute_initial_weights(dimensions=()):
     return np.array([*_get_priors(dimensions).values()], "<f4").tobytes()
 
 
-def _compute_codeword(upload, weight_count):
+def _compute_codeword(upload, model):
     row, is_negated = divmod(upload.payload[0], 2)
     seed = b"splitrank codebook 1" + struct.pack("<I", upload.base_version) + get_device_id(upload.token)
-    stream = hashlib.shake_128(seed + bytes([row])).digest(weight_count)
-    return _QUANTILES[list(stream)] * (-1 if is_negated else 1)
+    stream = hashlib.shake_128(seed + bytes([row])).digest(len(model.weights) // 4)
+    factor = 4 * (get_device_id(upload.token)[0] % 4 == 0) if any(model.dimensions[3:]) else 1
+    return _QUANTILES[list(stream)] * (-factor if is_negated else factor)
 
 
 def _compute_scale(privacy):
@@ -108,14 +109,14 @@ def compute_weights(manifest, manifests, deltas):
     total, weighted_count = np.zeros(len(weights)), 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
-        codewords = [
-            _compute_codeword(each, len(model.weights) // 4) for each in deltas if each.base_version == base
-        ]
+        codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
         discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
         integer_sum = _convert_values(sum(codewords), model.dimensions, dimensions, {})
         total += (discount * _compute_scale(model.privacy)) * integer_sum
         weighted_count += discount * len(codewords)
     count, step = max(len(deltas), buffer_size), learning_rate * total
+    priors = np.frombuffer(compute_initial_weights(dimensions), "<f4")
+    step -= (weight_decay * weighted_count) * (weights - priors)
     for part, limit in zip(np.split(step, [_LINEAR_COUNT]), max_step_sizes, strict=True):
         if part.any():
             size = math.sqrt(math.fsum((part / (count * divisor)) ** 2) / len(part))
@@ -124,9 +125,6 @@ def compute_weights(manifest, manifests, deltas):
                 weighted_count * divisor / (1000 * max_divisor),
             )
             part *= max(min(gains), 1)
-    step -= (weight_decay * len(deltas)) * (
-        weights - np.frombuffer(compute_initial_weights(dimensions), "<f4")
-    )
     weights = np.clip(weights + step / (count * divisor), -64, 64)
     weights[:_LINEAR_COUNT] = np.clip(weights[:_LINEAR_COUNT], _LOWER_BOUNDS, _UPPER_BOUNDS)
     divisor = min(divisor + (annealing_rate * weighted_count) / count, max_divisor)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.alternatives.staleness_rules import (
+from benchmarks.alternatives.update_rules import (
     BlindDeltaAveraging,
     BlindWeightAveraging,
     DroppingLateDeltas,

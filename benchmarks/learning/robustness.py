@@ -14,7 +14,7 @@ from random import Random
 
 import numpy as np
 
-from benchmarks.alternatives.staleness_rules import BlindDeltaAveraging, SquareRootWeighting
+from benchmarks.alternatives.update_rules import BlindDeltaAveraging, SquareRootWeighting
 from benchmarks.learning.late_deltas import draw_heavy_tailed_lag
 from benchmarks.learning.poisoning import ATTACKER_FRACTION
 from benchmarks.learning.population import (

@@ -10,17 +10,38 @@ from splitrank.catalog.item_signals import estimate_offsets
 from splitrank.catalog.maintenance import ItemSignalUpdater
 from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, randomize_delta
-from splitrank.protocol.items import REPORT_KEY_COUNT, compute_report_keys, create_external_item
+from splitrank.protocol.items import ITEM_DTYPE, REPORT_KEY_COUNT, compute_report_keys, create_external_item
 from splitrank.protocol.versions import ModelShape
 from splitrank.versions.releases import publish_shape
+
+
+def create_records(item_count):
+    records, indexes = np.zeros(item_count, ITEM_DTYPE), np.arange(item_count)
+    records["popularity"] = 255 - 8 * np.log2(1 + indexes)
+    records["identifier_code"], records["category"], records["brand"] = indexes, indexes % 7, indexes % 19
+    records["item_number"] = indexes
+    return records
 
 
 @pytest.mark.parametrize("item_count", [0, 1, 30, 1000, 100_000])
 def test_noise_alone_moves_almost_no_item(item_count):
     generator = np.random.default_rng(item_count)
-    popularities = np.uint8(255 - 8 * np.log2(1 + np.arange(item_count)))
-    offsets = estimate_offsets(generator.standard_normal(item_count), popularities)
-    assert np.count_nonzero(np.abs(offsets) >= 8) <= item_count / 1000
+    assert not estimate_offsets(generator.standard_normal(item_count), create_records(item_count)).any()
+
+
+def test_brand_is_raised_although_the_signal_of_each_item_is_below_the_noise():
+    records = create_records(20_000)
+    is_favoured = records["brand"] == 3
+    z_scores = np.random.default_rng(0).normal(0.6 * is_favoured)
+    offsets = estimate_offsets(z_scores, records)
+    assert np.median(offsets[is_favoured]) > 8 > np.quantile(offsets[~is_favoured], 0.9)
+
+
+def test_no_report_lifts_an_item_from_the_long_tail_among_the_best_sellers():
+    records, z_scores = create_records(20_000), np.random.default_rng(0).standard_normal(20_000)
+    z_scores[-1] = 1e6
+    popularities = records["popularity"].astype(int) + estimate_offsets(z_scores, records)
+    assert 1000 < np.count_nonzero(popularities > popularities[-1]) < 2000
 
 
 def test_items_viewed_outside_the_feed_enter_the_library_of_a_catalog_without_ranks():

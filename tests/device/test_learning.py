@@ -9,9 +9,11 @@ from splitrank.device.storage import BUDGET_KEY
 from splitrank.model.personal_weights import PersonalWeights
 from splitrank.model.shapes import GROWN_SHAPE, get_layout
 
+DELTA_DEVICE_BYTE, REPORT_DEVICE_BYTE = 4, 5
 
-def create_phone(**options):
-    phone = VirtualPhone(**options)
+
+def create_phone(device_byte=DELTA_DEVICE_BYTE, **options):
+    phone = VirtualPhone(device_byte=device_byte, **options)
     phone.gateway.publish(weights=get_layout(GROWN_SHAPE).priors.tobytes(), dimensions=GROWN_SHAPE.dimensions)
     phone.reports = []
     phone.observer.on_item_report = phone.reports.append
@@ -32,21 +34,29 @@ def upload_empty_session_later(phone):
 
 
 @pytest.fixture
-def phone():
+def phone(request):
     """A phone whose third session found the budget spent."""
-    phone = create_phone()
+    phone = create_phone(getattr(request, "param", DELTA_DEVICE_BYTE))
     for _ in range(3):
         phone.run_session()
     assert len(phone.observer.trained) == 2
     return phone
 
 
-def test_session_over_the_budget_enters_exactly_one_later_delta_across_restarts(phone):
-    for has_delta in (True, False):
+def test_session_over_the_budget_enters_exactly_five_later_deltas_across_restarts(phone):
+    for has_delta in [True] * 5 + [False]:
         phone.restart()
-        assert upload_empty_session_later(phone) == (has_delta, True)
+        assert upload_empty_session_later(phone) == (has_delta, False)
 
 
+@pytest.mark.parametrize("phone", [REPORT_DEVICE_BYTE], indirect=True)
+def test_item_reporter_sends_no_delta_but_trains_its_personal_weights(phone):
+    assert upload_empty_session_later(phone) == (False, True)
+    phone.open_feed()
+    assert has_personal_weights(phone)
+
+
+@pytest.mark.parametrize("phone", [DELTA_DEVICE_BYTE, REPORT_DEVICE_BYTE], indirect=True)
 @pytest.mark.parametrize("cause", ["restore", "reset", "withdrawal", "start without consent"])
 def test_waiting_sessions_are_dropped(phone, cause):
     if cause == "restore":
@@ -64,13 +74,13 @@ def test_waiting_sessions_are_dropped(phone, cause):
     assert upload_empty_session_later(phone) == (False, False)
 
 
-def test_crash_after_queueing_does_not_train_on_the_events_again(phone):
+def test_crash_after_queueing_does_not_add_a_sixth_delta_from_the_same_events(phone):
     snapshots = []
     phone.observer.on_item_report = lambda _: snapshots.append(dict(phone.storage.load()))
     upload_empty_session_later(phone)
     phone.storage = MemoryStorage(snapshots[0])
     phone.restart()
-    assert not upload_empty_session_later(phone)[0]
+    assert [upload_empty_session_later(phone)[0] for _ in range(5)] == [True] * 4 + [False]
 
 
 def has_personal_weights(phone):

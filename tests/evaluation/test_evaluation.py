@@ -133,10 +133,14 @@ def test_item_knn_memory_does_not_grow_with_the_pairs_of_long_sessions():
 @pytest.mark.slow
 def test_a_replayed_session_does_no_work_in_proportion_to_the_catalog():
     items = np.random.default_rng(0).integers(250, size=80)
-    dataset = create_dataset(np.arange(10).repeat(8), items, item_count=60_000)
-    device = Fleet(Server(dataset.items, slot_count=1024)).get_device(0)
-    targets, weights = dataset.sample_targets(1, seed=0), device.candidates.cache.weights
-    assert measure_peak_bytes(lambda: device.select_rows(targets[0], weights)) < 4 * len(dataset.items)
+
+    def measure_selection(item_count):
+        dataset = create_dataset(np.arange(10).repeat(8), items, item_count=item_count)
+        device = Fleet(Server(dataset.items, slot_count=1024)).get_device(0)
+        targets, weights = dataset.sample_targets(1, seed=0), device.candidates.cache.weights
+        return measure_peak_bytes(lambda: device.select_rows(targets[0], weights))
+
+    assert measure_selection(2000) + 30_000 > measure_selection(60_000)
 
 
 def test_replay_selects_the_tiles_of_the_feed():

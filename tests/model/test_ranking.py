@@ -61,6 +61,18 @@ def test_a_dwell_promotes_its_category_without_filling_the_feed():
     assert 6 <= (categories == 1).sum() <= 14
 
 
+@pytest.mark.parametrize("event_count", [12, 48, 200])
+def test_a_long_dwell_raises_a_category_that_fills_the_history(event_count):
+    items = create_uniform_items(2, 1)
+    dwells = [create_event(items[0], EventKind.DWELL, dwell_ms=each) for each in (4000, 1500, 2000)]
+    history = History().add_events(np.resize(np.concatenate(dwells), event_count))
+    before, after = (
+        -np.diff(score_candidates(create_initial_weights(), create_candidates(items), each))
+        for each in (history, history.add_events(dwells[0]))
+    )
+    assert after > before + 0.1
+
+
 def test_version_1_without_history_follows_the_server_score():
     candidates = create_candidates(create_items(np.random.default_rng(1), 50))
     scores = score_candidates(create_initial_weights(), candidates, History())

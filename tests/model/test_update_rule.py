@@ -22,12 +22,12 @@ def compute_step(delta_sums, optimizer_state=INITIAL_OPTIMIZER_STATE):
 
 def test_a_late_buffer_takes_a_smaller_step():
     assert compute_step([create_sum(0, 1000)]) == pytest.approx(0.01 * RULE.learning_rate)
-    assert compute_step([create_sum(3, 1000)]) == pytest.approx(0.005 * RULE.learning_rate)
+    assert compute_step([create_sum(5, 1000)]) == pytest.approx(0.005 * RULE.learning_rate)
 
 
 def test_the_same_lag_costs_less_after_annealing():
     state = struct.pack("<d", 3.0)
-    steps = [compute_step([create_sum(lag, 1000)], state) for lag in (0, 3, 11)]
+    steps = [compute_step([create_sum(lag, 1000)], state) for lag in (0, 5, 17)]
     assert steps == pytest.approx([steps[0], steps[0], steps[0] / 2])
 
 
@@ -35,6 +35,14 @@ def test_a_large_buffer_lengthens_a_short_step_up_to_the_limit():
     state = struct.pack("<d", RULE.max_step_divisor)
     steps = [compute_step([create_sum(0, count, delta=1e-4)], state) for count in (1000, 8000, 10**6)]
     assert steps[1:] == pytest.approx([8 * steps[0], RULE.max_step_size])
+
+
+@pytest.mark.parametrize(("lag", "delta_count"), [(0, 1000), (0, 10**6), (29, 10**6)])
+def test_constant_deltas_move_a_weight_equally_far_at_any_buffer_size_and_lag(lag, delta_count):
+    weights, state = create_initial_weights(), INITIAL_OPTIMIZER_STATE
+    for _ in range(1500):
+        weights, state = fold_deltas(weights, state, [create_sum(lag, delta_count, delta=0.001)], RULE)
+    assert weights[-1] == pytest.approx(0.001 * RULE.learning_rate / RULE.weight_decay, rel=0.05)
 
 
 def test_step_is_proportional_up_to_a_full_buffer_and_constant_beyond():

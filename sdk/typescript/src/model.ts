@@ -21,6 +21,7 @@ export const SERVER_SCORE_UNIT = 128;
 export const PRICE_RADIUS = 8;
 export const PRICE_RANGE_RADIUS = 24;
 export const POPULARITY_RADIUS = 64;
+const MIN_DECAY_STRENGTH = 0.36;
 const ANCHOR_SCALE = 2;
 const ANCHOR_DECAY = 0.6;
 const REPEATED_SKIP_COUNT = 3;
@@ -253,11 +254,14 @@ function setDirectFeatures(
   addKernel(features[41], candidates, views, shares, "priceBucket", PRICE_RANGE_RADIUS);
 }
 
-/** Return each event's share of a moving average whose step is `rate` times the event's strength. */
+/** Return each event's share of a moving average that adds `rate` times the event's strength. */
 export function computeAttention(events: BehaviourEvent[], rate: number): Float64Array {
   const shares = new Float64Array(events.length);
-  for (let index = events.length - 1, remainingShare = 1; index >= 0; index--)
-    remainingShare -= shares[index] = remainingShare * rate * (events[index].strength || 1);
+  for (let index = events.length - 1, remainingShare = 1; index >= 0; index--) {
+    const strength = events[index].strength || 1;
+    shares[index] = remainingShare * rate * strength;
+    remainingShare *= 1 - rate * (strength > MIN_DECAY_STRENGTH ? strength : MIN_DECAY_STRENGTH);
+  }
   return shares;
 }
 

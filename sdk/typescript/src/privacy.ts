@@ -26,7 +26,7 @@ const SIGMA_RESOLUTION = 1024;
 const MAX_LEVEL = 127;
 const ITEM_SEED_PREFIX = "splitrank items 1";
 const ITEM_KEY_LIMIT = 1 << 24;
-const SHARED_DELTA_NORM = 0.75; // Of `clipNorm`, beside an item report.
+const DEVICES_PER_DELTA = 4; // On a version with item reports.
 const SEED_PREFIX = "splitrank codebook 1";
 
 /** Set by the app. No server response changes them. */
@@ -204,18 +204,21 @@ export function generateRow(deviceId: Uint8Array, baseVersion: number, row: numb
   return Array.from(computeDigest(seed, dimension), (byte) => quantiles[byte]);
 }
 
-/** Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. */
+/**
+ * Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. With `report`, `deviceId` decides
+ * which of the two the codebook encodes.
+ */
 export function randomizeDelta(
   delta: number[],
   privacy: PrivacyParameters,
   deviceId: Uint8Array,
   baseVersion: number,
   random: RandomSource,
-  createReport?: (maxNorm: number) => ItemReport,
+  report?: ItemReport,
 ): Uint8Array {
   const { epsilon, clipNorm } = privacy;
   const isGaussian = MECHANISMS[privacy.mechanism] === "gaussian";
-  const norm = Math.hypot(...delta) / (createReport && !isGaussian ? SHARED_DELTA_NORM : 1);
+  const norm = Math.hypot(...delta);
   const unitDelta = delta.map((value) => (Number.isFinite(norm) ? value / Math.max(norm, clipNorm) : 0));
   if (isGaussian) {
     const sigma = computeSigma(epsilon);
@@ -225,14 +228,13 @@ export function randomizeDelta(
     );
   }
   const codewordCount = computeCodewordCount(epsilon);
-  const report: ItemReport = createReport?.(Math.sqrt(1 - Math.hypot(...unitDelta) ** 2)) ?? new Map();
-  const alignments = Array.from(
-    { length: codewordCount / 2 },
-    (_, row) =>
-      computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta) +
-      alignItemReport(report, deviceId, baseVersion, row),
+  const isReport = report !== undefined && deviceId[0] % DEVICES_PER_DELTA !== 0;
+  const alignments = Array.from({ length: codewordCount / 2 }, (_, row) =>
+    isReport
+      ? alignItemReport(report, deviceId, baseVersion, row)
+      : computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta),
   ).flatMap((alignment) => [alignment, -alignment]);
-  const unitNorm = Math.hypot(...unitDelta, ...report.values());
+  const unitNorm = Math.hypot(...(isReport ? report.values() : unitDelta));
   const isNegated = drawUniform(random) < (1 - unitNorm) / 2;
   const bestIndex = alignments.indexOf(Math.max(...alignments)) ^ Number(isNegated);
   return randomizeResponse(

@@ -10,6 +10,7 @@ export const EVENT_LENGTH = 2 + SCALAR_NAMES.length + VECTOR_SIZE / 4;
 
 const MAX_PENDING_COUNT = 192;
 const MAX_AGE = 255;
+const MAX_REUSE_AGE = 4;
 const MAX_BASELINE = 0.5;
 const STRENGTH_SCALE = 2 ** 31;
 const AGE_SHIFT = 24;
@@ -59,15 +60,21 @@ export const countUpload = (log: TrainingLog): TrainingLog =>
       return aged;
     });
 
-/** Prepend the events of the sessions that ended without an upload. */
+/** Prepend the sessions that ended without an upload, and fill a short result with earlier events. */
 export function extendSession(log: TrainingLog, session: Session): Session {
-  const pendingCount = Math.min(log.filter((words) => getAge(words) === 0).length, MAX_PENDING_COUNT);
-  if (pendingCount === 0) return session;
+  const countEvents = (maxAge: number) => log.filter((words) => getAge(words) <= maxAge).length;
+  const pendingCount = Math.min(countEvents(0), MAX_PENDING_COUNT);
+  const count = Math.max(
+    pendingCount,
+    Math.min(countEvents(MAX_REUSE_AGE), MAX_PENDING_COUNT - session.events.length),
+  );
+  if (count === 0) return session;
   const events = log.map(decodeEvent);
   return {
-    history: addEvents(EMPTY_HISTORY, events.slice(0, -pendingCount)),
-    events: events.slice(-pendingCount).concat(session.events).slice(0, MAX_SESSION_EVENT_COUNT),
+    history: addEvents(EMPTY_HISTORY, events.slice(0, -count)),
+    events: events.slice(-count).concat(session.events).slice(0, MAX_SESSION_EVENT_COUNT),
     pool: session.pool,
+    reusedCount: count - pendingCount,
   };
 }
 
@@ -78,7 +85,7 @@ const computeReportKey = ({ 1: itemNumber, 2: identifierCode }: Uint32Array) =>
     : itemNumber % 2 ** 23;
 
 /** Return, by report key, how much more interest the item drew than the average one. */
-export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport {
+export function createItemReport(log: TrainingLog): ItemReport {
   const strongest = new Map<number, Uint32Array>();
   for (const words of log)
     if (words[0] >= (strongest.get(computeReportKey(words))?.[0] ?? 0))
@@ -89,8 +96,7 @@ export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport 
     strengths.reduce((sum, strength) => sum + strength, 0) / events.length,
     MAX_BASELINE,
   );
-  const scale =
-    maxNorm / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
+  const scale = 1 / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
   return new Map(
     events.map((words, index) => {
       const limit = 2 / (2 + getAge(words));

@@ -21,6 +21,7 @@ const TILES_PER_LIST = 8;
 const MAX_RETRIEVAL_LIST_COUNT = 8;
 const LABEL_EXPONENT = 3;
 const DAMPING = 4;
+const DELTA_SCALE = 8;
 const POSITION_SCALE = 0.25;
 
 /** The training examples of one session, all from one feature space. */
@@ -28,6 +29,7 @@ export interface Session {
   history: History; // Before the first event.
   events: BehaviourEvent[];
   pool: Pool; // As at the end of the session.
+  reusedCount?: number; // The number of leading `events` that an earlier upload has trained on.
 }
 
 /** Every innermost array is indexed by candidate. */
@@ -53,7 +55,10 @@ function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
 }
 
 /** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
-function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<List> {
+function* generateLists(
+  { history, events, pool, reusedCount = 0 }: Session,
+  isExpired: () => boolean,
+): Generator<List> {
   const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
   const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
   const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
@@ -76,14 +81,18 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
     yield list;
   }
   const firstInterest = history.interests[0] ?? events.find(({ strength }) => strength > 0);
-  const targets = findFirstEvents(events).filter(
+  const targets = findFirstEvents(events.slice(reusedCount)).filter(
     (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
   );
   for (const target of targets.slice(0, MAX_RETRIEVAL_LIST_COUNT)) {
     if (isExpired()) return;
     const { columns, isListed } = pool;
     const earlierHistory = addEvents(history, listEarlier(target));
-    const earlierNumbers = new Set(listEarlier(target).map(({ item }) => item.itemNumber));
+    const earlierNumbers = new Set(
+      listEarlier(target)
+        .slice(reusedCount)
+        .map(({ item }) => item.itemNumber),
+    );
     const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
     const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
@@ -175,7 +184,8 @@ export function trainSession(
   }
   const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
   return gradient.map(
-    (value, index) => featureDelta[index] ?? value / (biasCurvature[index] ?? networkCurvature),
+    (value, index) =>
+      DELTA_SCALE * (featureDelta[index] ?? value / (biasCurvature[index] ?? networkCurvature)),
   );
 }
 

@@ -56,16 +56,9 @@ export function createUpload(
         return randomizeComparison(difference, privacy.epsilon, random);
       }
       const delta = trainSession(weights, dimensions, getExamples(), isExpired);
-      const createReport = (maxNorm: number) => createItemReport(logs[1], maxNorm);
+      const report = dimensions[3] ? createItemReport(logs[1]) : undefined;
       onDelta(delta);
-      return randomizeDelta(
-        delta,
-        privacy,
-        deviceId,
-        version,
-        random,
-        dimensions[3] ? createReport : undefined,
-      );
+      return randomizeDelta(delta, privacy, deviceId, version, random, report);
     }),
   };
 }

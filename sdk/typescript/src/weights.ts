@@ -19,7 +19,7 @@ const LOWER_BOUNDS: Record<number, number> = {
 // prettier-ignore
 const UPPER_BOUNDS: Record<number, number> = { 26: -0.03125, 27: 0, 28: 0, 29: 0, 30: 0, 31: 0, 32: 0, 33: 0, 34: -0.125 };
 const PERSONAL_DECAY = 0.8;
-const PERSONAL_RATE = 0.125;
+const PERSONAL_RATE = 1 / 64;
 
 /** Offsets to the feature weights that one device learns for itself. No upload depends on them. */
 export interface PersonalWeights {

@@ -29,8 +29,8 @@ beforeEach(async () => {
   for (let session = 0; session < 3; session++) await phone.runSession();
 });
 
-test("a session over the budget enters exactly one later delta across restarts", async () => {
-  for (const expected of [4, 0]) {
+test("a session over the budget enters exactly five later deltas across restarts", async () => {
+  for (const expected of [12, 12, 12, 8, 4, 0]) {
     await phone.restart();
     expect(await countLaterTrainedEvents()).toBe(expected);
   }

@@ -3,6 +3,7 @@ import { expect, test } from "vitest";
 import { computeDotProduct } from "../src/model.js";
 import {
   type RandomSource,
+  alignItemReport,
   computeKeepThreshold,
   computeSigma,
   generateRow,
@@ -46,6 +47,25 @@ test.each([
   },
   60_000,
 );
+
+test.each([0, 1, 2, 3, 4])("device %i encodes its delta or its item report, and never both", (deviceByte) => {
+  const [deviceId, report] = [
+    new Uint8Array(16).fill(deviceByte),
+    new Map([
+      [7, 0.6],
+      [9, -0.8],
+    ]),
+  ];
+  const alignments = [...Array(8).keys()]
+    .map((row) =>
+      deviceByte % 4 ? alignItemReport(report, deviceId, 1, row) : generateRow(deviceId, 1, row, 1)[0],
+    )
+    .flatMap((alignment) => [alignment, -alignment]);
+  const keepValue: RandomSource = (array) => array.fill(2 ** 31);
+  expect(randomizeDelta([50], CODEBOOK, deviceId, 1, keepValue, report)[0]).toBe(
+    alignments.indexOf(Math.max(...alignments)),
+  );
+});
 
 test.each([0, NaN, Infinity])(
   "a delta of %f gives a uniform codeword",

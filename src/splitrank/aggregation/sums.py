@@ -8,6 +8,7 @@ from splitrank.aggregation.encoding import decode_message
 from splitrank.aggregation.log import BaseSum, ShardLog
 from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import RecordCache
+from splitrank.model.shapes import has_item_reports
 from splitrank.privacy.randomizer import sum_payloads
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import BaseTally
@@ -31,7 +32,10 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
             groups[base_version, UploadKind.COMPARISON],
         )
         record = await records.require_record(base_version)
-        integer_sum = sum_payloads(deltas, record.privacy, base_version, record.weight_count).tolist()
+        has_reports = has_item_reports(record.shape, record.privacy)
+        integer_sum = sum_payloads(
+            deltas, record.privacy, base_version, record.weight_count, has_item_reports=has_reports
+        ).tolist()
         win_count = sum(payload[0] for _, payload in comparisons)
         base_sums.append(BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum))
         base_sums += [

@@ -26,6 +26,13 @@ _GROUP_SEPARATOR = re.compile(r"[.,'\s](?=[0-9]{3})")
 _HASH_MULTIPLIER = np.uint32(2654435761)
 
 
+def list_item_groups(records: ItemArray) -> list[IndexArray]:
+    """Return each item's group number by category, by brand, and by two runs of nearby identifiers."""
+    identifier_ranks = np.unique(records["identifier_code"], return_inverse=True)[1]
+    identifier_runs = [identifier_ranks // length for length in _IDENTIFIER_RUN_LENGTHS]
+    return [records["category"], records["brand"], *identifier_runs]
+
+
 def estimate_demand(records: ItemArray, buyer_counts: NDArray[np.number]) -> NDArray[np.float64]:
     """Return each item's buyer count, plus less than 1 that grows with the sales of similar items.
 
@@ -35,10 +42,8 @@ def estimate_demand(records: ItemArray, buyer_counts: NDArray[np.number]) -> NDA
     if not buyer_counts.any():
         return np.zeros(len(records))
     counts = np.minimum(buyer_counts, np.quantile(buyer_counts[buyer_counts > 0], _BUYER_COUNT_CAP_QUANTILE))
-    identifier_ranks = np.unique(records["identifier_code"], return_inverse=True)[1]
-    identifier_runs = [identifier_ranks // length for length in _IDENTIFIER_RUN_LENGTHS]
     rates = np.full(len(records), counts.mean())
-    for groups in (records["category"], records["brand"], *identifier_runs):
+    for groups in list_item_groups(records):
         observed, expected = (np.bincount(groups, each)[groups] - each for each in (counts, rates))
         rates *= (observed + _GROUP_PSEUDO_COUNT) / (expected + _GROUP_PSEUDO_COUNT)
     return np.asarray(buyer_counts + rates / (1 + rates), np.float64)

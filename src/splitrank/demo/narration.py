@@ -78,10 +78,13 @@ class _Narrator:
         if not is_true:
             self.failures.append(description)
 
+    def _print_note(self, description: str) -> None:
+        self._console.print(Text.assemble(("  note  ", "yellow"), description))
+
     def _check_quality(self, description: str, is_true: bool) -> None:
         """A catalog without categories, or smaller than one slate, may leave nothing to gain."""
         if not (self._expects_gain or is_true):
-            self._console.print(Text.assemble(("  note  ", "yellow"), description))
+            self._print_note(description)
         else:
             self._check(description, is_true)
 
@@ -112,10 +115,13 @@ class _Narrator:
         )
         for group, sign, mark in ((self._dwelled, 1, "+"), (self._skipped, -1, "-")):
             before, after = scene.count_tiles(group)
-            self._check_quality(
-                f"{group.name} ({mark}) went from {before} to {after} of these tiles",
-                sign * (after - before) >= 0,
-            )
+            if before == after:
+                self._print_note(f"{group.name} ({mark}) stayed at {before} of these tiles")
+            else:
+                self._check_quality(
+                    f"{group.name} ({mark}) went from {before} to {after} of these tiles",
+                    sign * (after - before) > 0,
+                )
 
     def print_learning(self, report: Report) -> None:
         lifts, upload_counts = report.details["session_lifts"], report.details["upload_counts"]
@@ -174,6 +180,7 @@ async def run_demo(
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
         holdout_session_count=500,
+        max_sessions_per_held_out_user=6 if expects_gain else 1,
         curve_point_count=4,
         is_pinned=False,
     )

@@ -122,10 +122,10 @@ class Evaluator:
         for _ in range(_SIGNAL_UPDATE_COUNT):
             for upload in islice(spans, 1 + int(upload_count) // _SIGNAL_UPDATE_COUNT):
                 delta = train_session(
-                    federation.weights, sequences.create_session(upload), federation.dimensions
+                    federation.weights, sequences.create_upload_session(upload), federation.dimensions
                 )
                 federation.upload_delta(
-                    delta, federation.version, sequences.create_log(upload).create_item_report
+                    delta, federation.version, sequences.create_log(upload).create_item_report()
                 )
             if variance := federation.item_sketch.variance:
                 server.apply_item_signals(federation.item_sketch.compute_sums() / variance**0.5)

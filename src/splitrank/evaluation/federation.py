@@ -1,7 +1,7 @@
 """Federated training in one process: the product's randomizer and update rule, without the network."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
@@ -12,9 +12,9 @@ from splitrank.model.shapes import DEFAULT_SHAPE, get_layout, has_item_reports
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
 from splitrank.model.weights import Weights
 from splitrank.privacy.codebook import compute_codebook_scale
-from splitrank.privacy.item_codes import ItemReport, ItemSketch
+from splitrank.privacy.item_codes import DEVICES_PER_DELTA, ItemReport, ItemSketch, is_item_reporter
 from splitrank.privacy.randomizer import (
-    clip_with_report,
+    clip_delta,
     compute_delta_scale,
     compute_noise_variance,
     randomize_delta,
@@ -22,8 +22,6 @@ from splitrank.privacy.randomizer import (
 )
 from splitrank.protocol.digests import DIGEST_SIZE
 from splitrank.protocol.versions import ModelShape, PrivacyParameters
-
-CreateReport = Callable[[float], ItemReport]
 
 
 class Federation:
@@ -58,18 +56,14 @@ class Federation:
     def weights(self) -> Weights:
         return self.weights_by_version[self.version]
 
-    def clip_upload(
-        self, delta: NDArray[np.floating], create_report: CreateReport = lambda _: {}
-    ) -> tuple[NDArray[np.float64], ItemReport]:
-        return clip_with_report(
-            delta, self.privacy.clip_norm, create_report if self.has_item_reports else None
-        )
-
     def upload_delta(
-        self, delta: NDArray[np.floating], base_version: int, create_report: CreateReport = lambda _: {}
+        self, delta: NDArray[np.floating], base_version: int, report: ItemReport | None = None
     ) -> None:
         device_id = self.random.randbytes(DIGEST_SIZE)
-        delta, report = self.clip_upload(delta, create_report)
+        if self.has_item_reports and is_item_reporter(device_id):
+            delta = np.zeros_like(delta)
+        else:
+            report = None
         payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random, report)
         self.upload_payload(device_id, payload, base_version)
 
@@ -80,11 +74,12 @@ class Federation:
             self.publish_version()
 
     def average_deltas(self, deltas: Sequence[NDArray[np.floating]]) -> NDArray[np.float64]:
-        return np.asarray(np.mean([self.clip_upload(delta)[0] for delta in deltas], axis=0))
+        return np.asarray(np.mean([clip_delta(delta, self.privacy.clip_norm) for delta in deltas], axis=0))
 
     def project_uploads(self, mean_delta: NDArray[np.floating], count: int, base_version: int) -> None:
         """Buffer the normal approximation of the sum of `count` uploads with that mean clipped delta."""
-        deviation = self.privacy.clip_norm * (count * compute_noise_variance(self.privacy)) ** 0.5
+        variance = compute_noise_variance(self.privacy) * (DEVICES_PER_DELTA if self.has_item_reports else 1)
+        deviation = self.privacy.clip_norm * (count * variance) ** 0.5
         total = np.random.default_rng(self.random.getrandbits(64)).normal(count * mean_delta, deviation)
         scale = compute_delta_scale(self.privacy)
         integer_sum = np.rint(total / scale).astype(np.int64)
@@ -96,7 +91,13 @@ class Federation:
             DeltaSum(
                 lag=self.version - base_version,
                 delta_count=len(uploads),
-                integer_sum=sum_payloads(uploads, self.privacy, base_version, len(self.weights)),
+                integer_sum=sum_payloads(
+                    uploads,
+                    self.privacy,
+                    base_version,
+                    len(self.weights),
+                    has_item_reports=self.has_item_reports,
+                ),
                 scale=compute_delta_scale(self.privacy),
             )
             for base_version, uploads in self._buffer.items()

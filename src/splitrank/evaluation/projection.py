@@ -15,8 +15,9 @@ from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.sequences import Span, UserSequences
 from splitrank.model.examples import Examples, build_examples
 from splitrank.model.network import Dimensions
-from splitrank.model.training import train_examples, train_session
+from splitrank.model.training import train_examples
 from splitrank.privacy.budget import DAY_SECONDS
+from splitrank.privacy.item_codes import DEVICES_PER_DELTA
 from splitrank.privacy.randomizer import compute_noise_variance
 from splitrank.protocol.items import REPORT_KEY_COUNT
 
@@ -24,8 +25,6 @@ _MAX_VERSION_COUNT = int(DAY_SECONDS / AggregationConfig().min_publish_interval_
 _MAX_SAMPLE_LIST_COUNT = 30_000  # About 22 KB each.
 _MAX_SAMPLE_UPLOAD_COUNT = 100_000
 _SESSIONS_PER_VERSION = 300
-_NORM_SAMPLE_SIZE = 2000
-_MAX_LENGTH_CLASS = 4
 
 
 class ExampleSample(NamedTuple):
@@ -62,7 +61,7 @@ def sample_examples(
     sample, list_count, upload_count = [], 0, 0
     for upload in _sample_uploads(sequences, _MAX_SAMPLE_UPLOAD_COUNT, random):
         upload_count += 1
-        examples = build_examples(sequences.create_session(upload), dimensions)
+        examples = build_examples(sequences.create_upload_session(upload), dimensions)
         if any((batch.labels.any(axis=1) & (batch.is_present.sum(axis=1) > 1)).any() for batch in examples):
             sample.append(convert_features(examples, np.float16))
             if (list_count := list_count + sum(len(batch.labels) for batch in examples)) >= max_list_count:
@@ -79,21 +78,11 @@ def plan_buffers(upload_count: int, buffer_size: int) -> list[int]:
 def project_item_scores(
     federation: Federation, sequences: UserSequences, upload_count: int
 ) -> NDArray[np.float64]:
-    """Return each key's sum of `upload_count` reports, in standard deviations of its noise.
-
-    Training every upload would be slow, so each borrows the delta of another with as many events.
-    """
-    deltas_by_length: dict[int, list[NDArray[np.float64]]] = {}
-    for upload in _sample_uploads(sequences, _NORM_SAMPLE_SIZE, federation.random):
-        delta = train_session(federation.weights, sequences.create_session(upload), federation.dimensions)
-        deltas_by_length.setdefault(min(upload.end - upload.start, _MAX_LENGTH_CLASS), []).append(delta)
-    sums = np.zeros(REPORT_KEY_COUNT)
-    for upload in map(Span._make, sequences.training_uploads.tolist()):
-        deltas = deltas_by_length.get(min(upload.end - upload.start, _MAX_LENGTH_CLASS), [np.ones(1)])
-        norm = np.linalg.norm(federation.random.choice(deltas), axis=0, keepdims=True)
-        _, report = federation.clip_upload(norm, sequences.create_log(upload).create_item_report)
+    """Return each key's sum of the reports in `upload_count` uploads, in standard deviations of its noise."""
+    sums, uploads = np.zeros(REPORT_KEY_COUNT), sequences.training_uploads
+    for upload in map(Span._make, uploads.tolist()):
+        report = sequences.create_log(upload).create_item_report()
         sums[list(report)] += list(report.values())
-    scale = (upload_count / compute_noise_variance(federation.privacy)) ** 0.5 / len(
-        sequences.training_uploads
-    )
+    report_count = upload_count * (1 - 1 / DEVICES_PER_DELTA)
+    scale = (report_count / compute_noise_variance(federation.privacy)) ** 0.5 / len(uploads)
     return np.asarray(np.random.default_rng(federation.random.getrandbits(64)).normal(scale * sums))

@@ -99,7 +99,7 @@ class UserSequences:
         personal = PersonalWeights()
         for upload in self.uploads[first:end][-_MAX_PERSONAL_UPLOAD_COUNT:].tolist():
             personal = personal.add_delta(
-                train_session(weights[:WEIGHT_COUNT], self.create_session(Span(*upload))), 0
+                train_session(weights[:WEIGHT_COUNT], self.create_upload_session(Span(*upload))), 0
             )
         return personal
 
@@ -110,6 +110,14 @@ class UserSequences:
             events=events,
             pool=self.fleet.get_device(span.end).candidates.pool,
         )
+
+    def create_upload_session(self, upload: Span) -> Session:
+        """Return what `upload` trains on, with the events that it reuses."""
+        session = self.create_session(upload)
+        if not self._has_history:
+            return session
+        log, end = self.create_log(upload), upload.start - upload.end
+        return TrainingLog(log.events[:end], log.ages[:end].clip(1)).extend_session(session)
 
     def create_log(self, upload: Span) -> TrainingLog:
         """Return the device's log when it makes `upload`."""

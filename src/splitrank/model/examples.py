@@ -1,10 +1,11 @@
 """Turning one session into ranking examples: lists of candidates with features and labels.
 
 Training uses the history from the start of the session, and the session's first 512 events. If earlier
-sessions ended without an upload, their last 192 events come first, and the training log before those gives
-the history.
+sessions ended without an upload, their last 192 events come first. If that makes fewer than 192 events, the
+newest events of the last 4 uploads precede them, up to that total. These reused events enter only impression
+lists. Whenever events are prepended, the training log before them gives the history.
 
-Impression lists exist if the session has a skip or a dwell. Take the first event in the feed on each item, in
+Impression lists exist if any event is a skip or a dwell. Take the first event in the feed on each item, in
 order, and cut that sequence into lists of 8. The features of a list use the history before its first event. A
 label is the cube of the greatest strength of any event on the item.
 
@@ -21,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import FloatArray, IndexArray
+from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
 from splitrank.model.features import (
     POSITION_SCALE,
     compute_bias_indexes,
@@ -51,6 +52,7 @@ class Session:
     history: History  # Before the first event.
     events: EventArray
     pool: Pool  # As at the end of the session.
+    reused_count: int = 0  # The number of leading `events` that an earlier upload has trained on.
 
 
 class ExampleBatch(NamedTuple):
@@ -75,16 +77,13 @@ def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
 def build_examples(session: Session, dimensions: Dimensions = LINEAR_DIMENSIONS) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
     is_view = events["kind"] == EventKind.VIEW
-    first_indexes = _find_first_events(
-        events, np.flatnonzero(events["item"]["item_number"] != NO_ITEM_NUMBER)
-    )
     if (is_view | (events["kind"] == EventKind.TAP)).all():
-        return _build_retrieval_lists(session, dimensions, events, first_indexes)
+        return _build_retrieval_lists(session, dimensions, events, np.ones_like(is_view))
     return [
         _build_impression_lists(
             session, dimensions, events, _find_first_events(events, np.flatnonzero(~is_view))
         ),
-        *_build_retrieval_lists(session, dimensions, events, first_indexes[is_view[first_indexes]]),
+        *_build_retrieval_lists(session, dimensions, events, is_view),
     ]
 
 
@@ -119,7 +118,7 @@ def _build_impression_lists(
 
 
 def _build_retrieval_lists(
-    session: Session, dimensions: Dimensions, events: EventArray, target_indexes: IndexArray
+    session: Session, dimensions: Dimensions, events: EventArray, is_eligible: MaskArray
 ) -> Examples:
     """Compare each target with what retrieval would have offered just before it.
 
@@ -129,13 +128,14 @@ def _build_retrieval_lists(
     pool, item_numbers = session.pool, events["item"]["item_number"]
     # A target without history shows where sessions start, which misleads about what follows an interest.
     interest_counts = len(session.history.interests) + np.cumsum(events["strength"] > 0)
-    lists = []
-    for index in target_indexes[interest_counts[target_indexes] > 1][:MAX_RETRIEVAL_LIST_COUNT]:
+    is_eligible, start, lists = is_eligible & (interest_counts > 1), session.reused_count, []
+    first_indexes = _find_first_events(events, start + np.flatnonzero(item_numbers[start:] != NO_ITEM_NUMBER))
+    for index in first_indexes[is_eligible[first_indexes]][:MAX_RETRIEVAL_LIST_COUNT]:
         history = session.history.add_events(events[:index])
         candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)
-            is_present = (item_numbers[:index, None] != candidates.item_numbers).all(axis=0)
+            is_present = (item_numbers[start:index, None] != candidates.item_numbers).all(axis=0)
             labels, context = is_target.astype(np.float32), select_context(history, dimensions)
             lists.append(
                 (features, compute_bias_indexes(candidates), labels, is_present, candidates.items, context)

@@ -46,6 +46,8 @@ POSITION_SCALE = 0.25
 CATEGORY_BIAS_SCALE = 0.5
 _ANCHOR_SCALES = [2 * 0.6**age for age in range(MAX_ANCHOR_COUNT)]
 _MAX_PRICE_PREMIUM = 2
+# A dwell of 3 s. Otherwise short dwells hold a category at the maximum, where a long one has no effect.
+_MIN_DECAY_STRENGTH = 0.36
 _REPEATED_SKIP_COUNT = 3
 _REPEATED_SKIP_WINDOW = 12
 
@@ -157,9 +159,9 @@ def _create_term_factors(view_count: int) -> FloatArray:
 
 
 def _compute_shares(strengths: FloatArray, rates: FloatArray) -> FloatArray:
-    """Return each event's share, by rate, of a moving average whose step is rate * strength."""
+    """Return each event's share, by rate, of a moving average that adds rate * strength."""
     steps = rates * strengths[::-1]
-    remainders = 1 - steps
+    remainders = 1 - rates * np.maximum(strengths[::-1], _MIN_DECAY_STRENGTH)
     return np.asarray(steps * remainders.cumprod(axis=1) / remainders)[:, ::-1]
 
 

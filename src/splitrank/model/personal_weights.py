@@ -1,6 +1,6 @@
 """Offsets to the feature weights that one device learns for itself. No upload depends on them.
 
-After computing a delta, a device sets offsets = clamp(0.8 offsets + 0.125 unclipped feature delta, -1, 1).
+After computing a delta, a device sets offsets = clamp(0.8 offsets + unclipped feature delta / 64, -1, 1).
 It ranks with the offsets added, and trains without them. They are 0 after `reset()`, for a frozen model, and
 when the model's `reset_version` changes, which it does at a rollback or a new feature space.
 """
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from splitrank.model.weights import FEATURE_COUNT, LOWER_BOUNDS, UPPER_BOUNDS, Weights
 
 _DECAY = 0.8
-_LEARNING_RATE = 0.125
+_LEARNING_RATE = 1 / 64
 _MAX_OFFSET = 1.0
 
 

@@ -9,7 +9,7 @@ mean under `p`. The sums cover all candidates of all lists, or for bias `b`, tho
 
 The network's delta is the gradient of sum y ln p, with `p` from the full scores, divided by 4 plus the sum of
 all labels, times 4 for the hidden weights and 2 for the output weights. A session without a positive label
-gives a zero delta, which is randomized and uploaded like any other.
+gives a zero delta, which is randomized and uploaded like any other. The whole delta is multiplied by 8.
 """
 
 import math
@@ -35,6 +35,7 @@ from splitrank.model.network import (
 from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 
 DAMPING = 4.0
+DELTA_SCALE = 8  # Nearly every delta then has the full `clip_norm`, as that of a colluding device has.
 _HIDDEN_RATE, _OUTPUT_RATE = 4.0, 2.0
 
 
@@ -100,7 +101,7 @@ def train_examples(weights: Weights, examples: Examples) -> NDArray[np.float64]:
     if len(weights) > WEIGHT_COUNT:
         label_sum = sum(batch.labels.sum() for batch in examples)
         steps.append(sum(compute_network_step(weights, batch) for batch in examples) / (label_sum + DAMPING))
-    return np.concatenate(steps)
+    return np.asarray(DELTA_SCALE * np.concatenate(steps))
 
 
 def train_session(

@@ -15,6 +15,8 @@ from splitrank.protocol.items import compute_report_keys
 MAX_LOG_LENGTH = 256
 MAX_PENDING_COUNT = 192  # The rest of the log gives them a history.
 MAX_AGE = 255
+# A longer reuse would give stronger deltas, but let an operator average more uploads of one event.
+MAX_REUSE_AGE = 4
 _MAX_BASELINE = 0.5  # Views outside the feed all have the strength 1, and must count in favour.
 
 
@@ -33,17 +35,24 @@ class TrainingLog(NamedTuple):
         return TrainingLog(self.events[start:], self.ages[start:] + np.uint8(1))
 
     def extend_session(self, session: Session) -> Session:
-        """Prepend the events of the sessions that ended without an upload."""
+        """Prepend the sessions that ended without an upload, and fill a short result with earlier events.
+
+        The deltas of a few tiles mostly cancel out, so colluding devices could outweigh them. See
+        journal/colluding-devices.md.
+        """
         pending_count = min(int(np.count_nonzero(self.ages == 0)), MAX_PENDING_COUNT)
-        if not pending_count:
+        reusable_count = int(np.count_nonzero(self.ages <= MAX_REUSE_AGE))
+        count = max(pending_count, min(reusable_count, MAX_PENDING_COUNT - len(session.events)))
+        if not count:
             return session
         return Session(
-            history=History().add_events(self.events[:-pending_count]),
-            events=join_events(self.events[-pending_count:], session.events),
+            history=History().add_events(self.events[:-count]),
+            events=join_events(self.events[-count:], session.events),
             pool=session.pool,
+            reused_count=count - pending_count,
         )
 
-    def create_item_report(self, max_norm: float) -> dict[int, float]:
+    def create_item_report(self) -> dict[int, float]:
         """Return, by report key, how much more interest the item drew than the average one.
 
         The limit falls with the age, so that averaging a device's uploads cannot reveal an event.
@@ -57,6 +66,6 @@ class TrainingLog(NamedTuple):
             return {}
         values, ages = np.array(list(strongest.values())).T
         values -= min(values.mean(), _MAX_BASELINE)
-        values *= max_norm / max(float(np.linalg.norm(values)), _MAX_BASELINE)
+        values /= max(float(np.linalg.norm(values)), _MAX_BASELINE)
         limits = 2 / (2 + ages)
         return dict(zip(strongest, values.clip(-limits, limits).tolist(), strict=True))

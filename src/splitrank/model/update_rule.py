@@ -39,11 +39,11 @@ def create_update_rule(buffer_size: int) -> UpdateRule:
     size_factor = min(buffer_size / _FULL_STEP_UPLOAD_COUNT, 1.0)
     return UpdateRule(
         learning_rate=3.0 * size_factor,
-        weight_decay=0.006 * size_factor,
+        weight_decay=0.018 * size_factor,
         buffer_size=buffer_size,
         annealing_rate=0.05 * size_factor,
         max_step_divisor=5.0,
-        lag_tolerance=2.0,
+        lag_tolerance=3.0,
         max_step_size=0.0035,  # What the noise of 1,000 uploads causes after annealing.
         max_network_step_size=0.014,
     )
@@ -82,7 +82,8 @@ def fold_deltas(
         return FoldResult(weights, optimizer_state)
     upload_divisor = max(delta_count, rule.buffer_size)
     parent, layout = weights.astype(np.float64), get_layout(shape)
-    step = rule.learning_rate * total
+    # The gain lengthens the decay too, or it would let colluding devices move a weight that much further.
+    step = rule.learning_rate * total - rule.weight_decay * weighted_count * (parent - layout.priors)
     max_gain = weighted_count * step_divisor / (_FULL_STEP_UPLOAD_COUNT * rule.max_step_divisor)
     for part, max_size in (
         (step[:WEIGHT_COUNT], rule.max_step_size),
@@ -90,7 +91,6 @@ def fold_deltas(
     ):
         max_size = max_size * weighted_count / delta_count
         part *= _compute_gain(part / (upload_divisor * step_divisor), max_size, max_gain)
-    step -= rule.weight_decay * delta_count * (parent - layout.priors)
     updated = np.clip(
         parent + step / (upload_divisor * step_divisor), layout.lower_bounds, layout.upper_bounds
     )

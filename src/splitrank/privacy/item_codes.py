@@ -3,14 +3,16 @@
 A row is the scaled sum of a few Walsh functions. A device evaluates them at its own items. The server counts
 which were chosen, and one Walsh-Hadamard transform gives the sum at every item. See journal/item-signals.md.
 
-A version with item reports changes the codebook of docs/contributor/randomizers.md in these steps:
+On a version with item reports, a device sends its delta only if the first byte of its `device_id` is a
+multiple of 4, and `integer_sum` is 4 times the sum of those devices' codewords. A device cannot choose its
+role, so colluding devices have no greater share of the deltas or the reports than of all uploads. Every other
+device uses the codebook of docs/contributor/randomizers.md with its report as `u`:
 
-1. Clip the delta to 0.75 `clip_norm` instead. The report gets the remaining norm, s = sqrt(1 - norm(u)^2).
-2. For each key of `compute_report_keys` in the training log, take its strongest event, the newest in a tie.
+1. For each key of `compute_report_keys` in the training log, take its strongest event, the newest in a tie.
    Let `v` be their strengths, minus their mean or 0.5, whichever is less.
-3. The report is s * v / max(norm(v), 0.5), with each value limited to the magnitude 2 / (2 + age). An event's
+2. The report is v / max(norm(v), 0.5), with each value limited to the magnitude 2 / (2 + age). An event's
    age is the number of uploads since it. Events leave the log after age 255.
-4. Append the report to `u`. For row `r`, read four u32le masks from
+3. For row `r`, read four u32le masks from
    SHAKE-128("splitrank items 1" || u32le base_version || device_id || u8 r). An item's coordinate adds 16 for
    each mask that has an even number of bits in common with 2^24 + key, and -16 for each other.
 """
@@ -23,12 +25,17 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.items import REPORT_KEY_COUNT
 
+DEVICES_PER_DELTA = 4
 _FUNCTION_COUNT = 4
 _FUNCTION_AMPLITUDE = 16  # Their sum has the standard deviation of a weight's coordinate.
 _SEED_PREFIX = b"splitrank items 1"
 _HADAMARD_MATRIX = np.float32(-1) ** np.bitwise_count(np.arange(16)[:, None] & np.arange(16))
 
-ItemReport = Mapping[int, float]  # By report key, in units of `clip_norm`.
+ItemReport = Mapping[int, float]  # By report key. Its norm is at most 1.
+
+
+def is_item_reporter(device_id: bytes) -> bool:
+    return device_id[0] % DEVICES_PER_DELTA != 0
 
 
 def _generate_masks(rows: Sequence[tuple[bytes, int]], base_version: int) -> NDArray[np.uint32]:
@@ -48,7 +55,7 @@ def compute_item_alignments(
 
 
 class ItemSketch:
-    """The sum of the item coordinates of uploads."""
+    """The sum of the item reports among uploads."""
 
     def __init__(self) -> None:
         self._coefficients = np.zeros(REPORT_KEY_COUNT, np.float32)
@@ -56,6 +63,7 @@ class ItemSketch:
 
     def add_uploads(self, uploads: Sequence[tuple[bytes, bytes]], base_version: int, scale: float) -> None:
         """Each upload is (device_id, payload). `scale` is from `compute_codebook_scale`."""
+        uploads = [upload for upload in uploads if is_item_reporter(upload[0])]
         masks = _generate_masks(
             [(device_id, payload[0] >> 1) for device_id, payload in uploads], base_version
         )

@@ -1,14 +1,14 @@
 """Both ends of an upload's payload: randomizing on the device, validating and summing on the server."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.privacy import codebook, gaussian
-from splitrank.privacy.item_codes import ItemReport
+from splitrank.privacy.item_codes import DEVICES_PER_DELTA, ItemReport, is_item_reporter
 from splitrank.privacy.sampling import OS_RANDOM, randomize_response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -21,7 +21,6 @@ MAX_EPSILON = 16.0
 MIN_CLIP_NORM = 1e-6
 MAX_CLIP_NORM = 1e6
 COMPARISON_MARGIN = 0.25
-_SHARED_DELTA_NORM = 0.75  # Of `clip_norm`, beside an item report.
 
 
 def validate_privacy(privacy: PrivacyParameters) -> None:
@@ -41,16 +40,6 @@ def clip_delta(delta: NDArray[np.floating], clip_norm: float) -> NDArray[np.floa
     return delta.astype(np.float64) * (clip_norm / max(norm, clip_norm))
 
 
-def clip_with_report(
-    delta: NDArray[np.floating], clip_norm: float, create_report: Callable[[float], ItemReport] | None
-) -> tuple[NDArray[np.float64], ItemReport]:
-    """Return the clipped delta, and an item report that gets the norm which the delta leaves unused."""
-    if create_report is None:
-        return clip_delta(delta, clip_norm), {}
-    clipped = clip_delta(delta, _SHARED_DELTA_NORM * clip_norm)
-    return clipped, create_report(math.sqrt(1 - clipped @ clipped / clip_norm**2))
-
-
 def randomize_delta(
     delta: NDArray[np.floating],
     privacy: PrivacyParameters,
@@ -59,7 +48,7 @@ def randomize_delta(
     random: Random = OS_RANDOM,
     item_report: ItemReport | None = None,
 ) -> bytes:
-    """Clip `delta` and return its payload. Only tests and offline replay pass `random`."""
+    """Return the payload of `item_report` or the clipped `delta`. Only tests and replay pass `random`."""
     validate_privacy(privacy)
     unit_delta = clip_delta(delta, privacy.clip_norm) / privacy.clip_norm
     if privacy.mechanism == Mechanism.GAUSSIAN:
@@ -95,9 +84,17 @@ def validate_payload(kind: UploadKind, payload: bytes, privacy: PrivacyParameter
 
 
 def sum_payloads(
-    uploads: Sequence[tuple[bytes, bytes]], privacy: PrivacyParameters, base_version: int, dimension: int
+    uploads: Sequence[tuple[bytes, bytes]],
+    privacy: PrivacyParameters,
+    base_version: int,
+    dimension: int,
+    *,
+    has_item_reports: bool = False,
 ) -> NDArray[np.int64]:
     """Return the integer sum of valid delta uploads on `base_version`, each as (device_id, payload)."""
+    if has_item_reports:
+        deltas = [upload for upload in uploads if not is_item_reporter(upload[0])]
+        return DEVICES_PER_DELTA * codebook.sum_codewords(deltas, base_version, dimension)
     if privacy.mechanism == Mechanism.CODEBOOK:
         return codebook.sum_codewords(uploads, base_version, dimension)
     levels = np.frombuffer(b"".join(payload for _, payload in uploads), np.int8)

@@ -67,6 +67,8 @@ def decode_payload(payload: bytes, base: Model, device_id: bytes) -> NDArray[np.
     row: NDArray[np.int64] = generate_rows(
         device_id, base.version, range(row_index, row_index + 1), weight_count
     )[0]
+    if any(base.dimensions[3:]):  # Three devices in four send an item report instead.
+        row = row * (0 if device_id[0] % 4 else 4)
     return -row if is_negated else row
 
 
@@ -97,7 +99,7 @@ def compute_scale(privacy: PrivacyParameters) -> float:
     return privacy.clip_norm * _compute_unit_scale(privacy)
 
 
-def compute_lag_weight(lag: float, divisor: float = 1.0, tolerance: float = 2.0) -> float:
+def compute_lag_weight(lag: float, divisor: float = 1.0, tolerance: float = 3.0) -> float:
     return min(tolerance * divisor / (1 + lag), 1.0) if tolerance else 1 / math.sqrt(1 + lag / divisor)
 
 
@@ -150,11 +152,11 @@ def recompute_fold(
             weighted_count += (lag_weight if rule.lag_tolerance else 1) * contribution.delta_count
     fill_fraction, freshness = min(delta_count / rule.buffer_size, 1.0), weighted_count / delta_count
     step = rule.learning_rate * weighted_sum / delta_count * fill_fraction / divisor
+    step -= rule.weight_decay * (parent_weights - layout.priors) * fill_fraction * freshness / divisor
     is_network = np.array(["unit_" in spec.name for spec in layout.specs])
     for mask, max_size in ((~is_network, rule.max_step_size), (is_network, rule.max_network_step_size)):
         if step[mask].any():
             gain = freshness * max_size / math.sqrt(np.mean(step[mask] ** 2))
             step[mask] *= max(min(gain, weighted_count / 1000 * divisor / rule.max_step_divisor), 1)
-    decay = rule.weight_decay * (parent_weights - layout.priors) * fill_fraction / divisor
-    weights = np.clip(parent_weights + step - decay, layout.lower_bounds, layout.upper_bounds)
+    weights = np.clip(parent_weights + step, layout.lower_bounds, layout.upper_bounds)
     return weights, min(divisor + rule.annealing_rate * fill_fraction * freshness, rule.max_step_divisor)

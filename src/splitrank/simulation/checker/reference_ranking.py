@@ -54,9 +54,9 @@ def _compute_attention_features(items: ItemArray, events: EventArray, infix: str
     vectors, rates = _unpack_vectors(items), np.array(list(_RATES.values()))[:, None]
     averages: dict[str, Vector] = defaultdict(lambda: np.zeros((len(_RATES), len(items))))
     for event in events:
-        steps = rates * (float(event["strength"]) or 1.0)  # A skip has the strength 1.
+        strength = float(event["strength"]) or 1.0  # A skip has the strength 1.
         for name, kernel in _compute_kernels(items, vectors, event).items():
-            averages[name] += steps * (kernel - averages[name])
+            averages[name] += rates * (strength * kernel - max(strength, 0.36) * averages[name])
     return {
         f"{rate_name}{infix}{name}": average
         for name in ("category", "department", "brand", "similarity", "price")

@@ -85,10 +85,11 @@ def evaluate_versions(
     caches: Mapping[int, Cache],
     manifests: Sequence[Manifest],
     session_versions: Sequence[int],
+    session_index: int,
     *,
     is_late_cohort: bool,
-) -> None:
-    """Add the qualities of this part's held-out users to its statistics.
+) -> list[float]:
+    """Add one session of each of this part's held-out users to its statistics, and return their gains.
 
     Each of `session_versions` ranks whole sessions. That is unbiased, but two similar versions diverge by
     chance, so every version also ranks the same situations, sampled from the first's and the last's.
@@ -97,15 +98,19 @@ def evaluate_versions(
     models = [(decode_manifest_weights(each), Dimensions(*each.shape.dimensions)) for each in manifests]
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
     stride = min(max(_MIN_SITUATION_STRIDE, len(versions) // 10), _VIEWPORT_COUNT // 2)
+    gains = []
     for number, cache in caches.items():
-        user_index = FIRST_HELD_OUT_USER + number
+        user_index, user_qualities = FIRST_HELD_OUT_USER + number, dict.fromkeys(session_versions, 0.0)
         candidates = build_candidate_set(cache, time.time())
         for version in session_versions:
-            shopper = ShopperSession(context.preferences, user_index, 0, is_late_cohort=is_late_cohort)
+            shopper = ShopperSession(
+                context.preferences, user_index, session_index, is_late_cohort=is_late_cohort
+            )
             is_sampled = not is_late_cohort and version in (session_versions[0], session_versions[-1])
             viewports = _scroll_session(shopper, versions[version], candidates, context.catalog)
             for viewport_index, (quality, history, ranked) in enumerate(viewports):
                 session_qualities[version] = session_qualities.get(version, 0.0) + quality
+                user_qualities[version] += quality
                 if not is_sampled or (viewport_index + number) % stride or not len(ranked.rows):
                     continue
                 library = candidates.pool.library
@@ -122,3 +127,5 @@ def evaluate_versions(
                 qualities = probabilities[np.argpartition(-scores, count - 1)[:, :count]].sum(axis=1)
                 for each, amount in zip(versions, qualities.tolist(), strict=True):
                     statistics.version_qualities[each] = statistics.version_qualities.get(each, 0.0) + amount
+        gains.append(user_qualities[session_versions[-1]] - user_qualities[session_versions[0]])
+    return gains

@@ -170,11 +170,21 @@ class FleetPart:
             await summarize_part(context.checker, self._gateway_urls, context.tls_context)
         )
 
-    async def evaluate_models(self, manifests: Sequence[Manifest], session_versions: Sequence[int]) -> None:
-        for is_late_cohort, caches in self._held_out_caches.items():
-            evaluate_versions(
-                self._context, caches, manifests, session_versions, is_late_cohort=is_late_cohort
+    async def evaluate_models(
+        self, manifests: Sequence[Manifest], session_versions: Sequence[int], session_index: int
+    ) -> list[float]:
+        return [
+            gain
+            for is_late_cohort, caches in self._held_out_caches.items()
+            for gain in evaluate_versions(
+                self._context,
+                caches,
+                manifests,
+                session_versions,
+                session_index,
+                is_late_cohort=is_late_cohort,
             )
+        ]
 
     async def get_result(self) -> PartResult:
         context = self._context

@@ -40,6 +40,7 @@ class LocalOptions:
     is_pooled: bool = False
     shop_items: list[CatalogItem] | None = None
     holdout_session_count: int | None = None
+    max_sessions_per_held_out_user: int = 1
     curve_point_count: int = 2
 
 
@@ -94,7 +95,9 @@ class LocalSimulation:
         manifests = await phases.fetch_lineage(plan)
         report_progress("Evaluating the models", 0.0)
         evaluated = [manifest for manifest in manifests if manifest.model.version <= final_version]
-        results = await phases.collect_results(parts, evaluated, self.options.curve_point_count)
+        results = await phases.collect_results(
+            parts, evaluated, self.options.curve_point_count, self.options.max_sessions_per_held_out_user
+        )
         report = build_report(workload, settings, results, manifests, timeline.log, usage.result())
         report.not_exercised_reasons |= self.limitations
         report.details["server_faults"] = self.faults.records

@@ -22,6 +22,7 @@ _MODEL_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "contr
 # The standard error of a lift is about 0.2 / sqrt(session count).
 _BOUNDED_SESSION_COUNT = 1600
 _REPORTED_SESSION_COUNT = 100
+_MIN_GAIN_Z_SCORE = 2.5
 _MAX_ADOPTION_BOUND_SECONDS = 120.0
 
 Parts = Sequence[Worker[FleetPart]]
@@ -83,12 +84,18 @@ async def fetch_lineage(plan: FleetPlan) -> list[Manifest]:
 
 
 async def collect_results(
-    parts: Parts, manifests: Sequence[Manifest], curve_point_count: int = 2
+    parts: Parts, manifests: Sequence[Manifest], curve_point_count: int = 2, max_sessions_per_user: int = 1
 ) -> list[PartResult]:
-    """Evaluate `manifests` on held-out users, `curve_point_count` of them on whole sessions."""
+    """Evaluate `manifests` on held-out users, `curve_point_count` of them on whole sessions.
+
+    Each user plays further sessions while the last version's gain or loss could be a sampling error.
+    """
     positions = np.unique(np.linspace(0, len(manifests) - 1, curve_point_count).round().astype(int))
     session_versions = [manifests[position].model.version for position in positions]
-    await asyncio.gather(
-        *(part.call(FleetPart.evaluate_models, manifests, session_versions) for part in parts)
-    )
+    gains = np.zeros(0)
+    for index in range(max_sessions_per_user):
+        calls = (part.call(FleetPart.evaluate_models, manifests, session_versions, index) for part in parts)
+        gains = np.concatenate([gains, *await asyncio.gather(*calls)])
+        if abs(gains.sum()) >= _MIN_GAIN_Z_SCORE * np.linalg.norm(gains):
+            break
     return [await part.call(FleetPart.get_result) for part in parts]
