@@ -104,11 +104,15 @@ class Operators:
         return f"{self._random.randrange(1000, 100_000) / 100:.2f}"
 
     def _describe_item(self, number, edition):
+        """Fields repeat each other, and an edition has characters that the display dictionary lacks."""
+        brand, name = f"Brand {number % 30}", f"item {number % 97} style-{number % 13} edition{edition % 7}"
+        slug = f"{brand} mens {name}".lower().replace(" ", "-")
+        digest = hashlib.shake_128(b"%d %d" % (number, edition)).hexdigest(24)
         return {
-            "title": f"Item {number % 97} style-{number % 13} edition{edition % 7}",
+            "title": f"{brand} Men's {name} {chr(0x4E00 + edition)}{chr(0x1F400 + edition % 64)}",
             "category": f"Department {number % 5} > Category {number % 40}",
-            "brand": f"Brand {number % 30}",
-            "image": "https://shop.example/" + hashlib.shake_128(b"%d %d" % (number, edition)).hexdigest(24),
+            "brand": brand,
+            "image": f"https://shop.example/{slug}/sku-{number}/{digest}",
         }
 
     def _draw_patch(self):

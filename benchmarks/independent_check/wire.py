@@ -135,7 +135,7 @@ def get_rules(held_rules, request, response):
     )
 
 
-def _decode_planes(column, row_count, row_format):
+def decode_planes(column, row_count, row_format):
     planes = zlib.decompress(column, -15)
     return [struct.unpack(row_format, planes[index::row_count]) for index in range(row_count)]
 
@@ -191,14 +191,14 @@ def decode_table(message, dictionary):
     count = table.row_count
 
     def decode_numbers(column, row_format):
-        return [value for (value,) in _decode_planes(column, count, row_format)] if column else None
+        return [value for (value,) in decode_planes(column, count, row_format)] if column else None
 
     for name, column, row_format in (
         ("attributes", table.attributes, "<IHBH"),
         ("priors", table.priors, "BB"),
         ("sale_period", table.sale_periods, "<II"),
     ):
-        columns[name] = column and _decode_planes(column, count, row_format)
+        columns[name] = column and decode_planes(column, count, row_format)
     for name, column in (
         ("price", table.prices),
         ("currency", table.currencies),

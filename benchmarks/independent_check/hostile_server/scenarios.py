@@ -208,6 +208,35 @@ def _skew_costs():
         )
 
 
+@cache
+def _create_coded_library(suffix):
+    """One category's displays are a number of 15 bits, and then `suffix`. The others are plain text."""
+    library, numbers = _create_library(), range(0x8000, 0x8000 + 2048)
+    table = _create_table([("", 2 if index >= 1024 else index % 20 + 1, 1, "") for index in range(3072)])
+    lengths = wire.decode_planes(library.display_lengths, 1024, "<H")
+    return table._replace(
+        display_lengths=_encode_planes("<H", lengths + [(2 + len(suffix),)] * len(numbers)),
+        displays=library.displays + b"".join(number.to_bytes(2) + suffix for number in numbers),
+    )
+
+
+def _vary_display_codes():
+    """Displays that are slow to decode, expand without bound, or have no valid code."""
+    last_codes = b"\t\0\t\0\r\n" * 5
+    identifier_code = b"\r" * 14 + b"".join(b"%d\t\0" % index for index in range(2048)) + b"\r\n"
+    table = _create_coded_library(bytes(500) + b"\xff")
+    dictionaries = [
+        *(identifier_code + symbol + b"\0\t\0\r\n" + last_codes for symbol in (b"a", b"\x03", b"a" * 10**5)),
+        identifier_code + b"\0\t\0\r\n" + last_codes,
+        b"\n" * 7,
+        b"\xff",
+        bytes(1 << 24),
+    ]
+    for version, dictionary in enumerate(dictionaries, 1):
+        body = _create_body(_create_model(version), table, display_dictionary=_compress(dictionary))
+        yield Step(body, upload_version=version)
+
+
 def _measure_free_storage():
     """A binary search for the largest response that the disk holds, to 256 bytes."""
     yield Step(_create_body(_create_model(1)))
@@ -223,5 +252,6 @@ SCENARIOS = {
     "shapes": Scenario(_vary_shapes, daily_epsilon=100),
     "cursors and sizes": Scenario(_vary_sizes),
     "skewed costs": Scenario(_skew_costs, daily_epsilon=100),
+    "display codes": Scenario(_vary_display_codes, daily_epsilon=100),
     "full disk": Scenario(_measure_free_storage, has_consent=False, disk_bytes=700_000),
 }
