@@ -10,7 +10,18 @@ import pytest
 def test_short_campaign_loses_and_repeats_no_upload(tmp_path):
     """Without root, the faults that need namespaces are reported as not exercised, and the rest run."""
     command = [sys.executable, "-m", "benchmarks.fault_campaign", "--directory", tmp_path, "--seeds", "1"]
-    command += ["--seconds", "32", "--gap", "4", "--uploads", "40", "--processes", "1"]
+    command += [
+        "--seconds",
+        "32",
+        "--gap",
+        "4",
+        "--uploads",
+        "40",
+        "--bulk-uploads",
+        "200",
+        "--processes",
+        "1",
+    ]
     result = subprocess.run(
         command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False
     )
