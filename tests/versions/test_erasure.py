@@ -169,6 +169,18 @@ async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path
     assert (report.is_match, report.counted_upload_count) == (True, 1)
 
 
+async def test_restore_applies_an_erasure_that_the_empty_store_confirmed(start_harness, tmp_path):
+    harness = await start_harness(shard_count=1)
+    operator = Operator(harness.config, harness.stores)
+    await operator.import_catalog(create_items(20))
+    await harness.submit(upload := create_upload(device_id=compute_digest(b"phone")))
+    await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    await erase_stores(harness.stores)
+    assert (await operator.erase_devices(["phone"])).upload_count == 0
+    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    await assert_erased(harness.stores, [upload])
+
+
 @pytest.mark.parametrize("earlier_upload_count", [0, 1])
 async def test_aggregator_refuses_an_upload_that_a_gateway_held_across_the_erasure(
     start_harness, monkeypatch, earlier_upload_count

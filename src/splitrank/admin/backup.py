@@ -161,9 +161,10 @@ async def restore_backup(
         _check_version_floor(version_floor, summary.version)
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
+        access_records = operator.get_access_records(stores)
+        await access_records.reconcile_copies()  # Saves the changes that the empty store has confirmed.
         await _copy_records(backup, stores, summary, report_progress)
     await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(version_floor + 1)
-    access_records = operator.get_access_records(stores)
     await access_records.reconcile_copies()
     if erased_ids := await list_erased_devices(access_records):
         await erase_uploads(config, stores, erased_ids)
