@@ -87,7 +87,7 @@ def check_erasures(evidence):
     """After a confirmed erasure, the store holds no identifier of the device or of its uploads."""
     for erasure in evidence.history.erasures:
         if erasure.remaining_identifiers:
-            yield f"the store holds {erasure.remaining_identifiers} after the erasure of {erasure.clients}"
+            yield f"the store holds {len(erasure.remaining_identifiers)} identifiers of {erasure.clients}"
 
 
 def _count_uploads(uploads):
