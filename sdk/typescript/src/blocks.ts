@@ -4,9 +4,9 @@
  */
 
 import { decodeFields } from "./displays.js";
-import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket, hashText } from "./items.js";
+import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket } from "./items.js";
 import { BLOCK_SIZE } from "./messages.js";
-import { NO_BYTES, areBytesEqual, encodeText, readOrSkip } from "./schema.js";
+import { NO_BYTES, areBytesEqual, encodeText, hashText, readOrSkip } from "./schema.js";
 import { MAX_RELATED_COUNT, type Table } from "./tables.js";
 import type { Steps } from "./timing.js";
 

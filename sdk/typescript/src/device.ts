@@ -121,9 +121,9 @@ export class Device {
 
   /** At each start, pass the size of every prefetched image that the app still has, by URL. */
   setCachedImages(byteCounts: Record<string, number> | Map<string, number>): void {
-    this.client.state.images.setCachedImages(
-      byteCounts instanceof Map ? [...byteCounts] : Object.entries(byteCounts),
-    );
+    const { images } = this.client.state;
+    if (byteCounts instanceof Map) images.setCachedImages([...byteCounts.keys()], [...byteCounts.values()]);
+    else images.setCachedImages(Object.keys(byteCounts), Object.values(byteCounts));
   }
 
   /** Return the next images to fetch, in order. Report each, and call again until the list is empty. */

@@ -12,10 +12,10 @@ import {
   listEvents,
 } from "./history.js";
 import type { ImagePlanner } from "./images.js";
-import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem, hashText } from "./items.js";
+import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem } from "./items.js";
 import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./pool.js";
 import { type RowFilter, listServerOrder, retrieveRows } from "./retrieval.js";
-import { readOrSkip, text, uint32 } from "./schema.js";
+import { hashText, readOrSkip, text, uint32 } from "./schema.js";
 import { Scorer } from "./scoring.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "./selection.js";
 import type { DisplayFields } from "./displays.js";

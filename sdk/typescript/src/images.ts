@@ -1,11 +1,10 @@
 /** Which images to prefetch. No input of this module depends on behaviour, so no image request does. */
 
-import { hashText } from "./items.js";
 import { type ImagePolicy, checkCount } from "./options.js";
 import { BURY } from "./messages.js";
 import { type Pool, getDisplay } from "./pool.js";
 import { DAY_SECONDS } from "./privacy.js";
-import { type Parsed, defineRecord, float, uint32 } from "./schema.js";
+import { type Parsed, defineRecord, float, hashText, uint32 } from "./schema.js";
 import { getUnixTime } from "./timing.js";
 
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
@@ -59,12 +58,18 @@ export class ImagePlanner {
     return [spending, markSaved];
   }
 
-  setCachedImages(entries: [string, number][]): void {
-    for (const [, byteCount] of entries) checkCount("byteCount", byteCount);
+  setCachedImages(urls: string[], byteCounts: number[]): void {
+    byteCounts.forEach((byteCount) => checkCount("byteCount", byteCount));
     this.cached.clear();
     this.cachedHashes.clear();
     this.cachedBytes = 0;
-    for (const [url, byteCount] of entries) this.addImage(url, byteCount);
+    // This delays the first tile, so the common prefix is hashed only once.
+    let prefix = urls[0]?.match(/^[ -~]*/)![0] ?? "";
+    for (const url of urls) while (!url.startsWith(prefix)) prefix = prefix.slice(0, -1);
+    const prefixHash = hashText(prefix);
+    urls.forEach((url, index) =>
+      this.addImage(url, byteCounts[index], hashText(url.slice(prefix.length), prefixHash)),
+    );
   }
 
   listUrls(pool: Pool, network: Network): string[] {
@@ -117,8 +122,7 @@ export class ImagePlanner {
     );
   }
 
-  private addImage(url: string, byteCount: number): void {
-    const hash = hashText(url);
+  private addImage(url: string, byteCount: number, hash = hashText(url)): void {
     this.cachedBytes += byteCount - (this.cached.get(url)?.byteCount ?? 0);
     this.cached.set(url, { hash, byteCount });
     this.cachedHashes.add(hash);

@@ -1,15 +1,6 @@
 /** The features of an item, and how they follow from its catalog fields. */
 
-import {
-  type Parsed,
-  computeCrc32,
-  defineInteger,
-  defineList,
-  defineRecord,
-  encodeText,
-  uint32,
-  uint8,
-} from "./schema.js";
+import { type Parsed, defineInteger, defineList, defineRecord, hashText, uint32, uint8 } from "./schema.js";
 
 export const VECTOR_DIMENSION = 24;
 export const VECTOR_SIZE = VECTOR_DIMENSION / 2;
@@ -72,9 +63,6 @@ export function unpackVector({ vector }: Item): Float64Array | undefined {
   for (let axis = 0, norm = Math.sqrt(squaredNorm); axis < VECTOR_DIMENSION; axis++) levels[axis] /= norm;
   return levels;
 }
-
-/** Return the CRC-32 of `text`, which is 0 if it is empty. */
-export const hashText = (text: string) => computeCrc32(encodeText(text));
 
 export const computePriceBucket = (price: string) =>
   price ? Math.min(Math.max(56 + Math.round(8 * Math.log2(Number(price))), 1), 255) : 0;

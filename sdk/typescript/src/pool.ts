@@ -14,10 +14,10 @@ import {
   viewColumn,
 } from "./blocks.js";
 import type { Cache } from "./cache.js";
-import { type Item, type ItemColumns, computeIdentifierCode, hashText } from "./items.js";
+import { type Item, type ItemColumns, computeIdentifierCode } from "./items.js";
 import { BLOCK_SIZE, type CampaignRule } from "./messages.js";
 import type { Neighbours } from "./retrieval.js";
-import { createView, decodeText } from "./schema.js";
+import { createView, decodeText, hashText } from "./schema.js";
 import { decodeDisplay } from "./displays.js";
 import type { Steps } from "./timing.js";
 
@@ -37,6 +37,7 @@ const JOINED_NAMES = [
 ] as const;
 type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
+const TABLE_BIT_COUNT = 19;
 
 /** The library's slots in five orders. Equal categories and brands are in popularity order. */
 type SlotOrders = Record<"slot" | "popularity" | KeyName, Uint16Array>;
@@ -69,23 +70,19 @@ export interface Pool {
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts.
 }
 
-/** A stable counting sort by `(keys[slot] >>> shift) % keyCount`, where `keyCount` is a power of two. */
-export function sortSlots(
-  slots: ArrayLike<number>,
-  keys: IntegerArray,
-  keyCount: number,
-  shift = 0,
-): Uint16Array {
+/** A stable counting sort of all slots by 16 bits of `keys[slot] ^ inversion`, from bit `shift`. */
+function sortSlots(slots: Uint16Array, keys: IntegerArray, shift = 0, inversion = 0): Uint16Array {
   const { length } = slots;
-  const mask = keyCount - 1;
-  const ends = new Uint16Array(keyCount);
+  const ends = new Uint16Array(65536);
   const sorted = new Uint16Array(length);
-  if (length === 0) return sorted;
-  for (let index = 0; index < length; index++) ends[(keys[slots[index]] >>> shift) & mask]++;
-  for (let key = 0, end = 0; end < length; key++) if (ends[key]) ends[key] = end += ends[key];
+  for (let slot = 0; slot < length; slot++) ends[((keys[slot] ^ inversion) >> shift) & 65535]++;
+  for (let key = 0, end = 0; end < length; key++) {
+    const count = ends[key];
+    if (count > 0) ends[key] = end += count;
+  }
   for (let index = length - 1; index >= 0; index--) {
     const slot = slots[index];
-    sorted[--ends[(keys[slot] >>> shift) & mask]] = slot;
+    sorted[--ends[((keys[slot] ^ inversion) >> shift) & 65535]] = slot;
   }
   return sorted;
 }
@@ -157,27 +154,26 @@ function applySales(priceBuckets: IntegerArray, block: Block, time: number): voi
 
 /**
  * Return a function that lists each available row of a range, unless its item is excluded or already listed.
- * It has its own hash table, because a `Set` takes several times as long in Hermes.
+ * A `Set` is slow in Hermes, so it holds only the numbers whose entry in a direct-mapped table is taken.
  */
 function createRowLister(columns: Pool["columns"], isListed: Uint8Array, excludedNumbers: DataView) {
-  const shift = Math.clz32(2 * (isListed.length + excludedNumbers.byteLength) + 1);
-  const table = new Float64Array(2 ** (32 - shift)); // Each item number plus 1.
-  const multiplier = (Math.random() * 2 ** 32) | 1; // Random, so that no server can choose collisions.
-  const { imul } = Math;
-  const addNumber = (number: number) => {
-    const product = imul(number, multiplier);
-    let index = imul(product ^ (product >>> 16), 0x9e3779b1) >>> shift;
-    for (; table[index] !== 0; index = (index + 1) & (-1 >>> shift))
-      if (table[index] === number + 1) return false;
-    table[index] = number + 1;
-    return true;
-  };
-  for (let offset = 0; offset + 4 <= excludedNumbers.byteLength; offset += 4)
-    addNumber(excludedNumbers.getUint32(offset, true));
+  const table = new Uint16Array(1 << TABLE_BIT_COUNT); // By the low bits of an item number: its other bits, plus 1.
+  const overflow = new Set<number>();
+  for (let offset = 0; offset + 4 <= excludedNumbers.byteLength; offset += 4) {
+    const number = excludedNumbers.getUint32(offset, true);
+    table[number % table.length] = 0xffff; // No item number has this value.
+    overflow.add(number);
+  }
   return (start: number, end: number) => {
     const { itemNumber, availability, popularity, serverScore } = columns;
-    for (let row = start; row < end; row++) {
-      if (availability[row] !== 1 || !addNumber(itemNumber[row])) continue;
+    for (let row = start, mask = table.length - 1; row < end; row++) {
+      if (availability[row] !== 1) continue;
+      const number = itemNumber[row];
+      const entry = table[number & mask];
+      const value = (number >>> TABLE_BIT_COUNT) + 1;
+      if (entry === 0) table[number & mask] = value;
+      else if (entry === value || overflow.has(number)) continue;
+      else overflow.add(number);
       isListed[row] = 1;
       serverScore[row] = popularity[row];
     }
@@ -192,20 +188,20 @@ function createRange(length: number): Uint16Array {
 
 function* createOrders(columns: Pool["columns"], slotCount: number): Steps<SlotOrders> {
   const slots = createRange(slotCount);
-  const byLowHalf = sortSlots(slots, columns.identifierCode, 65536);
+  const byLowHalf = sortSlots(slots, columns.identifierCode);
   yield;
-  const identifierCode = sortSlots(byLowHalf, columns.identifierCode, 65536, 16);
+  const identifierCode = sortSlots(byLowHalf, columns.identifierCode, 16);
   yield;
-  const popularity = sortSlots(slots.slice().reverse(), columns.popularity, 256).reverse();
+  const popularity = sortSlots(slots, columns.popularity, 0, 255);
   yield;
-  const category = sortSlots(popularity, columns.category, 65536);
+  const category = sortSlots(popularity, columns.category);
   yield;
   return {
     slot: slots,
     identifierCode,
     popularity,
     category,
-    brand: sortSlots(popularity, columns.brand, 65536),
+    brand: sortSlots(popularity, columns.brand),
   };
 }
 
@@ -219,10 +215,12 @@ function* findCampaignRows(
   const mayMatch = new Uint8Array(65536); // Spares most rows a slow operation on the map.
   lists.flat().forEach((number) => (mayMatch[number & 65535] = 1));
   const rowsByNumber = new Map<number, number>();
-  for (let row = 0; row < isListed.length; row++) {
-    if (mayMatch[itemNumbers[row] & 65535] && isListed[row]) rowsByNumber.set(itemNumbers[row], row);
-    if (row % ROWS_PER_STEP === 0) yield;
-  }
+  const findRows = (start: number, end: number) => {
+    for (let row = start; row < end; row++)
+      if (mayMatch[itemNumbers[row] & 65535] && isListed[row]) rowsByNumber.set(itemNumbers[row], row);
+  };
+  for (let start = 0; start < isListed.length; start += ROWS_PER_STEP)
+    yield findRows(start, Math.min(start + ROWS_PER_STEP, isListed.length));
   return rules.map((rule, index) => ({
     ...rule,
     rows: [...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? []),

@@ -96,6 +96,17 @@ export function computeCrc32(content: Uint8Array, previous = 0): number {
   return ~crc >>> 0;
 }
 
+/** Return the CRC-32 of `value` in UTF-8, which is 0 if it is empty. */
+export function hashText(value: string, previous = 0): number {
+  let crc = ~previous;
+  for (let index = 0, end = value.length; index < end; index++) {
+    const code = value.charCodeAt(index);
+    if (code > 127) return computeCrc32(encodeText(value), previous);
+    crc = CRC_TABLE[(crc ^ code) & 255] ^ (crc >>> 8);
+  }
+  return ~crc >>> 0;
+}
+
 export const computeDigest = (content: Uint8Array, size = 16) => shake128(content, { dkLen: size });
 
 export const createView = (array: Uint8Array) => new DataView(array.buffer, array.byteOffset, array.length);

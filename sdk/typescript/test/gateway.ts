@@ -1,7 +1,6 @@
 /** Responses of a test gateway. */
 
 import { deflateRaw } from "pako";
-import { hashText } from "../src/items.js";
 import {
   ItemTable,
   type Model,
@@ -11,7 +10,7 @@ import {
   UploadResponse,
 } from "../src/messages.js";
 import { type Decoded, decodeMessage, encodeMessage } from "../src/protobuf.js";
-import { encodeText, readFrame } from "../src/schema.js";
+import { encodeText, readFrame, hashText } from "../src/schema.js";
 import { getResponse } from "./support.js";
 
 export type TableFields = Partial<Decoded<typeof ItemTable>>;
