@@ -4,6 +4,7 @@ from hypothesis import strategies as st
 
 from fixtures.items import create_events, create_items, create_pool
 from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.library_index import LibraryIndex
 from splitrank.model.ranking import DisplayState, rank_pool
 from splitrank.model.retrieval import create_slate_pool, retrieve_rows
 from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
@@ -90,3 +91,16 @@ def test_a_cached_image_wins_between_equal_items():
     assert select_rows(
         create_initial_weights(), pool, join_events(), 2, has_image=np.arange(10) == 7
     ).tolist() == [7, 0]
+
+
+@given(generators, st.sampled_from(["price_bucket", "popularity", "category", "brand", "identifier_code"]))
+@settings(deadline=None, max_examples=30)
+def test_index_that_reuses_a_previous_one_finds_the_same_neighbours(generator, changed_field):
+    items = create_items(generator, 1500)
+    related_slots, record = np.zeros((len(items), 0), np.uint16), items[0].tobytes()
+    previous = LibraryIndex(items.copy(), related_slots)
+    previous.find_neighbours(record)
+    items[changed_field] = generator.permutation(items[changed_field])
+    neighbours = LibraryIndex(items, related_slots, previous).find_neighbours(record).tolist()
+    assert neighbours == LibraryIndex(items, related_slots).find_neighbours(record).tolist()
+    assert len(neighbours) == len(set(neighbours))

@@ -68,11 +68,16 @@ export function computeVectorScale(vector: Uint8Array, row: number): number {
  */
 // prettier-ignore
 export function createDotProduct(query: Float64Array): (words: Int32Array, row: number) => number {
-  let offset = 0;
-  const get = (axis: number) => ((offset += LEVEL_OFFSET * query[axis]), query[axis] / (1 << ((4 * (axis % 8)) % 28)));
-  const a0 = get(0), a1 = get(1), a2 = get(2), a3 = get(3), a4 = get(4), a5 = get(5), a6 = get(6), a7 = get(7);
-  const b0 = get(8), b1 = get(9), b2 = get(10), b3 = get(11), b4 = get(12), b5 = get(13), b6 = get(14), b7 = get(15);
-  const c0 = get(16), c1 = get(17), c2 = get(18), c3 = get(19), c4 = get(20), c5 = get(21), c6 = get(22), c7 = get(23);
+  const f = new Float64Array(VECTOR_DIMENSION);
+  let sum = 0;
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
+    sum += query[axis];
+    f[axis] = (axis & 7) === 7 ? query[axis] : query[axis] / (1 << (4 * (axis & 7)));
+  }
+  const offset = LEVEL_OFFSET * sum;
+  const a0 = f[0], a1 = f[1], a2 = f[2], a3 = f[3], a4 = f[4], a5 = f[5], a6 = f[6], a7 = f[7];
+  const b0 = f[8], b1 = f[9], b2 = f[10], b3 = f[11], b4 = f[12], b5 = f[13], b6 = f[14], b7 = f[15];
+  const c0 = f[16], c1 = f[17], c2 = f[18], c3 = f[19], c4 = f[20], c5 = f[21], c6 = f[22], c7 = f[23];
   return (words, row) => {
     const a = words[3 * row], b = words[3 * row + 1], c = words[3 * row + 2];
     return a === 0 && b === 0 && c === 0 ? 0 :

@@ -6,6 +6,7 @@ import {
   ITEMS,
   type IntegerArray,
   PRIORS,
+  RELATED,
   SALES,
   TEXT_COLUMNS,
   joinColumn,
@@ -67,7 +68,7 @@ export interface Pool {
   campaigns: Campaign[];
   campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
-  relatives: Map<Item, Relatives>; // A cache for retrieval.ts.
+  relatives: Map<Item, Relatives>; // A cache for retrieval.ts. Pools that differ only in offers share it.
 }
 
 /** A stable counting sort of all slots by 16 bits of `keys[slot] ^ inversion`, from bit `shift`. */
@@ -271,7 +272,7 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
   const hasSameKeys =
     previous?.slotCount === slotCount &&
     cache.blocks.every((block, index) =>
-      [ITEMS, PRIORS].every((part) => block[part] === previous.blocks[index][part]),
+      [ITEMS, PRIORS, RELATED].every((part) => block[part] === previous.blocks[index][part]),
     );
   const orders = hasSameKeys ? previous.orders : yield* createOrders(columns, slotCount);
   const campaigns = yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed);
@@ -288,6 +289,6 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     campaigns,
     campaignBits,
     orders,
-    relatives: new Map(),
+    relatives: hasSameKeys ? previous.relatives : new Map(),
   };
 }

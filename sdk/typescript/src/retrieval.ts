@@ -60,34 +60,58 @@ function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): num
 export class Neighbours {
   readonly slots = new Uint16Array(MAX_NEIGHBOUR_COUNT); // The first `length` are sorted. Some repeat.
   length = 0;
-  // Linked lists by affinity. An entry is a slot, plus 65,536 times the index of the next entry, or 0.
+  // A linked list of entries for each affinity. Entries are numbered from 1, and 0 ends a list.
   private readonly heads = new Uint16Array(AFFINITY_LIMIT);
-  private readonly entries = new Int32Array(MAX_NEIGHBOUR_COUNT + 1);
+  private readonly nextEntries = new Uint16Array(MAX_NEIGHBOUR_COUNT + 1);
+  private readonly entrySlots = new Uint16Array(MAX_NEIGHBOUR_COUNT + 1);
+  private readonly affinities = new Uint16Array(MAX_NEIGHBOUR_COUNT + 1);
+  private readonly priceAffinities = new Uint8Array(256); // By price bucket.
+  private prices: ArrayLike<number>; // The column that `affinities` refer to.
   private entryCount = 0;
   private affinity = AFFINITY_LIMIT; // Of the last sorted bucket.
 
   constructor(pool: Pool, item: Item) {
+    const addScan = (scan: Uint16Array) => {
+      this.entrySlots.set(scan, this.entryCount + 1);
+      this.entryCount += scan.length;
+    };
     const start = findStart(pool, "identifierCode", item.identifierCode);
     const order = pool.orders.identifierCode;
-    this.addScan(
-      pool,
-      item,
-      order.subarray(Math.max(start - IDENTIFIER_SCAN_RADIUS, 0), start + IDENTIFIER_SCAN_RADIUS),
-    );
-    if (item.category)
-      this.addScan(pool, item, findSlots(pool, "category", item.category).subarray(0, CATEGORY_SCAN_COUNT));
-    if (item.brand)
-      this.addScan(pool, item, findSlots(pool, "brand", item.brand).subarray(0, BRAND_SCAN_COUNT));
+    addScan(order.subarray(Math.max(start - IDENTIFIER_SCAN_RADIUS, 0), start + IDENTIFIER_SCAN_RADIUS));
+    if (item.category) addScan(findSlots(pool, "category", item.category).subarray(0, CATEGORY_SCAN_COUNT));
+    if (item.brand) addScan(findSlots(pool, "brand", item.brand).subarray(0, BRAND_SCAN_COUNT));
+    if (item.priceBucket)
+      this.priceAffinities.set(PRICE_AFFINITIES.subarray(256 - item.priceBucket, 511 - item.priceBucket), 1);
+    this.prices = pool.columns.priceBucket;
+    this.linkEntries(pool, item);
+  }
+
+  /** Move the entries whose price differs in `prices`. That is several times as fast as a new scan. */
+  updatePrices(prices: ArrayLike<number>): void {
+    const { heads, nextEntries, entrySlots, affinities, priceAffinities, prices: previous } = this;
+    for (let entry = prices === previous ? 0 : this.entryCount; entry > 0; entry--) {
+      const slot = entrySlots[entry];
+      if (prices[slot] === previous[slot]) continue;
+      if (heads[affinities[entry]] === entry) heads[affinities[entry]] = nextEntries[entry];
+      for (let other = heads[affinities[entry]]; other !== 0; other = nextEntries[other])
+        if (nextEntries[other] === entry) nextEntries[other] = nextEntries[entry];
+      const affinity = (affinities[entry] += priceAffinities[prices[slot]] - priceAffinities[previous[slot]]);
+      nextEntries[entry] = heads[affinity];
+      heads[affinity] = entry;
+      this.length = 0;
+      this.affinity = AFFINITY_LIMIT;
+    }
+    this.prices = prices;
   }
 
   /** Sort buckets until `length` is at least `minLength`, or none is left. */
   sortBuckets(minLength: number): void {
-    const { slots, heads, entries, entryCount } = this;
+    const { slots, heads, nextEntries, entrySlots, entryCount } = this;
     let { length, affinity } = this;
     while (length < minLength && length < entryCount) {
       const start = length;
-      for (let next = heads[--affinity]; next !== 0; next = entries[next] >> 16)
-        slots[length++] = entries[next];
+      for (let entry = heads[--affinity]; entry !== 0; entry = nextEntries[entry])
+        slots[length++] = entrySlots[entry];
       if (length - start > MAX_INSERTION_SORT_LENGTH) slots.subarray(start, length).sort();
       for (let end = start + 1; end < length; end++) {
         const slot = slots[end];
@@ -100,7 +124,7 @@ export class Neighbours {
     this.affinity = affinity;
   }
 
-  private addScan({ columns }: Pool, item: Item, scan: Uint16Array): void {
+  private linkEntries({ columns }: Pool, item: Item): void {
     const {
       identifierCode: codes,
       category: categories,
@@ -108,26 +132,22 @@ export class Neighbours {
       priceBucket: prices,
       popularity,
     } = columns;
-    const { heads, entries } = this;
+    const { heads, nextEntries, entrySlots, affinities, priceAffinities } = this;
     const { identifierCode } = item;
     const category = item.category || -1;
     const brand = item.brand || -1;
-    const priceAffinities = item.priceBucket
-      ? PRICE_AFFINITIES.slice(255 - item.priceBucket).fill(0, 0, 1)
-      : new Uint8Array(256);
-    let { entryCount } = this;
-    for (let index = scan.length - 1; index >= 0; index--) {
-      const slot = scan[index];
+    for (let entry = this.entryCount; entry > 0; entry--) {
+      const slot = entrySlots[entry];
       const offset = codes[slot] - identifierCode;
       const distance = offset < 0 ? -offset : offset;
       let affinity = popularity[slot] + priceAffinities[prices[slot]];
       if (distance < CLOSE_DISTANCE) affinity += CLOSENESS_AFFINITY * CLOSENESS[distance];
       if (categories[slot] === category) affinity += CATEGORY_AFFINITY;
       if (brands[slot] === brand) affinity += BRAND_AFFINITY;
-      entries[++entryCount] = slot + 65536 * heads[affinity];
-      heads[affinity] = entryCount;
+      affinities[entry] = affinity;
+      nextEntries[entry] = heads[affinity];
+      heads[affinity] = entry;
     }
-    this.entryCount = entryCount;
   }
 }
 
@@ -187,8 +207,12 @@ class RowList {
    */
   takeDiverseRows(sources: ArrayLike<number>[], categories: ArrayLike<number>): void {
     const { rows, isAvailable } = this;
-    const [isTaken, counts, excess] = [takenRows, categoryCounts, new Int32Array(DISCOVERY_SCAN_COUNT)];
-    let [length, excessCount, remainingCount] = [this.length, 0, DISCOVERY_SCAN_COUNT];
+    const isTaken = takenRows;
+    const counts = categoryCounts;
+    const excess = new Int32Array(DISCOVERY_SCAN_COUNT);
+    let { length } = this;
+    let excessCount = 0;
+    let remainingCount = DISCOVERY_SCAN_COUNT;
     for (const source of sources) {
       for (
         let index = 0, end = source.length;
@@ -225,7 +249,8 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
   findAnchors(interests).forEach(({ item }, index) => {
     const relatives = findRelatives(pool, item);
     list.takeRows(relatives.relatedSlots, Infinity);
-    list.takeNeighbours((relatives.neighbours ??= new Neighbours(pool, item)), NEIGHBOUR_COUNTS[index]);
+    (relatives.neighbours ??= new Neighbours(pool, item)).updatePrices(pool.columns.priceBucket);
+    list.takeNeighbours(relatives.neighbours, NEIGHBOUR_COUNTS[index]);
   });
   const categories = new Set<number>();
   for (let index = interests.length - 1; index >= 0 && categories.size < INTEREST_CATEGORY_COUNT; index--) {

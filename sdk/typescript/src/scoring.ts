@@ -124,9 +124,11 @@ export class Scorer {
   }
 
   release(): void {
-    listEvents(this.history).forEach(
-      ({ item }) => (categoryScores[item.category] = brandScores[item.brand] = 0),
-    );
+    const events = listEvents(this.history);
+    for (let index = events.length - 1; index >= 0; index--) {
+      const { item } = events[index];
+      categoryScores[item.category] = brandScores[item.brand] = 0;
+    }
   }
 
   /** Add each event's weighted attention to the tables of its attributes, and return the factors of its vector. */

@@ -66,6 +66,7 @@ class Feed:
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
+            self._adopted.pool.library.clear_caches()
             self.personal_weights = PersonalWeights()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()

@@ -68,7 +68,7 @@ class Library:
 
     def get_text(self, name: str, slot: int) -> bytes:
         block, index = self.texts[name][slot // BLOCK_SIZE], slot % BLOCK_SIZE
-        lengths = _TEXT_LENGTHS.unpack_from(block)
+        lengths = memoryview(block)[: _TEXT_LENGTHS.size].cast("H")
         start = _TEXT_LENGTHS.size + sum(lengths[:index])
         return block[start : start + lengths[index]]
 

@@ -19,7 +19,7 @@ They are sorted by descending affinity, and then by slot. A term with an unknown
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,6 +60,14 @@ def _call_cached(cache: dict[KeyT, ValueT], function: Callable[[KeyT], ValueT], 
     return value
 
 
+class _Scan(NamedTuple):
+    """The neighbours of one item, as far as they do not depend on the library's prices."""
+
+    slots: IndexArray  # Distinct.
+    sort_keys: NDArray[np.int32]  # The slot, minus 65,536 times the affinity without its price term.
+    price_terms: NDArray[np.int32]  # By price bucket, in the unit of `sort_keys`.
+
+
 class _InvertedIndex:
     """Slots by ascending key, and for equal keys in the order of `slots`."""
 
@@ -77,7 +85,7 @@ class _InvertedIndex:
 class LibraryIndex:
     """Immutable, so devices with the same library can share one. `items` has one record for each slot.
 
-    The sort orders of `previous` are reused where their fields have not changed.
+    The sort orders and scans of `previous` are reused where their fields have not changed.
     """
 
     popular_slots: SlotArray
@@ -105,6 +113,15 @@ class LibraryIndex:
         # Anchors outlast many events, so an event computes these for at most one item.
         self._related_cache: dict[tuple[int, int], list[int]] = {}
         self._neighbour_cache: dict[bytes, IndexArray] = {}
+        self._scan_cache: dict[bytes, _Scan] = {}
+        if previous and self.brands is previous.brands and self.identifiers is previous.identifiers:
+            self._scan_cache = previous._scan_cache
+        self._prices = items["price_bucket"].copy()
+
+    def clear_caches(self) -> None:
+        """Their keys are the items of recent interests."""
+        for cache in (self._related_cache, self._neighbour_cache, self._scan_cache):
+            cache.clear()
 
     def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
         """Return the slots that the server related to an item; none unless the library holds it."""
@@ -123,6 +140,12 @@ class LibraryIndex:
         return [slot for slot in related_slots if slot < len(self.items)]
 
     def _compute_neighbours(self, record: bytes) -> IndexArray:
+        slots, sort_keys, price_terms = _call_cached(self._scan_cache, self._scan_slots, record)
+        keys = sort_keys - price_terms.take(self._prices.take(slots))
+        keys.sort()
+        return keys.astype(np.uint16).astype(np.intp)
+
+    def _scan_slots(self, record: bytes) -> _Scan:
         item = np.frombuffer(record, ITEM_DTYPE)
         category, brand, price, code = (
             item[name].item() for name in ("category", "brand", "price_bucket", "identifier_code")
@@ -139,7 +162,6 @@ class LibraryIndex:
         others = self.items.take(slots)
         distances = np.abs(others["identifier_code"].astype(np.intp) - code)
         affinities = _IDENTIFIER_AFFINITIES.take(distances, mode="clip")
-        affinities += _PRICE_AFFINITIES[price].take(others["price_bucket"])
         affinities += others["popularity"]
         if category:
             affinities += (others["category"] == category) * _CATEGORY_AFFINITY
@@ -147,7 +169,8 @@ class LibraryIndex:
             affinities += (others["brand"] == brand) * _BRAND_AFFINITY
         keys = slots - (affinities << 16)
         keys.sort()
-        return np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]], dtype=np.intp) & 0xFFFF
+        keys = np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]])
+        return _Scan(keys.astype(np.uint16).astype(np.intp), keys, _PRICE_AFFINITIES[price] << 16)
 
 
 EMPTY_LIBRARY = LibraryIndex(np.zeros(0, ITEM_DTYPE), np.zeros((0, MAX_RELATED_COUNT), np.uint16))

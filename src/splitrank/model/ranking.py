@@ -23,14 +23,13 @@ from splitrank.model.features import (
     REPEATED_SKIPS_TERM,
     Candidates,
     HistorySummary,
-    compute_bias_indexes,
     prepare_candidates,
 )
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.model.network import LINEAR_DIMENSIONS, Dimensions, NetworkContext, find_context, run_network
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import Weights
+from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -86,6 +85,7 @@ class Scorer:
         self._weights = weights
         self._summary = HistorySummary(history, library)
         self._term_weights = self._summary.compute_term_weights(weights)
+        self._biases = CATEGORY_BIAS_SCALE * weights[FEATURE_COUNT:WEIGHT_COUNT]  # Their number divides 256.
         self._context = None
         if dimensions.unit_count:
             indexes, strengths = find_context(history, dimensions)
@@ -94,7 +94,7 @@ class Scorer:
     def score_candidates(self, candidates: Candidates) -> FloatArray:
         terms = self._summary.compute_terms(candidates)
         scores: FloatArray = self._term_weights.dot(terms)
-        scores += CATEGORY_BIAS_SCALE * self._weights.take(compute_bias_indexes(candidates))
+        scores += self._biases.take(candidates.categories.astype(np.uint8), mode="wrap")
         if self._context and len(scores):
             adjustments = run_network(self._weights, scores, candidates.columns, self._context).adjustments
             # Whatever the network has learned, it cannot lift a category that was skipped three times.
@@ -126,11 +126,12 @@ def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
 
 def compute_diversity_penalties(candidates: Candidates, displayed_categories: Sequence[int]) -> FloatArray:
     """The penalty grows with the square of a category's count among the last DIVERSITY_WINDOW tiles."""
-    window = displayed_categories[-DIVERSITY_WINDOW:]
-    repeat_counts = bytearray(1 << 16)
+    repeat_counts = np.empty(1 << 16, np.uint8)  # By category. Only the entries that are read are zeroed.
+    repeat_counts[candidates.categories] = 0
+    window, entries = displayed_categories[-DIVERSITY_WINDOW:], repeat_counts.data
     for category in filter(None, window):
-        repeat_counts[category] += 1
-    return _PENALTIES.take(np.frombuffer(repeat_counts, np.uint8).take(candidates.categories))
+        entries[category] = window.count(category)
+    return _PENALTIES.take(repeat_counts.take(candidates.categories))
 
 
 def select_tiles(

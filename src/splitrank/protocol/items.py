@@ -109,9 +109,7 @@ def pack_vectors(unit_vectors: NDArray[np.floating]) -> NDArray[np.uint8]:
 
 def unpack_vectors(packed_vectors: NDArray[np.uint8]) -> NDArray[np.float32]:
     """Return the unit vectors of the `vector` field, with zeros for an item that has none."""
-    levels = _LEVELS_BY_BYTE.take(packed_vectors, axis=0).reshape(
-        *packed_vectors.shape[:-1], VECTOR_DIMENSION
-    )
-    has_vector = levels @ _ONES > -_LEVEL_OFFSET * VECTOR_DIMENSION
-    levels *= (has_vector / np.sqrt(np.square(levels) @ _ONES))[..., None]
+    levels = _LEVELS_BY_BYTE.take(packed_vectors, 0).reshape(*packed_vectors.shape[:-1], VECTOR_DIMENSION)
+    has_vector = levels.dot(_ONES) > -_LEVEL_OFFSET * VECTOR_DIMENSION
+    levels *= (has_vector / np.sqrt(np.square(levels).dot(_ONES)))[..., None]
     return levels

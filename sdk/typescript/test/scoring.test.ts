@@ -1,0 +1,131 @@
+/** The fast paths of ranking, against their plain definitions on seeded random libraries. */
+
+import { expect, test } from "vitest";
+import { EMPTY_CACHE, applySyncResponse } from "../src/cache.js";
+import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/history.js";
+import { getItem } from "../src/items.js";
+import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model.js";
+import { Network } from "../src/network.js";
+import { type Pool, createPool } from "../src/pool.js";
+import { retrieveRows } from "../src/retrieval.js";
+import { Scorer } from "../src/scoring.js";
+import { decodeSyncBody } from "../src/tables.js";
+import { runSteps } from "../src/timing.js";
+import { WEIGHT_COUNT } from "../src/weights.js";
+import {
+  type SlateOptions,
+  createItems,
+  createRange,
+  createSlate,
+  encodeLines,
+  encodePlanes,
+  selectSlots,
+} from "./gateway.js";
+
+const BLOCK_COUNT = 4;
+const SLOTS = createRange(0, 256 * BLOCK_COUNT);
+const SEEDS = createRange(1, 9);
+
+type DrawInteger = (end: number) => number;
+const createRandom =
+  (seed: number): DrawInteger =>
+  (end) =>
+    (seed = (seed * 48271) % 2147483647) % end;
+
+const drawPrices = (draw: DrawInteger, slots: number[]) =>
+  encodeLines(slots.map(() => (draw(9) ? `${1 + draw(200)}` : "")));
+
+function installUpdates(updates: SlateOptions["updates"], previous?: Pool): Pool {
+  const keptBlockCount = previous ? BLOCK_COUNT : 0;
+  const body = createSlate({
+    blockCount: BLOCK_COUNT,
+    vectorBlockCount: BLOCK_COUNT,
+    keptBlockCount,
+    updates,
+  });
+  const cache = runSteps(
+    applySyncResponse(previous?.cache ?? EMPTY_CACHE, runSteps(decodeSyncBody(body)), 0),
+  );
+  return runSteps(createPool(cache, 0, previous));
+}
+
+function drawPool(draw: DrawInteger, itemNumbers = SLOTS): Pool {
+  const drawColumn = (end: number) => SLOTS.map(() => draw(end));
+  return installUpdates([
+    {
+      ...createItems(SLOTS),
+      attributes: encodePlanes([4, itemNumbers], [2, drawColumn(5)], [1, drawColumn(5)], [2, drawColumn(5)]),
+      priors: encodePlanes([1, drawColumn(256)], [1, drawColumn(120)]),
+      prices: drawPrices(draw, SLOTS),
+    },
+  ]);
+}
+
+function drawHistory(draw: DrawInteger, { columns }: Pool, eventCount: number) {
+  const events = createRange(0, eventCount).map(() => {
+    const kind = (["skip", "tap", "dwell", "view"] as const)[draw(4)];
+    const strength = kind === "dwell" ? draw(100) / 100 : Number(kind !== "skip");
+    const event = createEvent(getItem(columns, draw(SLOTS.length)), kind, strength);
+    return draw(5) ? event : dropVector(event);
+  });
+  return addEvents(EMPTY_HISTORY, events);
+}
+
+test.each(SEEDS)(
+  "a score is the weighted sum of the features, up to the largest weights, with seed %i",
+  (seed) => {
+    const draw = createRandom(seed);
+    const pool = drawPool(draw);
+    const candidates = { columns: pool.columns, rows: Int32Array.from(SLOTS) };
+    pool.columns.vector.fill(0, 0, 120);
+    for (const eventCount of [200, 5, 1, 0]) {
+      const history = drawHistory(draw, pool, eventCount);
+      const weights = createRange(0, WEIGHT_COUNT).map(() => (seed === 1 ? 64 : draw(129) - 64));
+      const features = computeFeatures(candidates, history, pool);
+      const scorer = new Scorer(weights, [], history, pool);
+      const errors = scorer.scoreRows(candidates.rows).map((score, row) => {
+        const bias = CATEGORY_BIAS_SCALE * weights[getBiasIndex(pool.columns.category[row])];
+        return Math.abs(
+          score - features.reduce((sum, values, index) => sum + weights[index] * values[row], bias),
+        );
+      });
+      scorer.release();
+      expect(Math.max(...errors)).toBeLessThan(1e-3);
+    }
+  },
+);
+
+test.each(SEEDS)("neighbours that outlast price changes equal new ones, with seed %i", (seed) => {
+  const draw = createRandom(seed);
+  const pools = [drawPool(draw)];
+  const { interests } = drawHistory(draw, pools[0], 30);
+  for (const stride of [100, 10, 1]) {
+    const slots = SLOTS.filter(() => draw(stride) === 0);
+    pools.push(installUpdates([{ ...selectSlots(slots), prices: drawPrices(draw, slots) }], pools.at(-1)));
+  }
+  const isAvailable = (row: number) => row % seed === 0;
+  for (const pool of [...pools, pools[0]]) {
+    expect(pool.relatives).toBe(pools[0].relatives);
+    const expected = retrieveRows({ ...pool, relatives: new Map() }, interests, isAvailable);
+    expect(retrieveRows(pool, interests, isAvailable)).toEqual(expected);
+  }
+});
+
+test("only the first row of an item is listed, also among numbers with equal low bits", () => {
+  const draw = createRandom(1);
+  const numbers = SLOTS.map(() => draw(32) * 2 ** 27 + draw(16));
+  const expected = SLOTS.map((slot) => Number(numbers.indexOf(numbers[slot]) === slot));
+  expect([...drawPool(draw, numbers).isListed.subarray(0, SLOTS.length)]).toEqual(expected);
+});
+
+test("the shortlist has the scores above the 33rd best, with or without ties", () => {
+  const draw = createRandom(1);
+  const candidates = { columns: drawPool(draw).columns, rows: Int32Array.from(SLOTS) };
+  const network = new Network([], [0, 0, 0], EMPTY_HISTORY);
+  for (const length of createRange(0, 200)) {
+    const scores = Float64Array.from({ length }, () => draw([1, 7, 1e6][length % 3]));
+    const cutoff = scores.slice().sort().at(-33) ?? -Infinity;
+    const expected = createRange(0, length).filter((index) => scores[index] > cutoff);
+    expect(network.runPass(scores, candidates).shortlist.reverse()).toEqual(expected);
+  }
+});
