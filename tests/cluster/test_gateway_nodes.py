@@ -51,8 +51,10 @@ async def join(config, directory, *, name="gateway", credential=None, public_hos
 
 async def test_node_joins_from_the_environment_and_drains_without_a_failed_request(tmp_path, monkeypatch):
     run_attempt, served_urls, failures = Transport.run_attempt, [], []
+    last_url_by_transport = {}
 
     async def record_attempt(transport, request, attempt, enter_stage):
+        last_url_by_transport[transport] = attempt.gateway.url
         try:
             response = await run_attempt(transport, request, attempt, enter_stage)
         except Exception as error:
@@ -108,7 +110,8 @@ async def test_node_joins_from_the_environment_and_drains_without_a_failed_reque
         traffic.cancel()
         served_urls.clear()
         await wait_until(lambda: served_urls[-100:] == cluster.gateway_urls * 100)
-        process.terminate()
+        await wait_until(lambda: set(last_url_by_transport.values()) == set(cluster.gateway_urls))
+        process.terminate()  # Ends the drain before its timeout.
         assert await process.wait() == 0
         assert failures == []
         assert await get_node_states(operator) == {"node-1": "ready"}

@@ -234,6 +234,7 @@ async def test_page_reports_an_unreachable_server_and_its_return(page):
 async def test_short_sessions_spend_no_budget_and_the_text_follows_consent_and_training(shop, page):
     upload_state = page.locator("#upload-state")
     await page.check("#tunnel")
+    await page.reload()  # The first session has lasted as long as the images took.
     await page.check("#consent")
     for _ in range(2):
         await page.reload()
