@@ -75,7 +75,7 @@ Three other ideas were measured or estimated, and dropped:
 
 | Idea | Result |
 |---|---|
-| No vector for an item without a title | REES46's validation hit rate is 0.1974 with random vectors and 0.1973 without. It would save 12 bytes, but such a catalog already fills all 65,280 slots |
+| No vector for an item without a title | REES46's validation hit rate is 0.1974 with random vectors and 0.1973 without. It would save 12 bytes, but such a catalog already fills nearly all 65,280 slots |
 | Deriving the category and brand buckets on the device | An estimated 4.5 of 45 bytes, for a second implementation of Unicode case folding that must agree exactly |
 | Sending a changed image without its vector | An estimated 0.4 KiB a minute, for a further kind of row in both SDKs |
 
