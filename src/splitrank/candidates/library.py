@@ -26,7 +26,9 @@ from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_C
 from splitrank.protocol.tables import NO_SLOT
 
 DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
-_FAST_FILL_BLOCK_COUNT = 16  # A device with fewer blocks fills at twice the rate.
+# A device with fewer blocks fills faster, except in its first response, for which the shopper waits.
+_FAST_FILL_BLOCK_COUNT = 28
+_FAST_FILL_FACTOR = 3
 _MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, and the slate.
 _MAX_OVERLAY_BYTES = 2_000_000
 _MAX_CACHED_OVERLAY_BYTES = 128 << 20  # For all regions, and an eighth of it for one.
@@ -157,8 +159,8 @@ class RegionLibrary:
             since_revision = self._get_fill_revision()
         block_count, vector_count = kept_count, min(vector_count, kept_count)
         contents, frame_count, size = [], 0, 0
-        if vector_count < _FAST_FILL_BLOCK_COUNT and vector_count == kept_count:
-            fill_bytes *= 2
+        if 0 < vector_count == kept_count < _FAST_FILL_BLOCK_COUNT:
+            fill_bytes *= _FAST_FILL_FACTOR
         max_size = _MAX_UPDATE_BYTES - (_MAX_OVERLAY_BYTES if kept_count else 0)
         while vector_count < max_count and size < (
             max_size if vector_count < self.min_block_count else min(fill_bytes, max_size)
