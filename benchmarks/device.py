@@ -27,6 +27,7 @@ from splitrank.protocol.wire import decode_request
 SESSION_COUNT = 60
 EVENTS_PER_SESSION = EVENTS_PER_SYNC * SYNCS_PER_SESSION
 TILES_PER_ORDER = 2
+IDLE_SECONDS = 0.016  # The CPU's caches go cold meanwhile, as they do between an app's events.
 
 
 class CountingStorage(SqliteStorage):
@@ -87,6 +88,13 @@ def record_event(device, tile, kind, dwell_ms):
         device.hide_item(tile.item_id)
 
 
+def time_event(device, tile, event):
+    start_time = time.perf_counter()
+    record_event(device, tile, *event)
+    tiles = device.get_next_tiles(TILES_PER_ORDER)
+    return time.perf_counter() - start_time, tiles
+
+
 def measure_sessions(device, shop):
     durations, events = defaultdict(list), iter(draw_events(SESSION_COUNT * EVENTS_PER_SESSION))
     for tile in device.get_next_tiles(64):  # Fills both sequences of the history.
@@ -100,16 +108,18 @@ def measure_sessions(device, shop):
             if follows_sync := index % EVENTS_PER_SYNC == 0:
                 shop.change_prices(200)
                 sync_device(device, shop)
-            start_time = time.perf_counter()
-            record_event(device, tiles[0], *next(events))
-            tiles = device.get_next_tiles(TILES_PER_ORDER)
-            seconds = time.perf_counter() - start_time
+            seconds, tiles = time_event(device, tiles[0], next(events))
             durations["event to new order"].append(seconds)
             if follows_sync:
                 durations["the same, first after an install"].append(seconds)
         start_time = time.perf_counter()
         device.end_session()
         durations["train, randomize and save"].append(time.perf_counter() - start_time)
+    device.start_session()
+    for event in draw_events(EVENTS_PER_SESSION):
+        time.sleep(IDLE_SECONDS)
+        seconds, tiles = time_event(device, tiles[0], event)
+        durations["event to new order, after idling"].append(seconds)
     assert tiles[0].is_reranked and len(device.client.uploader.queue.queued) == SESSION_COUNT
     for label, values in durations.items():
         print_durations(label, values)

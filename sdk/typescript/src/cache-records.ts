@@ -41,7 +41,7 @@ const BLOCK_KEY_PATTERN = /^(library|inline)\//;
 
 const checksums = new WeakMap<Uint8Array, number>();
 
-function getChecksum(record: Uint8Array, compute = computeChecksum): number {
+export function getChecksum(record: Uint8Array, compute = computeChecksum): number {
   if (record.length === 0) return 0;
   if (!checksums.has(record)) checksums.set(record, compute(record));
   return checksums.get(record)!;

@@ -4,10 +4,12 @@ import type { Block } from "./blocks.js";
 import { type Cache, limitBlocks } from "./cache.js";
 import { BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT } from "./messages.js";
 import type { Settings } from "./options.js";
+import { ORDER_BYTES_PER_BLOCK } from "./orders.js";
 
 const GROWTH_PAUSE_INSTALL_COUNT = 30; // After a failed commit.
 
-const countBytes = (block: Block) => block.reduce((sum, record) => sum + record.length, 0);
+const countBytes = (block: Block) =>
+  block.reduce((sum, record) => sum + record.length, ORDER_BYTES_PER_BLOCK);
 
 export class Installer {
   private remainingPauseCount = 0;

@@ -59,7 +59,7 @@ export function computeVectorScale(vector: Uint8Array, row: number): number {
   let squaredNorm = 0;
   for (let offset = row * VECTOR_SIZE, end = offset + VECTOR_SIZE; offset < end; offset++)
     squaredNorm += SQUARED_NORMS[vector[offset]];
-  return 1 / Math.sqrt(squaredNorm);
+  return Math.fround(1 / Math.sqrt(squaredNorm));
 }
 
 /**

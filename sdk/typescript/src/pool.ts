@@ -17,6 +17,7 @@ import {
 import type { Cache } from "./cache.js";
 import { type Item, type ItemColumns, computeIdentifierCode } from "./items.js";
 import { BLOCK_SIZE, type CampaignRule } from "./messages.js";
+import { type KeyName, type SlotOrders, createOrders } from "./orders.js";
 import type { Neighbours } from "./retrieval.js";
 import { createView, decodeText, hashText } from "./schema.js";
 import { decodeDisplay } from "./displays.js";
@@ -39,10 +40,6 @@ const JOINED_NAMES = [
 type JoinedName = (typeof JOINED_NAMES)[number];
 const ROWS_PER_STEP = 8192;
 const TABLE_BIT_COUNT = 19;
-
-/** The library's slots in five orders. Equal categories and brands are in popularity order. */
-type SlotOrders = Record<"slot" | "popularity" | KeyName, Uint16Array>;
-type KeyName = "category" | "brand" | "identifierCode";
 
 export interface Relatives {
   relatedSlots: number[];
@@ -69,23 +66,6 @@ export interface Pool {
   campaignBits: Int32Array; // By row: the campaigns that have its item.
   orders: SlotOrders;
   relatives: Map<Item, Relatives>; // A cache for retrieval.ts. Pools that differ only in offers share it.
-}
-
-/** A stable counting sort of all slots by 16 bits of `keys[slot] ^ inversion`, from bit `shift`. */
-function sortSlots(slots: Uint16Array, keys: IntegerArray, shift = 0, inversion = 0): Uint16Array {
-  const { length } = slots;
-  const ends = new Uint16Array(65536);
-  const sorted = new Uint16Array(length);
-  for (let slot = 0; slot < length; slot++) ends[((keys[slot] ^ inversion) >> shift) & 65535]++;
-  for (let key = 0, end = 0; end < length; key++) {
-    const count = ends[key];
-    if (count > 0) ends[key] = end += count;
-  }
-  for (let index = length - 1; index >= 0; index--) {
-    const slot = slots[index];
-    sorted[--ends[((keys[slot] ^ inversion) >> shift) & 65535]] = slot;
-  }
-  return sorted;
 }
 
 /** Return the first index in the order `name` whose slot has a value of at least `key`. */
@@ -181,31 +161,6 @@ function createRowLister(columns: Pool["columns"], isListed: Uint8Array, exclude
   };
 }
 
-function createRange(length: number): Uint16Array {
-  const range = new Uint16Array(length);
-  for (let index = 0; index < length; index++) range[index] = index;
-  return range;
-}
-
-function* createOrders(columns: Pool["columns"], slotCount: number): Steps<SlotOrders> {
-  const slots = createRange(slotCount);
-  const byLowHalf = sortSlots(slots, columns.identifierCode);
-  yield;
-  const identifierCode = sortSlots(byLowHalf, columns.identifierCode, 16);
-  yield;
-  const popularity = sortSlots(slots, columns.popularity, 0, 255);
-  yield;
-  const category = sortSlots(popularity, columns.category);
-  yield;
-  return {
-    slot: slots,
-    identifierCode,
-    popularity,
-    category,
-    brand: sortSlots(popularity, columns.brand),
-  };
-}
-
 function* findCampaignRows(
   rules: CampaignRule[],
   itemNumbers: IntegerArray,
@@ -229,7 +184,12 @@ function* findCampaignRows(
   }));
 }
 
-export function* createPool(cache: Cache, unixTime: number, previous?: Pool): Steps<Pool> {
+export function* createPool(
+  cache: Cache,
+  unixTime: number,
+  previous?: Pool,
+  storedOrders?: SlotOrders,
+): Steps<Pool> {
   const { slate, cursor } = cache;
   const blocks = [...cache.blocks, ...(slate?.blocks ?? [])];
   const [slotCount, rowCount] = [cache.blocks.length * BLOCK_SIZE, blocks.length * BLOCK_SIZE];
@@ -274,7 +234,7 @@ export function* createPool(cache: Cache, unixTime: number, previous?: Pool): St
     cache.blocks.every((block, index) =>
       [ITEMS, PRIORS, RELATED].every((part) => block[part] === previous.blocks[index][part]),
     );
-  const orders = hasSameKeys ? previous.orders : yield* createOrders(columns, slotCount);
+  const orders = hasSameKeys ? previous.orders : (storedOrders ?? (yield* createOrders(columns, slotCount)));
   const campaigns = yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed);
   const campaignBits = new Int32Array(rowCount);
   for (const { rows, bit } of campaigns) for (const row of rows) campaignBits[row] |= bit;

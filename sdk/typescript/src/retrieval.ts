@@ -3,6 +3,7 @@
 import { COLUMNS, TEXT_COLUMNS, readValues } from "./blocks.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";
 import type { Item } from "./items.js";
+import { createRange } from "./orders.js";
 import { type Pool, type Relatives, findSlots, findStart } from "./pool.js";
 import { MAX_SLOT_COUNT } from "./tables.js";
 
@@ -28,6 +29,8 @@ const DISCOVERY_SCAN_COUNT = 320;
 // Working memory, zero between calls. Allocating it for each event would cause frequent garbage collections.
 const categoryCounts = new Uint8Array(1 << 16);
 const takenRows = new Uint8Array(2 * MAX_SLOT_COUNT);
+
+let allSlots: Uint16Array | undefined; // Only server order needs them.
 
 /** The closeness of two identifier codes by their distance. It is 0 from CLOSE_DISTANCE on. */
 export const CLOSENESS = new Uint8Array(CLOSE_DISTANCE);
@@ -269,7 +272,8 @@ export function retrieveRows(pool: Pool, interests: BehaviourEvent[], isAvailabl
 export function listServerOrder(pool: Pool, isAvailable: RowFilter, count: number): Int32Array {
   const list = new RowList(count, isAvailable);
   list.takeRows(pool.slateRows, count);
-  list.takeRows(pool.orders.slot, count - list.length);
+  if (list.length < count)
+    list.takeRows((allSlots ??= createRange(MAX_SLOT_COUNT)), count - list.length, 0, pool.slotCount);
   return list.release();
 }
 

@@ -7,6 +7,7 @@ import { Feed } from "./feed.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
 import { getDeviceId } from "./messages.js";
 import type { Settings } from "./options.js";
+import { decodeOrders } from "./orders.js";
 import { type Pool, createPool } from "./pool.js";
 import { Budget } from "./privacy.js";
 import {
@@ -160,10 +161,11 @@ export class DeviceState {
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
-    if (this.cache === EMPTY_CACHE || changes.cursor)
-      this.feed.installPool(
-        runSteps(createPool(loadCache(this.store.records), getUnixTime(), this.feed.pool)),
-      );
+    if (this.cache === EMPTY_CACHE || changes.cursor) {
+      const cache = loadCache(this.store.records);
+      const orders = decodeOrders(this.store.records.orders, cache.blocks);
+      this.feed.installPool(runSteps(createPool(cache, getUnixTime(), this.feed.pool, orders)));
+    }
     const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();

@@ -5,6 +5,7 @@ import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.
 import { Installer } from "./installer.js";
 import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "./messages.js";
 import type { Settings } from "./options.js";
+import { encodeOrders } from "./orders.js";
 import { createPool } from "./pool.js";
 import { expireDebits } from "./privacy.js";
 import { encodeMessage } from "./protobuf.js";
@@ -107,6 +108,7 @@ export class Syncer {
     const commit = async (cache: Cache) => {
       const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
       const changes = await run(encodeCacheChanges(state.store.records, cache));
+      if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
       return state.update(() => {
         const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
         const budget = expireDebits(state.budget, getUnixTime(), response.serverTime);

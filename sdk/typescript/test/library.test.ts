@@ -155,7 +155,7 @@ test("after a feature space change, only vectors of the new tag remain", async (
 
 test.each([
   [{ maxLibraryItemCount: 1300 }, 5],
-  [{ maxLibraryBytes: 250_000 }, 10],
+  [{ maxLibraryBytes: 250_000 }, 9],
 ])("%o holds against a server that sends more", async (options, blockCount) => {
   await phone.restart(true, options);
   await syncLibrary({ blockCount: BLOCK_COUNT, updates: BLOCKS });

@@ -6,6 +6,7 @@ import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/histor
 import { getItem } from "../src/items.js";
 import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model.js";
 import { Network } from "../src/network.js";
+import { decodeOrders, encodeOrders } from "../src/orders.js";
 import { type Pool, createPool } from "../src/pool.js";
 import { retrieveRows } from "../src/retrieval.js";
 import { Scorer } from "../src/scoring.js";
@@ -128,4 +129,19 @@ test("the shortlist has the scores above the 33rd best, with or without ties", (
     const expected = createRange(0, length).filter((index) => scores[index] > cutoff);
     expect(network.runPass(scores, candidates).shortlist.reverse()).toEqual(expected);
   }
+});
+
+test("stored orders are used only if they are intact and belong to the blocks", () => {
+  const pool = drawPool(createRandom(1));
+  const { blocks } = pool.cache;
+  const record = encodeOrders(pool.orders, blocks);
+  expect(decodeOrders(Uint8Array.of(0, ...record).subarray(1), blocks)).toEqual(pool.orders);
+  const changed = installUpdates(
+    [{ ...selectSlots([7]), priors: encodePlanes([1, [255]], [1, [255]]) }],
+    pool,
+  );
+  expect(decodeOrders(record, changed.cache.blocks)).toBeUndefined();
+  expect(decodeOrders(record, blocks.slice(1))).toBeUndefined();
+  record[100] ^= 1;
+  expect(decodeOrders(record, blocks)).toBeUndefined();
 });

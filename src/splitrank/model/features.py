@@ -1,7 +1,7 @@
 """Features of candidates given a history. docs/contributor/model.md is the specification.
 
 Ranking and training share this one definition. Its time is that of its array calls, not of their arithmetic,
-so it prefers table lookups and stacked operands. See journal/library-retrieval.md.
+so it prefers table lookups and stacked operands. See journal/event-latency.md.
 """
 
 from functools import lru_cache
