@@ -17,6 +17,7 @@ _MAX_DEVICES_PER_PROCESS = 15_000  # Below an open-file limit of 20,000, with ro
 async def run_fleet(plan: LoadPlan, cores: Sequence[int]) -> LoadResult:
     """Divide the devices and the surge of `plan` among processes on `cores`, and merge their results."""
     connection_count = 0 if plan.is_pooled else plan.device_count * (1 - plan.reconnect_fraction)
+    connection_count += plan.surge_rate * (plan.surge_end - plan.surge_start)  # They may all be waiting.
     process_count = max(len(cores), math.ceil(connection_count / _MAX_DEVICES_PER_PROCESS))
     parts = [
         dataclasses.replace(

@@ -3,20 +3,27 @@
 import contextlib
 import ctypes
 import fcntl
+import hashlib
+import itertools
 import multiprocessing
 import os
 import select
+import socket
 import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from multiprocessing.synchronize import Event
+from urllib.parse import urlencode
 
 from splitrank.simulation.server_faults.network import DEVICE_OCTETS
 
 TUNNEL_HOST = "198.18.0.1"
 
 _PERIOD_SECONDS = 0.002
+_CALIBRATION_PERIOD_COUNT = 500
+_SPEED_EXPONENT = 0.75  # At 1, a saturated gateway served more on a slow core than on a fast one.
+_PROBE_FIELDS = {f"field {index}": index for index in range(8)}
 _CLONE_NEWNET = 0x40000000
 _TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
@@ -35,22 +42,41 @@ def _run_process(function: Callable[..., None], core: int, *arguments: object) -
         process.kill()
 
 
-def _occupy_core(ready: Event, core: int, busy_fraction: float) -> None:
+def _run_probe(sender: socket.socket, receiver: socket.socket) -> None:
+    """Do a fixed amount of a gateway's kinds of work: interpreter, cryptography and TCP."""
+    sender.send(hashlib.sha3_256(urlencode(_PROBE_FIELDS).encode() * 16).digest())
+    receiver.recv(64)
+
+
+def _occupy_core(ready: Event, core: int, free_fraction: float) -> None:
+    """Leave more of the core while it is slow: on a shared host its speed varies by 30% within seconds."""
     os.sched_setaffinity(0, [core])
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    parent_pid = os.getppid()
-    ready.set()
-    while os.getppid() == parent_pid:
-        while (phase := time.monotonic() % _PERIOD_SECONDS) < busy_fraction * _PERIOD_SECONDS:
-            pass
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        sockets = socket.create_connection(server.getsockname()), server.accept()[0]
+    sockets[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    parent_pid, probe_seconds, initial_seconds, fraction = os.getppid(), 0.0, 0.0, free_fraction
+    for period_index in itertools.count():
+        start_time, probe_count = time.monotonic(), 0
+        while (phase := time.monotonic() % _PERIOD_SECONDS) < (1 - fraction) * _PERIOD_SECONDS:
+            _run_probe(*sockets)
+            probe_count += 1
+        if probe_count:
+            sample_seconds = min(time.monotonic() - start_time, _PERIOD_SECONDS) / probe_count
+            probe_seconds += (min(sample_seconds, 2 * probe_seconds or 1) - probe_seconds) / 50
+        if period_index == _CALIBRATION_PERIOD_COUNT:
+            initial_seconds = probe_seconds
+            ready.set()
+        if initial_seconds:
+            fraction = min(free_fraction * (probe_seconds / initial_seconds) ** _SPEED_EXPONENT, 0.9)
+        if os.getppid() != parent_pid:
+            return
         time.sleep(_PERIOD_SECONDS - phase)
 
 
 def limit_core(core: int, free_fraction: float) -> contextlib.AbstractContextManager[object]:
     """Leave `free_fraction` of every 2 ms of `core` to other processes, so that few clients overload it."""
-    return (
-        _run_process(_occupy_core, core, 1 - free_fraction) if free_fraction < 1 else contextlib.nullcontext()
-    )
+    return _run_process(_occupy_core, core, free_fraction) if free_fraction < 1 else contextlib.nullcontext()
 
 
 def _enter_network_namespace() -> None:
