@@ -32,6 +32,13 @@ def test_shed_level_falls_one_step_for_each_window():
     assert [record_window(monitor, []) for _ in range(4)] == [2, 1, 0, 0]
 
 
+def test_short_queue_that_never_drains_sheds_uploads():
+    monitor = LoadMonitor()
+    assert [record_window(monitor, [0.004] * 10) for _ in range(7)] == [0] * 5 + [ShedLevel.UPLOADS] * 2
+    monitor.has_drained = True
+    assert record_window(monitor, [0.004] * 10) is ShedLevel.NONE
+
+
 def test_request_limit_applies_to_one_device_for_one_window():
     limiter = DeviceRateLimiter(request_limit=2)
     for device_id in (b"flooding", b"flooding", b"other"):

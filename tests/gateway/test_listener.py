@@ -83,6 +83,18 @@ def test_overload_floods_the_port_early_and_resets_no_admitted_connection(queue_
     assert listener.is_flooded and sorted(serve_indexes(listener, 0.1)) == list(range(50))
 
 
+@pytest.mark.parametrize(
+    ("served_count", "now", "is_flooded"), [(64, 0.2, False), (64, 0.3, True), (16, 0.9, False)]
+)
+def test_port_is_flooded_once_its_queue_would_outlast_a_burst(
+    queue_connections, served_count, now, is_flooded
+):
+    listener, _ = queue_connections(300)
+    for _ in range(served_count):
+        listener.queue.take_socket(now).socket.close()
+    assert len(serve_indexes(listener, now)) == 300 - served_count and listener.is_flooded == is_flooded
+
+
 @pytest.fixture
 def create_background_listener(monkeypatch):
     monkeypatch.setattr("splitrank.gateway.listener._BACKLOG", 64)

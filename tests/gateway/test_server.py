@@ -18,7 +18,7 @@ from splitrank.config.node import NodeAddress
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.connection_table import ServerLimits
 from splitrank.gateway.http import MAX_HEAD_BYTES, Response, format_head
-from splitrank.gateway.poller import Poller, SelectorPoller
+from splitrank.gateway.poller import READABLE, Poller, SelectorPoller
 from splitrank.gateway.server import HttpServer, Port
 from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.protocol.refusals import RefusalCode
@@ -273,6 +273,17 @@ async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkey
                 stack.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(marker)
         await wait_until(lambda: len(first_bytes) == 60)
     assert first_bytes[0] == b"f" and first_bytes[40:] == [b"b"] * 20
+
+
+async def test_saturated_worker_behind_a_proxy_answers_the_background_port(start_server, monkeypatch):
+    monkeypatch.setattr("splitrank.gateway.server._EVENTS_PER_ROUND", 1)
+    echo = await start_server()
+    connection = await echo.connect(echo.background_port)
+    with socket.create_server(("127.0.0.1", 0)) as ready, socket.create_connection(ready.getsockname()):
+        echo.server.table.poller.register(ready.fileno(), READABLE)  # It fills every round.
+        echo.load_monitor.has_drained = False
+        assert (await connection.send_request("/echo")).status == 200 and not echo.load_monitor.has_drained
+        echo.server.table.poller.unregister(ready.fileno())
 
 
 @pytest.mark.slow

@@ -133,8 +133,9 @@ export class Transport {
       const url = (gateway[endpoint] ?? gateway.url).replace(/\/$/, "") + path;
       const onHeaders = (status: number) => {
         hasResponseStarted = true;
-        if (!isSync || mayQueue || status !== 200) return;
-        const elapsedMs = performance.now() - startTime;
+        if (!isSync || status !== 200) return;
+        // A late response may be due to the queue or to a slower network, so the estimate rises gradually.
+        const elapsedMs = Math.min(performance.now() - startTime, mayQueue ? expectedMs : Infinity);
         this.responseMs = ((this.responseMs ?? elapsedMs) + elapsedMs) / 2;
       };
       return {

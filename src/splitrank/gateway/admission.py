@@ -53,7 +53,7 @@ class ShedLevel(IntEnum):
 
 
 _MIN_DELAY_SECONDS = {ShedLevel.UPLOADS: 0.05, ShedLevel.PERSONALIZATION: 0.1, ShedLevel.SLATE_REFRESHES: 0.4}
-_MIN_SHEDDING_WINDOW_COUNT = 6
+_MIN_SATURATED_WINDOW_COUNT = 6
 _MIN_SAMPLE_COUNT = 4  # A worker with fewer samples in a window was idle or paused, not overloaded.
 
 
@@ -66,10 +66,11 @@ class LoadMonitor:
     def __init__(self) -> None:
         self.shed_level = ShedLevel.NONE
         self.utilization = 0.0
+        self.has_drained = False  # A round of this window served every ready connection.
         self._delays: list[float] = []
         self._accept_delays: list[float] = []
         self._is_shedding = False
-        self._shedding_window_count = 0  # Consecutive.
+        self._saturated_window_count = 0  # Consecutive.
 
     def record_delay(self, queue_delay: float) -> None:
         self._delays.append(queue_delay)
@@ -89,11 +90,13 @@ class LoadMonitor:
             for delays in (self._delays, self._accept_delays)
         )
         reached_levels = [level for level, delay in _MIN_DELAY_SECONDS.items() if standing_delay >= delay]
-        self._shedding_window_count = self._shedding_window_count + 1 if self._is_shedding else 0
-        is_overloaded = self._shedding_window_count >= _MIN_SHEDDING_WINDOW_COUNT
+        # A proxy that refuses its excess keeps the delay low, but never lets the queue drain.
+        is_saturated = self._is_shedding or (len(self._delays) >= _MIN_SAMPLE_COUNT and not self.has_drained)
+        self._saturated_window_count = self._saturated_window_count + 1 if is_saturated else 0
+        is_overloaded = self._saturated_window_count >= _MIN_SATURATED_WINDOW_COUNT
         min_level = ShedLevel.UPLOADS if is_overloaded else ShedLevel.NONE
         self.shed_level = ShedLevel(max(min_level, self.shed_level - 1, *reached_levels))
-        self._delays, self._accept_delays, self._is_shedding = [], [], False
+        self._delays, self._accept_delays, self._is_shedding, self.has_drained = [], [], False, False
 
 
 class SourceReputation:

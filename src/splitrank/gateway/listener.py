@@ -17,6 +17,7 @@ _BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole response, and bounds the kernel memory of a slow reader.
 _HANDSHAKE_DEADLINE_SECONDS = 0.03  # A device hedges after 40 ms.
 _MIN_QUEUE_LENGTH = 8  # These are served however late, since no newer connection replaces them.
+_MIN_LATE_COUNT = 64  # With fewer, a stall of the worker would pass for a low rate.
 _MAX_ACCEPT_COUNT = 256
 _MAX_SOCKET_COUNT = 32
 # A waiting connection takes one page of TCP memory, which Linux restricts from 6% of the RAM on.
@@ -39,20 +40,25 @@ def shed_connection(queued: QueuedSocket) -> None:
 
 
 class AdmissionQueue(deque[QueuedSocket]):
-    """Accepted sockets, oldest first. Lateness that lasts `max_burst_seconds` is overload."""
+    """Accepted sockets, oldest first. A wait or a backlog of `max_burst_seconds` is overload."""
 
     def __init__(self, max_burst_seconds: float) -> None:
         self.last_shed_time = -math.inf
         self.max_burst_seconds = max_burst_seconds
+        self._late_count = 0  # Sockets taken since the oldest became late.
 
     def take_socket(self, now: float) -> QueuedSocket:
         """Return the oldest, or the newest if the oldest is late: in order, every device would be late."""
         is_late = now - self[0].accept_time > _HANDSHAKE_DEADLINE_SECONDS
+        self._late_count = self._late_count + 1 if is_late else 0
         return self.pop() if is_late and self.max_burst_seconds < math.inf else self.popleft()
 
     def is_overloaded(self, now: float) -> bool:
-        has_shed = now - self.last_shed_time < _OVERLOAD_END_SECONDS
-        return self._has_waited(_HANDSHAKE_DEADLINE_SECONDS if has_shed else self.max_burst_seconds, now)
+        if now - self.last_shed_time < _OVERLOAD_END_SECONDS:
+            return self._has_waited(_HANDSHAKE_DEADLINE_SECONDS, now)
+        # At the rate so far, the queue takes `len(self) / _late_count` times the oldest's wait to drain.
+        served_ratio = self._late_count / len(self) if _MIN_LATE_COUNT <= self._late_count < len(self) else 1
+        return self._has_waited(served_ratio * self.max_burst_seconds, now)
 
     def shed_older_connections(self, max_delay_seconds: float, now: float) -> None:
         self.last_shed_time = now

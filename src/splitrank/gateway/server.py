@@ -146,6 +146,7 @@ class HttpServer:
             self._next_round = None
         events = self.table.poller.poll(0, _EVENTS_PER_ROUND)
         is_busy = len(events) >= _EVENTS_PER_ROUND
+        self._load_monitor.has_drained |= not is_busy
         try:
             ready_connections, ready_listeners = [], []
             for descriptor, _ in events:
@@ -219,6 +220,8 @@ class HttpServer:
                         self._load_monitor.record_shedding()
                 elif has_spare_time:
                     self._start_connections(traffic, traffic.batch_size // 2, now)
+                elif not self._tls:  # A proxy would hold the request until its timeout.
+                    self._start_connections(traffic, 1, now)
                 has_queued_sockets |= bool(traffic.queue) or traffic.listener.is_flooded
         return has_queued_sockets
 
