@@ -1,10 +1,12 @@
-"""Treatments of late deltas that lost to weighting by lag. benchmarks/learning/late_deltas.py runs them."""
+"""Treatments of late and hostile deltas that were rejected. benchmarks/learning/robustness.py runs them."""
 
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.learning.population import ATTACK_NORM, ATTACKER_FRACTION
 from splitrank.evaluation.federation import Federation
 from splitrank.model.update_rule import DeltaSum
+from splitrank.privacy.randomizer import compute_noise_variance
 
 
 class SquareRootWeighting(Federation):
@@ -41,3 +43,26 @@ class DroppingLateDeltas(Federation):
 
     def sum_buffer(self) -> list[DeltaSum]:
         return [delta_sum for delta_sum in super().sum_buffer() if delta_sum.lag == 0]
+
+
+class DeadZone(Federation):
+    """Shortens each sum by what colluding devices can add. A shop with a weaker signal learns nothing."""
+
+    def sum_buffer(self) -> list[DeltaSum]:
+        return list(map(self._shorten_sum, super().sum_buffer()))
+
+    def _shorten_sum(self, delta_sum: DeltaSum) -> DeltaSum:
+        mean = delta_sum.scale * delta_sum.integer_sum / (delta_sum.delta_count * self.privacy.clip_norm)
+        noise = len(mean) * compute_noise_variance(self.privacy) / delta_sum.delta_count
+        factor = 1 - ATTACKER_FRACTION * ATTACK_NORM / max(mean @ mean - noise, 1e-9) ** 0.5
+        return delta_sum._replace(scale=delta_sum.scale * max(factor, 0))
+
+
+RULES = {
+    "shipped": Federation,
+    "square-root": SquareRootWeighting,
+    "blind": BlindDeltaAveraging,
+    "weight-averaging": BlindWeightAveraging,
+    "dropping": DroppingLateDeltas,
+    "dead-zone": DeadZone,
+}

@@ -11,11 +11,8 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.learning.population import print_result
-from splitrank.catalog.readers.files import read_catalog
-from splitrank.evaluation.dataset import build_dataset
+from benchmarks.learning.population import print_result, read_dataset
 from splitrank.evaluation.evaluation import Evaluator
-from splitrank.evaluation.event_log import EventLogOptions, read_events
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.model.weights import WEIGHT_COUNT
@@ -49,14 +46,14 @@ def main() -> None:
     parser.add_argument("events", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1, 2])
     arguments = parser.parse_args()
-    items = read_catalog(arguments.catalog).items
-    dataset = build_dataset(
-        items, read_events(arguments.events, [item.item_id for item in items], EventLogOptions())
-    )
+    dataset = read_dataset(arguments.catalog, arguments.events)
     targets = dataset.sample_targets(TARGET_COUNT, seed=0)
     for seed, epsilon, mechanism in itertools.product(arguments.seeds, (2.0, 4.0, 8.0), Mechanism):
         privacy = replace(DEFAULT_PRIVACY, mechanism=mechanism, epsilon=epsilon)
-        evaluator, server = Evaluator(seed=seed, privacy=privacy), Server(items, dataset.training_purchases)
+        evaluator, server = (
+            Evaluator(seed=seed, privacy=privacy),
+            Server(dataset.items, dataset.training_purchases),
+        )
         federation = evaluator.train_model(dataset, server)
         models = [federation.weights_by_version[3], federation.weights]
         (early, final), _ = evaluator.rank_targets(Fleet(server), targets, models)

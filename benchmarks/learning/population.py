@@ -1,10 +1,11 @@
-"""A recorded population, and federated training on it under any arrival pattern."""
+"""What the learning benchmarks share: real logs, and a recorded population of simulated shoppers."""
 
 import argparse
 import json
 import multiprocessing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -12,74 +13,73 @@ import numpy as np
 from benchmarks.feed.quality import create_parser, open_shop
 from benchmarks.feed.shop import Shop
 from benchmarks.learning.recording import QualityMeter, Recording, create_fleet, record_users
+from splitrank.catalog.readers.files import read_catalog
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.evaluation.dataset import Dataset, build_dataset
+from splitrank.evaluation.event_log import EventLogOptions, read_events
 from splitrank.evaluation.federation import Federation
+from splitrank.evaluation.projection import ExampleSample
+from splitrank.evaluation.replay import Fleet
 from splitrank.model.examples import Examples
-from splitrank.model.training import train_examples
-from splitrank.model.weights import Weights, create_initial_weights
+from splitrank.model.weights import Weights
+from splitrank.privacy.codebook import compute_codeword_count
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.versions import PrivacyParameters
+from splitrank.privacy.sampling import compute_keep_threshold
 
 BUFFER_SIZE = AggregationConfig().buffer_size
-FINAL_VERSION_COUNT = 20
-_HELD_OUT_FRACTION = 0.4
+ITEM_COUNT = 200_000
+USER_COUNT = 500
+ATTACKER_FRACTION = 0.05
+_EPSILON = DEFAULT_PRIVACY.epsilon
+# Skipping randomized response gives an attacker's uploads this mean norm, in units of `clip_norm`.
+ATTACK_NORM = 2**32 / compute_keep_threshold(_EPSILON, compute_codeword_count(_EPSILON))
+_HELD_OUT_USERS = range(1_000_000, 1_000_300)
 _WARM_UP_VERSION_COUNT = 5
+
+
+def read_dataset(catalog_path: Path, events_path: Path, *, is_validation: bool = False) -> Dataset:
+    items = read_catalog(catalog_path).items
+    log = read_events(events_path, [item.item_id for item in items], EventLogOptions())
+    return build_dataset(items, log, is_validation=is_validation)
 
 
 @dataclass(frozen=True)
 class Cohort:
+    shop: Shop
+    fleet: Fleet
     examples: list[Examples]
     meter: QualityMeter
 
-    def measure_lifts(self, models: Iterable[Weights]) -> np.ndarray:
-        qualities = self.meter.measure_qualities([create_initial_weights(), *models])
-        return qualities[1:] / qualities[0]
+    def record_held_out(self, weights: Weights, users: range = _HELD_OUT_USERS) -> Recording:
+        return record_users(self.shop, self.fleet, weights, users)
 
-    def measure_final_lift(self, federation: Federation) -> float:
-        """Return the mean lift of the last FINAL_VERSION_COUNT versions."""
-        return self.measure_lifts(list(federation.weights_by_version.values())[-FINAL_VERSION_COUNT:]).mean()
-
-    def upload_session(self, federation: Federation, lag: int = 0) -> None:
-        """Train a random session on the version `lag` before the latest, and upload its delta."""
-        base_version = max(federation.version - lag, 1)
-        examples = federation.random.choice(self.examples)
-        federation.upload_delta(
-            train_examples(federation.weights_by_version[base_version], examples), base_version
+    def measure_tap_rate(self, models: Sequence[Weights]) -> float:
+        """Each of `models` serves whole sessions to an equal share of the held-out users."""
+        recordings = (
+            self.record_held_out(weights, _HELD_OUT_USERS[index :: len(models)])
+            for index, weights in enumerate(models)
         )
+        return np.concatenate([recording.tap_probabilities for recording in recordings]).mean()
 
 
-def create_federation(
-    seed: int, federation_type: type[Federation] = Federation, privacy: PrivacyParameters = DEFAULT_PRIVACY
-) -> Federation:
-    return federation_type(privacy, BUFFER_SIZE, Random(seed))
+def create_federation(seed: int) -> Federation:
+    return Federation(DEFAULT_PRIVACY, BUFFER_SIZE, Random(seed))
 
 
-def train_versions(federation: Federation, version_count: int, upload: Callable[[Federation], None]) -> None:
-    last_version = federation.version + version_count
-    while federation.version < last_version:
-        upload(federation)
+def train_version(federation: Federation, examples: list[Examples]) -> None:
+    mean_delta = ExampleSample(examples, 1.0).estimate_mean_delta(federation, federation.version)
+    federation.project_uploads(mean_delta, BUFFER_SIZE, federation.version)
+    federation.publish_version()
 
 
-def record_cohort(shop: Shop, first_user: int, user_count: int, *, is_late_cohort: bool = False) -> Cohort:
-    """Record a quarter of the users under the initial model, and the rest under a briefly trained one."""
-    fleet = create_fleet(shop)
-
-    def record(weights: Weights, start: float, end: float) -> Recording:
-        users = range(first_user + int(start * user_count), first_user + int(end * user_count))
-        return record_users(shop, fleet, weights, users, is_late_cohort=is_late_cohort)
-
-    early = record(create_initial_weights(), 0, 0.25)
-    federation = create_federation(shop.seed)
-    train_versions(
-        federation, _WARM_UP_VERSION_COUNT, Cohort(early.examples, QualityMeter([])).upload_session
-    )
-    later = record(federation.weights, 0.25, 1 - _HELD_OUT_FRACTION)
-    held_out = record(federation.weights, 1 - _HELD_OUT_FRACTION, 1)
-    return Cohort(early.examples + later.examples, QualityMeter(held_out.states))
-
-
-def compute_worst_regression(lifts: np.ndarray) -> float:
-    return float(max(1 - (lifts[1:] / lifts[:-1]).min(), 0))
+def record_cohort(shop: Shop, user_count: int) -> Cohort:
+    """Record a third of the users under the initial model, and the rest under a briefly trained one."""
+    fleet, federation = create_fleet(shop), create_federation(shop.seed)
+    early = record_users(shop, fleet, federation.weights, range(user_count // 3))
+    for _ in range(_WARM_UP_VERSION_COUNT):
+        train_version(federation, early.examples)
+    later = record_users(shop, fleet, federation.weights, range(user_count // 3, user_count))
+    return Cohort(shop, fleet, early.examples + later.examples, QualityMeter(later.states))
 
 
 def print_result(**fields: object) -> None:
@@ -101,7 +101,7 @@ def run_seeds(
 ) -> None:
     """Parse the command line, and call `run` for each seed in its own process."""
     parser = create_parser(description)
-    parser.set_defaults(items=200_000, users=700, versions=version_count)
+    parser.set_defaults(items=ITEM_COUNT, users=USER_COUNT, versions=version_count)
     arguments = parser.parse_args()
     with multiprocessing.Pool(len(arguments.seeds)) as pool:
         pool.starmap(_run_seed, [(run, arguments, seed) for seed in arguments.seeds])

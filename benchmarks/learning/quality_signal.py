@@ -1,4 +1,4 @@
-"""False alerts of the private quality signal over healthy versions, and its delay on defective ones.
+"""Drift and false quality alerts over a long run of healthy versions, and the alert's delay on defects.
 
     python -m benchmarks.learning.quality_signal --seeds 1 2 3
 
@@ -22,9 +22,8 @@ from benchmarks.learning.population import (
     print_result,
     record_cohort,
     run_seeds,
-    train_versions,
+    train_version,
 )
-from benchmarks.learning.recording import create_fleet, record_users
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.examples import Examples
 from splitrank.model.quality_signal import (
@@ -42,8 +41,8 @@ from splitrank.versions.lineage import create_manifest
 
 REPORTS_PER_VERSION = round(BUFFER_SIZE * COMPARISON_FRACTION)
 MAX_DEFECTIVE_VERSION_COUNT = 50
-DEFECT_USER_COUNT = 200
-_FIRST_DEFECT_USER = 1_000_000
+EARLY_VERSION = 60
+AVERAGED_VERSION_COUNT = 20
 
 
 class Monitor:
@@ -103,11 +102,11 @@ def create_defects(weights: Weights, seed: int) -> dict[str, Weights]:
 
 
 def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
-    cohort = record_cohort(shop, 0, arguments.users)
+    cohort = record_cohort(shop, arguments.users)
     federation = create_federation(shop.seed)
     monitor, signals = Monitor(Random(shop.seed)), []
     for _ in range(arguments.versions):
-        train_versions(federation, 1, cohort.upload_session)
+        train_version(federation, cohort.examples)
         signals.append(monitor.publish_weights(federation.weights, cohort.examples))
     print_result(
         seed=shop.seed,
@@ -117,15 +116,15 @@ def run_shop(shop: Shop, arguments: argparse.Namespace) -> None:
         reference_count=len({signal.reference_version for signal in signals}),
     )
 
-    fleet = create_fleet(shop)
-    users = range(_FIRST_DEFECT_USER, _FIRST_DEFECT_USER + DEFECT_USER_COUNT)
-    server_order_weights = 100 * create_initial_weights() * (np.arange(WEIGHT_COUNT) < 2)
-    server_rate, healthy_rate = (
-        np.mean(record_users(shop, fleet, weights, users).tap_probabilities)
-        for weights in (server_order_weights, federation.weights)
-    )
+    models = list(federation.weights_by_version.values())
+    for version in (1, min(EARLY_VERSION, federation.version), federation.version):
+        healthy_rate = cohort.measure_tap_rate(models[:version][-AVERAGED_VERSION_COUNT:])
+        distance = np.linalg.norm(models[version - 1] - models[0])
+        print_result(seed=shop.seed, version=version, tap_rate=healthy_rate, distance_from_initial=distance)
+
+    server_rate = cohort.measure_tap_rate([100 * create_initial_weights() * (np.arange(WEIGHT_COUNT) < 2)])
     for name, weights in create_defects(federation.weights, shop.seed).items():
-        recording, defect_monitor = record_users(shop, fleet, weights, users), copy.deepcopy(monitor)
+        recording, defect_monitor = cohort.record_held_out(weights), copy.deepcopy(monitor)
         first_version = federation.version + 1
         signal = defect_monitor.publish_weights(weights, cohort.examples)
         report_count = 0

@@ -60,18 +60,14 @@ def create_fleet(shop: Shop) -> Fleet:
     return Fleet(Server(shop.catalog.create_items()))
 
 
-def record_users(
-    shop: Shop, fleet: Fleet, weights: Weights, user_indexes: range, *, is_late_cohort: bool = False
-) -> Recording:
+def record_users(shop: Shop, fleet: Fleet, weights: Weights, user_indexes: range) -> Recording:
     """A synthetic catalog's item numbers equal its item indexes."""
     recording, behaviour = Recording(), shop.preferences.behaviour
     for user_index in user_indexes:
         random = create_random(shop.seed, "recording", user_index)
         history = History()
         for session_index in range(SESSIONS_PER_USER):
-            shopper = ShopperSession(
-                shop.preferences, user_index, session_index, is_late_cohort=is_late_cohort
-            )
+            shopper = ShopperSession(shop.preferences, user_index, session_index)
             step_rate = (
                 draw_log_normal(random, behaviour.tiles_per_sim_s, behaviour.tile_rate_sigma)
                 / VIEWPORT_TILE_COUNT
