@@ -10,8 +10,8 @@ rates 0.67. A large catalog without orders or sales ranks got an arbitrary libra
 A third kind of upload, with one item through local hashing, has a seventh of the codebook's variance. It was rejected on paper: it holds one
 item where a vector holds hundreds, it takes uploads from the deltas, and every tally and checker would need the new kind.
 
-Instead, a codeword gets a coordinate for every item. Two thirds of the deltas on `rees46_multicategory` are zero, and the report takes whatever norm
-the delta leaves. Generating a million Gaussian coordinates for each upload is impossible, so they are a sum of four Walsh functions: the server adds
+Instead, a codeword gets a coordinate for every item. At first the report took whatever norm the delta left; now three devices in four send only reports, because of
+[colluding devices](colluding-devices.md). Generating a million Gaussian coordinates for each upload is impossible, so they are a sum of four Walsh functions: the server adds
 four numbers for an upload, which takes 2 µs, and runs one transform an hour. A single function would give every row the same alignment with a
 one-item report.
 
@@ -42,7 +42,35 @@ The result is an offset beside the shop's own popularity, so a new order history
 |---|--:|--:|--:|--:|
 | Hit rate on `rees46_multicategory` | 0.2150 | 0.2140 | 0.2114 | 0.2144 |
 
-The default is 14. Hysteresis ignores offsets under 8, so a smaller factor would hide weak signals.
+The first default was 14. Hysteresis ignored offsets under 8, so a smaller factor would hide weak signals.
+
+## Pooling similar items
+
+At 50 million uploads, a typical item of the long tail has a true z-score of 0.15, so nothing was learned about it. A brand of a hundred such items stands out.
+The server now predicts each score from the item's popularity, category, brand and neighbouring identifiers, and fits one distribution for each stratum of
+predictions. These runs use a throwaway C copy of the trainer, and the product's ranking. The linear model had 0.190 at the log's real size.
+
+| Each row adds one change | Hit rate |
+|---|--:|
+| Bands of equal popularity | 0.2050 |
+| No hysteresis | 0.2073 |
+| Strata of predictions | 0.2088 |
+| Offsets are logarithmic from a z-score of 0.15, not 0.5 | 0.2094 |
+| The signal replaces the popularity from orders, instead of adding to it | 0.2117 |
+| Hysteresis of 4; of 8 | 0.2119; 0.2091 |
+
+Replacing is wrong for a shop whose reports come only from the feed, since they say nothing about demand. So the product replaces only as far
+as the signals repeat the popularities, which gave 0.2100. A limit of 32 on the offset, instead of 64, gave 0.2104.
+
+| | Bands | Pooled |
+|---|--:|--:|
+| REES46 with the noise of 5 million uploads | 0.1984 | 0.2008 |
+| REES46 without orders | 0.2027 | 0.2066 |
+| Tap AUC on KuaiRand | 0.6254 | 0.6290 |
+
+The first pooled version moved a third of a million items on pure noise. It had two faults. The fitted distribution explains some noise as signal, so a stratum now needs a
+log likelihood ratio of 10 against pure noise. And a leave-one-out mean falls with the item's own score, which sorted the strata by noise; predictions now come from other
+folds. With a larger library, the final version has 0.2139 against 0.196, or 9%. Six further settings of its constants gave 0.2127 to 0.2135.
 
 ## Items that devices lack
 
@@ -52,7 +80,8 @@ reported by a hash of their identifier, which gives 36.6% and 0.124. Hashing eve
 
 ## Open
 
-- A feed shows popular items more, and then hears more about them. Replaying a log cannot measure that loop; the lower limit of -16 is a precaution.
-- Colluding devices can raise an item by up to 64: about 16,000 uploads among 50 million reach four standard deviations.
+- A feed shows popular items more, and then hears more about them. Replaying a log cannot measure that loop; the lower limit of -32 is a precaution.
+- Colluding devices can raise an item by up to 32, or 64 in a catalog without ranks: about 16,000 uploads among 50 million reach four standard deviations.
+- On REES46 about half of the items get an offset. At 256 changes an hour, largest first, a cluster needs about five days for what the projection applies at once.
 - No log was long or dense enough to tune the half-life, so the gain from following trends is not measured.
 - A catalog without ranks gets its 512 best items into the library at once, but others only at the library's usual 12 an hour.

@@ -21,7 +21,7 @@ These are from the product's projection to 50 million uploads.
 | All three | 0.2140 | |
 
 The two middle rows are from a run that trained with each user's earlier sessions (0.2028, 0.2046, 0.2064, and 0.2106 for all).
-The total is 6.4%, so **the goal of 10% is missed**. Even without privacy noise, the prototype's network and item signals
+The total is 6.4%, against a goal of 10%; [pooling the item signals](item-signals.md#pooling-similar-items) later raised it. Even without privacy noise, the prototype's network and item signals
 together gave only 6.4% over a linear model that was fitted the same way.
 
 ## The network
@@ -73,6 +73,18 @@ signals, and is an estimate from their noise: sizes between those two were not m
 The gain is small but costs no extra training, since the upload's delta is reused. A step after every tap would put training on the event path.
 The history itself, which the product already kept, is worth twenty times as much.
 
+A second attempt looked only at users with several sessions, in the product's code. It also tried personal category biases, since 48
+interests cover only a few minutes of a feed.
+
+| Rates of the feature weights and of the biases | REES46, 17,447 targets after 3 or more uploads | Tap rate of 220 simulated users, sessions 3 to 6 |
+|---|--:|--:|
+| None | 0.2200 | 0.137 |
+| **0.125 and 0** | 0.2209 | 0.138 |
+| 0.25 and 0 | 0.2209 | |
+| 0 and 1 to 3 | 0.2201 | 0.135 to 0.128 |
+
+**Personal weights have no measurable gain**: 0.4% and 1% are within the noise. Personal biases lose.
+
 ## Sessions over the budget
 
 Keeping their deltas would be compact, but a delta from yesterday's version would then be uploaded under today's. So the device keeps
@@ -116,3 +128,27 @@ On a Shopify catalog without sales ranks, one trained model lost 12.4% of the ta
 biases zeroed. Random biases of the same size lost 1% to 12%. We therefore scaled the biases' step by
 `(d - 1) / (max_step_divisor - 1)`. Once anchors came from views only, that made the demo's gain worse: -2.9, 0.1, 0.6, 0.7,
 2.0 and 6.1% with the warm-up, against 3.0, 6.1, 6.6 and 10.2% without it. The biases carry signal as well as noise.
+
+## A long dwell had no effect on a full history
+
+Only 94% of strong signals moved their category the right way, against 98% before the library. The wrong guess was a negative weight
+for `lasting_category`: a lower bound of 0.5 gave 90.6% against 89.9% after five versions. In most failures, over 40 of the 48 interests had the dwell's category. A slate used to
+run out of a category, and a library does not. The moving averages were then at their maximum, where even dwells of a second kept them.
+
+Now every interest decays the averages at least as one of strength `c` does, so a run of short dwells lowers them.
+
+| `c`; 200,000 items, 200 categories | 0 | 0.25 | 0.3125 | 0.35 | 0.5 |
+|---|--:|--:|--:|--:|--:|
+| Reactions with version 1 | 0.962 | 0.966 | 0.972 | 0.965 | 0.945 |
+| Reactions after five versions | 0.899 | 0.945 | 0.956 | 0.970 | 0.960 |
+| Tap rate after five versions, to within 0.003 | 0.136 | 0.136 | 0.135 | 0.139 | 0.140 |
+
+The default is 0.36, the strength of a dwell of 3 s. Views and taps are unaffected. It may have a price: with 0.35, the tap rate was 0.105 against 0.109 with
+version 1, and 0.136 against 0.143 after 60 versions. In most of the remaining failures, the category fills over half of the last 8 tiles, so the diversity penalty ranks it last either way.
+
+## The demo's gain was inside its sampling error
+
+On the Shopify export, the demo reported no gain in about one run of seven. Eight trainings gave 0.083 to 0.091 against 0.082 for
+version 1. Their deviation, 0.0022, is about the sampling error of 500 sessions. The true gain is only about 6%, and 60 versions give no
+more than 5. Twice the step (0.085) and frozen biases (0.085) were worse than the default (0.0875). So the demo now plays further held-out
+sessions, up to six for each user, until the gain or the loss is 2.5 standard errors. Its check is unchanged.

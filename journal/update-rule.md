@@ -47,9 +47,20 @@ lenient for one of 200. The weight is now min(2 d / (1 + lag), 1), and only weig
 | 90% at N-3 | 0.90, 0.90 | 0.96, 0.99 |
 | 90% hours late | 0.88, 0.97 | 0.86, 0.99 |
 
+Later, the decay still counted every upload while the step counted weighted ones, so a late fleet settled nearer to version 1. These are means of two to five
+seeds with 90% hours late, from a C copy of the trainer:
+
+| | REES46, linear | KuaiRand, linear | UCI, linear | REES46, grown |
+|---|--:|--:|--:|--:|
+| Before | 0.93 | 0.95 | 0.98 | 0.95 |
+| The decay counts weighted uploads | 0.92 | 0.96 | 0.98 | 0.99 |
+| That, and a `lag_tolerance` of 4; of 8 | 0.94; 0.93 | 0.98; 0.99 | 0.99; 0.96 | 1.00; 1.00 |
+
+The default tolerance is now 3, because 4 would be blind averaging for a new shop at N-3. In a run of 60 versions, deltas that are hours late simply arrive too late.
+
 ## Poisoning on real logs: a worse miss
 
 With 5% of devices taking the steepest loss, that log keeps -1.18 to -0.30 of its gain, `kuairand_random` -1.87, and `uci_clothing` 0.89. Honest deltas mostly
 cancel or are zero, while attackers all point one way. One byte of an attacker looks like that of an honest shopper with a strong taste, so nothing can be trimmed.
 On simulated shoppers that attack cost 5 to 6 points of one-step lift. Five times the decay left 3.6 to 4.5 points, and summing three sessions in an upload 2.6 to 3.3.
-More decay on the biases alone, a smaller clip norm and other dampings did not help. Detecting attackers from higher moments of the codewords was not tried.
+More decay on the biases alone, a smaller clip norm and other dampings did not help. [colluding-devices.md](colluding-devices.md) continues this.
