@@ -53,6 +53,8 @@ Both changes double the gain without any attack. Neither matters on REES46, whos
 - The first rule lengthened a large buffer's step up to 170 times and left the decay alone, so nothing held a weight back.
 - An honest device split its norm between the delta and the item report, while an attacker spent all on one. Now the device identifier
   fixes the role. A role that changed with the version would let attackers choose it by choosing when to upload.
+- Ignoring the reporters' uploads in the fold, as in this table, broke the promise that each counted upload moves its version. In the product,
+  a reporter keeps a third of its delta, and its codeword counts a 31st of another device's. That gives attackers 6% more force.
 - The stronger decay loses an eighth of this table's gain, but nothing in the whole product, where the diversity penalty applies: hit rates
   were 0.2115, 0.2119 and 0.2119 with one, two and four times the decay. On KuaiRand it costs 0.002 of AUC.
 

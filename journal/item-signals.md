@@ -10,7 +10,7 @@ rates 0.67. A large catalog without orders or sales ranks got an arbitrary libra
 A third kind of upload, with one item through local hashing, has a seventh of the codebook's variance. It was rejected on paper: it holds one
 item where a vector holds hundreds, it takes uploads from the deltas, and every tally and checker would need the new kind.
 
-Instead, a codeword gets a coordinate for every item. At first the report took whatever norm the delta left; now three devices in four send only reports, because of
+Instead, a codeword gets a coordinate for every item. At first the report took whatever norm the delta left; now three devices in four give the report at least 94% of the norm, because of
 [colluding devices](colluding-devices.md). Generating a million Gaussian coordinates for each upload is impossible, so they are a sum of four Walsh functions: the server adds
 four numbers for an upload, which takes 2 µs, and runs one transform an hour. A single function would give every row the same alignment with a
 one-item report.

@@ -68,7 +68,7 @@ def _compute_codeword(upload, model):
     row, is_negated = divmod(upload.payload[0], 2)
     seed = b"splitrank codebook 1" + struct.pack("<I", upload.base_version) + get_device_id(upload.token)
     stream = hashlib.shake_128(seed + bytes([row])).digest(len(model.weights) // 4)
-    factor = 4 * (get_device_id(upload.token)[0] % 4 == 0) if any(model.dimensions[3:]) else 1
+    factor = 31 if any(model.dimensions[3:]) and get_device_id(upload.token)[0] % 4 == 0 else 1
     return _QUANTILES[list(stream)] * (-factor if is_negated else factor)
 
 
@@ -112,7 +112,8 @@ def compute_weights(manifest, manifests, deltas):
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
         discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
         integer_sum = _convert_values(sum(codewords), model.dimensions, dimensions, {})
-        total += (discount * _compute_scale(model.privacy)) * integer_sum
+        scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
+        total += (discount * scale) * integer_sum
         weighted_count += discount * len(codewords)
     count, step = max(len(deltas), buffer_size), learning_rate * total
     priors = np.frombuffer(compute_initial_weights(dimensions), "<f4")

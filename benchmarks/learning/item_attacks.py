@@ -14,13 +14,13 @@ from splitrank.evaluation.evaluation import Evaluator
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.model.shapes import GROWN_SHAPE
-from splitrank.privacy.item_codes import DEVICES_PER_DELTA
+from splitrank.privacy.item_codes import REPORTER_FRACTION
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY, compute_noise_variance
 from splitrank.protocol.items import compute_report_keys
 
 _UPLOAD_COUNT = 50_000_000
 _TARGET_COUNT = 20_000
-_REPORT_COUNT = _UPLOAD_COUNT * (1 - 1 / DEVICES_PER_DELTA)
+_REPORT_COUNT = _UPLOAD_COUNT * REPORTER_FRACTION
 # The norm of the vector that the attackers add to the z-scores.
 _Z_SCORE_NORM = (
     ATTACKER_FRACTION * ATTACK_NORM * (_REPORT_COUNT / compute_noise_variance(DEFAULT_PRIVACY)) ** 0.5

@@ -182,7 +182,7 @@ def evaluate_session(
     ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows), dimensions)
     delta = train_session(weights, log.extend_session(session), dimensions)
     offsets = [PersonalWeights().add_delta(delta + each * np.sign(weights), 0).offsets for each in (1, -60)]
-    report = log.add_events(session.events).create_item_report()
+    report = log.add_events(session.events).create_item_report(0.9)
     return {
         "retrieved_rows": ranked.rows.tolist(),
         "scores": round_values(

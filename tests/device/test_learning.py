@@ -50,10 +50,9 @@ def test_session_over_the_budget_enters_exactly_five_later_deltas_across_restart
 
 
 @pytest.mark.parametrize("phone", [REPORT_DEVICE_BYTE], indirect=True)
-def test_item_reporter_sends_no_delta_but_trains_its_personal_weights(phone):
-    assert upload_empty_session_later(phone) == (False, True)
-    phone.open_feed()
-    assert has_personal_weights(phone)
+def test_item_reporter_sends_a_third_of_its_clipped_delta(phone):
+    assert upload_empty_session_later(phone) == (True, True)
+    assert np.linalg.norm(phone.observer.trained[-1][1]) == pytest.approx(0.25 / 3)
 
 
 @pytest.mark.parametrize("phone", [DELTA_DEVICE_BYTE, REPORT_DEVICE_BYTE], indirect=True)

@@ -26,7 +26,7 @@ const SIGMA_RESOLUTION = 1024;
 const MAX_LEVEL = 127;
 const ITEM_SEED_PREFIX = "splitrank items 1";
 const ITEM_KEY_LIMIT = 1 << 24;
-const DEVICES_PER_DELTA = 4; // On a version with item reports.
+const REPORTER_DELTA_FACTOR = 1 / 3;
 const SEED_PREFIX = "splitrank codebook 1";
 
 /** Set by the app. No server response changes them. */
@@ -204,22 +204,23 @@ export function generateRow(deviceId: Uint8Array, baseVersion: number, row: numb
   return Array.from(computeDigest(seed, dimension), (byte) => quantiles[byte]);
 }
 
-/**
- * Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. With `report`, `deviceId` decides
- * which of the two the codebook encodes.
- */
+/** Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. */
 export function randomizeDelta(
   delta: number[],
   privacy: PrivacyParameters,
   deviceId: Uint8Array,
   baseVersion: number,
   random: RandomSource,
-  report?: ItemReport,
+  createReport?: (maxNorm: number) => ItemReport,
 ): Uint8Array {
   const { epsilon, clipNorm } = privacy;
   const isGaussian = MECHANISMS[privacy.mechanism] === "gaussian";
   const norm = Math.hypot(...delta);
-  const unitDelta = delta.map((value) => (Number.isFinite(norm) ? value / Math.max(norm, clipNorm) : 0));
+  const isReporter = createReport !== undefined && !isGaussian && deviceId[0] % 4 !== 0;
+  const factor = isReporter ? REPORTER_DELTA_FACTOR : 1;
+  const unitDelta = delta.map((value) =>
+    Number.isFinite(norm) ? (factor * value) / Math.max(norm, clipNorm) : 0,
+  );
   if (isGaussian) {
     const sigma = computeSigma(epsilon);
     const step = (1 + 5 * sigma) / MAX_LEVEL;
@@ -228,13 +229,16 @@ export function randomizeDelta(
     );
   }
   const codewordCount = computeCodewordCount(epsilon);
-  const isReport = report !== undefined && deviceId[0] % DEVICES_PER_DELTA !== 0;
-  const alignments = Array.from({ length: codewordCount / 2 }, (_, row) =>
-    isReport
-      ? alignItemReport(report, deviceId, baseVersion, row)
-      : computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta),
+  const report: ItemReport = isReporter
+    ? createReport(Math.sqrt(1 - Math.hypot(...unitDelta) ** 2))
+    : new Map();
+  const alignments = Array.from(
+    { length: codewordCount / 2 },
+    (_, row) =>
+      computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta) +
+      alignItemReport(report, deviceId, baseVersion, row),
   ).flatMap((alignment) => [alignment, -alignment]);
-  const unitNorm = Math.hypot(...(isReport ? report.values() : unitDelta));
+  const unitNorm = Math.hypot(...unitDelta, ...report.values());
   const isNegated = drawUniform(random) < (1 - unitNorm) / 2;
   const bestIndex = alignments.indexOf(Math.max(...alignments)) ^ Number(isNegated);
   return randomizeResponse(

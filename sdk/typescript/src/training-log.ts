@@ -85,7 +85,7 @@ const computeReportKey = ({ 1: itemNumber, 2: identifierCode }: Uint32Array) =>
     : itemNumber % 2 ** 23;
 
 /** Return, by report key, how much more interest the item drew than the average one. */
-export function createItemReport(log: TrainingLog): ItemReport {
+export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport {
   const strongest = new Map<number, Uint32Array>();
   for (const words of log)
     if (words[0] >= (strongest.get(computeReportKey(words))?.[0] ?? 0))
@@ -96,7 +96,8 @@ export function createItemReport(log: TrainingLog): ItemReport {
     strengths.reduce((sum, strength) => sum + strength, 0) / events.length,
     MAX_BASELINE,
   );
-  const scale = 1 / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
+  const scale =
+    maxNorm / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
   return new Map(
     events.map((words, index) => {
       const limit = 2 / (2 + getAge(words));

@@ -56,9 +56,11 @@ export function createUpload(
         return randomizeComparison(difference, privacy.epsilon, random);
       }
       const delta = trainSession(weights, dimensions, getExamples(), isExpired);
-      const report = dimensions[3] ? createItemReport(logs[1]) : undefined;
+      const createReport = dimensions[3]
+        ? (maxNorm: number) => createItemReport(logs[1], maxNorm)
+        : undefined;
       onDelta(delta);
-      return randomizeDelta(delta, privacy, deviceId, version, random, report);
+      return randomizeDelta(delta, privacy, deviceId, version, random, createReport);
     }),
   };
 }

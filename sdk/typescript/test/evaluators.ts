@@ -107,7 +107,7 @@ function evaluateSession(pool: Pool, input: any) {
       0,
     ),
   );
-  const report = createItemReport(extendLog(log, session.events));
+  const report = createItemReport(extendLog(log, session.events), 0.9);
   return {
     retrieved_rows: [...rows],
     scores: [...scores],

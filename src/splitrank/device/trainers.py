@@ -37,7 +37,7 @@ class Trainer(Protocol):
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float: ...
 
-    def create_item_report(self) -> ItemReport: ...
+    def create_item_report(self, max_norm: float) -> ItemReport: ...
 
 
 @dataclass(slots=True, eq=False)
@@ -59,8 +59,8 @@ class SessionExamples:
         session = self._create_session()
         return compare_models(weights, reference_weights, session, Dimensions(*model.dimensions))
 
-    def create_item_report(self) -> ItemReport:
-        return self.extend_log().create_item_report()
+    def create_item_report(self, max_norm: float) -> ItemReport:
+        return self.extend_log().create_item_report(max_norm)
 
     def extend_log(self) -> TrainingLog:
         return self.log.add_events(join_events(*self.events))
@@ -82,8 +82,8 @@ class TimeLimitedTrainer(NamedTuple):
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return self._run_with_timeout(lambda: self.trainer.compare_weights(weights, reference_weights, model))
 
-    def create_item_report(self) -> ItemReport:
-        return self.trainer.create_item_report()  # No response can make it slow.
+    def create_item_report(self, max_norm: float) -> ItemReport:
+        return self.trainer.create_item_report(max_norm)  # No response can make it slow.
 
     def _run_with_timeout(self, train: Callable[[], ResultT]) -> ResultT:
         executor = ThreadPoolExecutor(1, "splitrank-training")

@@ -19,9 +19,8 @@ from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, 
 from splitrank.model.shapes import has_item_reports
 from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
-from splitrank.privacy.item_codes import is_item_reporter
 from splitrank.privacy.randomizer import (
-    clip_delta,
+    clip_with_report,
     randomize_comparison,
     randomize_delta,
     validate_privacy,
@@ -116,10 +115,12 @@ class Uploader:
             unclipped = _train_or_default(
                 lambda: trainer.compute_delta(weights, model), np.zeros(len(weights))
             )
-            if has_item_reports(model.shape, model.privacy) and is_item_reporter(self.queue.device_id):
-                delta, report = np.zeros(len(weights)), trainer.create_item_report()
-            else:
-                delta, report = clip_delta(unclipped, model.privacy.clip_norm), {}
+            create_report = (
+                trainer.create_item_report if has_item_reports(model.shape, model.privacy) else None
+            )
+            delta, report = clip_with_report(
+                unclipped, model.privacy.clip_norm, self.queue.device_id, create_report
+            )
             payload = randomize_delta(
                 delta, model.privacy, self.queue.device_id, model.version, item_report=report
             )

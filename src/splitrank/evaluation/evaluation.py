@@ -125,7 +125,7 @@ class Evaluator:
                     federation.weights, sequences.create_upload_session(upload), federation.dimensions
                 )
                 federation.upload_delta(
-                    delta, federation.version, sequences.create_log(upload).create_item_report()
+                    delta, federation.version, sequences.create_log(upload).create_item_report
                 )
             if variance := federation.item_sketch.variance:
                 server.apply_item_signals(federation.item_sketch.compute_sums() / variance**0.5)

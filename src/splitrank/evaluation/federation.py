@@ -1,7 +1,7 @@
 """Federated training in one process: the product's randomizer and update rule, without the network."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
@@ -12,9 +12,16 @@ from splitrank.model.shapes import DEFAULT_SHAPE, get_layout, has_item_reports
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
 from splitrank.model.weights import Weights
 from splitrank.privacy.codebook import compute_codebook_scale
-from splitrank.privacy.item_codes import DEVICES_PER_DELTA, ItemReport, ItemSketch, is_item_reporter
+from splitrank.privacy.item_codes import (
+    FULL_DELTA_COEFFICIENT,
+    MEAN_DELTA_COEFFICIENT,
+    REPORTER_FRACTION,
+    ItemReport,
+    ItemSketch,
+)
 from splitrank.privacy.randomizer import (
     clip_delta,
+    clip_with_report,
     compute_delta_scale,
     compute_noise_variance,
     randomize_delta,
@@ -57,13 +64,15 @@ class Federation:
         return self.weights_by_version[self.version]
 
     def upload_delta(
-        self, delta: NDArray[np.floating], base_version: int, report: ItemReport | None = None
+        self,
+        delta: NDArray[np.floating],
+        base_version: int,
+        create_report: Callable[[float], ItemReport] = lambda _: {},
     ) -> None:
         device_id = self.random.randbytes(DIGEST_SIZE)
-        if self.has_item_reports and is_item_reporter(device_id):
-            delta = np.zeros_like(delta)
-        else:
-            report = None
+        delta, report = clip_with_report(
+            delta, self.privacy.clip_norm, device_id, create_report if self.has_item_reports else None
+        )
         payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random, report)
         self.upload_payload(device_id, payload, base_version)
 
@@ -78,10 +87,13 @@ class Federation:
 
     def project_uploads(self, mean_delta: NDArray[np.floating], count: int, base_version: int) -> None:
         """Buffer the normal approximation of the sum of `count` uploads with that mean clipped delta."""
-        variance = compute_noise_variance(self.privacy) * (DEVICES_PER_DELTA if self.has_item_reports else 1)
+        variance = compute_noise_variance(self.privacy)
+        if self.has_item_reports:
+            mean_square = (1 - REPORTER_FRACTION) * FULL_DELTA_COEFFICIENT**2 + REPORTER_FRACTION
+            variance *= mean_square / MEAN_DELTA_COEFFICIENT**2
         deviation = self.privacy.clip_norm * (count * variance) ** 0.5
         total = np.random.default_rng(self.random.getrandbits(64)).normal(count * mean_delta, deviation)
-        scale = compute_delta_scale(self.privacy)
+        scale = compute_delta_scale(self.privacy, has_item_reports=self.has_item_reports)
         integer_sum = np.rint(total / scale).astype(np.int64)
         self._projected_sums.append(DeltaSum(self.version - base_version, count, integer_sum, scale))
         self._upload_count += count
@@ -98,7 +110,7 @@ class Federation:
                     len(self.weights),
                     has_item_reports=self.has_item_reports,
                 ),
-                scale=compute_delta_scale(self.privacy),
+                scale=compute_delta_scale(self.privacy, has_item_reports=self.has_item_reports),
             )
             for base_version, uploads in self._buffer.items()
         ]

@@ -17,7 +17,7 @@ from splitrank.model.examples import Examples, build_examples
 from splitrank.model.network import Dimensions
 from splitrank.model.training import train_examples
 from splitrank.privacy.budget import DAY_SECONDS
-from splitrank.privacy.item_codes import DEVICES_PER_DELTA
+from splitrank.privacy.item_codes import REPORTER_DELTA_FACTOR, REPORTER_FRACTION
 from splitrank.privacy.randomizer import compute_noise_variance
 from splitrank.protocol.items import REPORT_KEY_COUNT
 
@@ -25,6 +25,7 @@ _MAX_VERSION_COUNT = int(DAY_SECONDS / AggregationConfig().min_publish_interval_
 _MAX_SAMPLE_LIST_COUNT = 30_000  # About 22 KB each.
 _MAX_SAMPLE_UPLOAD_COUNT = 100_000
 _SESSIONS_PER_VERSION = 300
+_MIN_REPORT_NORM = (1 - REPORTER_DELTA_FACTOR**2) ** 0.5  # A zero delta would leave 6% more.
 
 
 class ExampleSample(NamedTuple):
@@ -81,8 +82,8 @@ def project_item_scores(
     """Return each key's sum of the reports in `upload_count` uploads, in standard deviations of its noise."""
     sums, uploads = np.zeros(REPORT_KEY_COUNT), sequences.training_uploads
     for upload in map(Span._make, uploads.tolist()):
-        report = sequences.create_log(upload).create_item_report()
+        report = sequences.create_log(upload).create_item_report(_MIN_REPORT_NORM)
         sums[list(report)] += list(report.values())
-    report_count = upload_count * (1 - 1 / DEVICES_PER_DELTA)
+    report_count = upload_count * REPORTER_FRACTION
     scale = (report_count / compute_noise_variance(federation.privacy)) ** 0.5 / len(uploads)
     return np.asarray(np.random.default_rng(federation.random.getrandbits(64)).normal(scale * sums))

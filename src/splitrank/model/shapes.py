@@ -102,7 +102,7 @@ def upgrade_shape(shape: ModelShape) -> ModelShape:
 
 
 def has_item_reports(shape: ModelShape, privacy: PrivacyParameters) -> bool:
-    """Return whether some devices send an item report instead of their delta on a version."""
+    """Return whether the deltas of reporters on a version also carry an item report."""
     is_supported = shape.feature_schema == FEATURE_SCHEMA and privacy.mechanism == Mechanism.CODEBOOK
     return is_supported and bool(Dimensions(*shape.dimensions).reports_items)
 

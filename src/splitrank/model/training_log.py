@@ -52,7 +52,7 @@ class TrainingLog(NamedTuple):
             reused_count=count - pending_count,
         )
 
-    def create_item_report(self) -> dict[int, float]:
+    def create_item_report(self, max_norm: float) -> dict[int, float]:
         """Return, by report key, how much more interest the item drew than the average one.
 
         The limit falls with the age, so that averaging a device's uploads cannot reveal an event.
@@ -66,6 +66,6 @@ class TrainingLog(NamedTuple):
             return {}
         values, ages = np.array(list(strongest.values())).T
         values -= min(values.mean(), _MAX_BASELINE)
-        values /= max(float(np.linalg.norm(values)), _MAX_BASELINE)
+        values *= max_norm / max(float(np.linalg.norm(values)), _MAX_BASELINE)
         limits = 2 / (2 + ages)
         return dict(zip(strongest, values.clip(-limits, limits).tolist(), strict=True))

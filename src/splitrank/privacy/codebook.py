@@ -59,18 +59,17 @@ def encode_codeword(
     random: Random,
     item_report: ItemReport | None = None,
 ) -> bytes:
-    """Return the 1-byte payload for `item_report`, or without one for `unit_delta`, of norm at most 1.
+    """Return the 1-byte payload for a delta and an item report whose joint norm is at most 1.
 
     The privacy guarantee rests on the final randomized response alone, not on floating-point arithmetic.
     """
     codeword_count = compute_codeword_count(epsilon)
     rows = [(device_id, row) for row in range(codeword_count // 2)]
+    alignments = _generate_rows(rows, base_version, len(unit_delta)) @ unit_delta
+    norm = float(np.linalg.norm(unit_delta))
     if item_report:
-        alignments = compute_item_alignments(item_report, rows, base_version)
-        norm = math.hypot(*item_report.values())
-    else:
-        alignments = _generate_rows(rows, base_version, len(unit_delta)) @ unit_delta
-        norm = float(np.linalg.norm(unit_delta))
+        alignments += compute_item_alignments(item_report, rows, base_version)
+        norm = math.hypot(norm, *item_report.values())
     best_row = int(np.argmax(np.abs(alignments)))
     is_flipped = random.random() < (1 - norm) / 2
     index = 2 * best_row + int((alignments[best_row] < 0) != is_flipped)

@@ -3,16 +3,18 @@
 A row is the scaled sum of a few Walsh functions. A device evaluates them at its own items. The server counts
 which were chosen, and one Walsh-Hadamard transform gives the sum at every item. See journal/item-signals.md.
 
-On a version with item reports, a device sends its delta only if the first byte of its `device_id` is a
-multiple of 4, and `integer_sum` is 4 times the sum of those devices' codewords. A device cannot choose its
-role, so colluding devices have no greater share of the deltas or the reports than of all uploads. Every other
-device uses the codebook of docs/contributor/randomizers.md with its report as `u`:
+On a version with item reports, a device is a reporter unless the first byte of its `device_id` is a multiple
+of 4. `integer_sum` counts a reporter's codeword once and any other 31 times, and `scale` is divided by 8. So
+every upload moves the weights, and the mean stays unbiased. A device cannot choose its role, so a colluding
+one gains little by spending its whole norm on the delta. A reporter changes the codebook of
+docs/contributor/randomizers.md in these steps:
 
-1. For each key of `compute_report_keys` in the training log, take its strongest event, the newest in a tie.
+1. Divide the clipped delta by 3. The report gets the remaining norm, s = sqrt(1 - norm(u)^2).
+2. For each key of `compute_report_keys` in the training log, take its strongest event, the newest in a tie.
    Let `v` be their strengths, minus their mean or 0.5, whichever is less.
-2. The report is v / max(norm(v), 0.5), with each value limited to the magnitude 2 / (2 + age). An event's
+3. The report is s * v / max(norm(v), 0.5), with each value limited to the magnitude 2 / (2 + age). An event's
    age is the number of uploads since it. Events leave the log after age 255.
-3. For row `r`, read four u32le masks from
+4. Append the report to `u`. For row `r`, read four u32le masks from
    SHAKE-128("splitrank items 1" || u32le base_version || device_id || u8 r). An item's coordinate adds 16 for
    each mask that has an even number of bits in common with 2^24 + key, and -16 for each other.
 """
@@ -25,17 +27,20 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.items import REPORT_KEY_COUNT
 
-DEVICES_PER_DELTA = 4
+REPORTER_FRACTION = 3 / 4
+REPORTER_DELTA_FACTOR = 1 / 3
+FULL_DELTA_COEFFICIENT = 31  # In `integer_sum`. A reporter's is 1.
+MEAN_DELTA_COEFFICIENT = 8  # 31 / 4 + REPORTER_FRACTION * REPORTER_DELTA_FACTOR.
 _FUNCTION_COUNT = 4
 _FUNCTION_AMPLITUDE = 16  # Their sum has the standard deviation of a weight's coordinate.
 _SEED_PREFIX = b"splitrank items 1"
 _HADAMARD_MATRIX = np.float32(-1) ** np.bitwise_count(np.arange(16)[:, None] & np.arange(16))
 
-ItemReport = Mapping[int, float]  # By report key. Its norm is at most 1.
+ItemReport = Mapping[int, float]  # By report key, in units of `clip_norm`.
 
 
 def is_item_reporter(device_id: bytes) -> bool:
-    return device_id[0] % DEVICES_PER_DELTA != 0
+    return device_id[0] % 4 != 0
 
 
 def _generate_masks(rows: Sequence[tuple[bytes, int]], base_version: int) -> NDArray[np.uint32]:

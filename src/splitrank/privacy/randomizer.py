@@ -1,14 +1,20 @@
 """Both ends of an upload's payload: randomizing on the device, validating and summing on the server."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.privacy import codebook, gaussian
-from splitrank.privacy.item_codes import DEVICES_PER_DELTA, ItemReport, is_item_reporter
+from splitrank.privacy.item_codes import (
+    FULL_DELTA_COEFFICIENT,
+    MEAN_DELTA_COEFFICIENT,
+    REPORTER_DELTA_FACTOR,
+    ItemReport,
+    is_item_reporter,
+)
 from splitrank.privacy.sampling import OS_RANDOM, randomize_response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -40,6 +46,19 @@ def clip_delta(delta: NDArray[np.floating], clip_norm: float) -> NDArray[np.floa
     return delta.astype(np.float64) * (clip_norm / max(norm, clip_norm))
 
 
+def clip_with_report(
+    delta: NDArray[np.floating],
+    clip_norm: float,
+    device_id: bytes,
+    create_report: Callable[[float], ItemReport] | None,
+) -> tuple[NDArray[np.float64], ItemReport]:
+    """Return the clipped delta, and an item report that gets the norm which the delta leaves unused."""
+    if create_report is None or not is_item_reporter(device_id):
+        return clip_delta(delta, clip_norm), {}
+    clipped = REPORTER_DELTA_FACTOR * clip_delta(delta, clip_norm)
+    return clipped, create_report(math.sqrt(1 - clipped @ clipped / clip_norm**2))
+
+
 def randomize_delta(
     delta: NDArray[np.floating],
     privacy: PrivacyParameters,
@@ -48,7 +67,7 @@ def randomize_delta(
     random: Random = OS_RANDOM,
     item_report: ItemReport | None = None,
 ) -> bytes:
-    """Return the payload of `item_report` or the clipped `delta`. Only tests and replay pass `random`."""
+    """Clip `delta` and return its payload. Only tests and offline replay pass `random`."""
     validate_privacy(privacy)
     unit_delta = clip_delta(delta, privacy.clip_norm) / privacy.clip_norm
     if privacy.mechanism == Mechanism.GAUSSIAN:
@@ -93,19 +112,27 @@ def sum_payloads(
 ) -> NDArray[np.int64]:
     """Return the integer sum of valid delta uploads on `base_version`, each as (device_id, payload)."""
     if has_item_reports:
-        deltas = [upload for upload in uploads if not is_item_reporter(upload[0])]
-        return DEVICES_PER_DELTA * codebook.sum_codewords(deltas, base_version, dimension)
+        full_sum, reporter_sum = (
+            codebook.sum_codewords(
+                [each for each in uploads if is_item_reporter(each[0]) == is_reporter],
+                base_version,
+                dimension,
+            )
+            for is_reporter in (False, True)
+        )
+        return FULL_DELTA_COEFFICIENT * full_sum + reporter_sum
     if privacy.mechanism == Mechanism.CODEBOOK:
         return codebook.sum_codewords(uploads, base_version, dimension)
     levels = np.frombuffer(b"".join(payload for _, payload in uploads), np.int8)
     return np.asarray(levels.reshape(-1, dimension).sum(axis=0, dtype=np.int64))
 
 
-def compute_delta_scale(privacy: PrivacyParameters) -> float:
+def compute_delta_scale(privacy: PrivacyParameters, *, has_item_reports: bool = False) -> float:
     """Return the factor from `sum_payloads` to an estimate of the sum of the clipped deltas."""
     if privacy.mechanism == Mechanism.GAUSSIAN:
         return privacy.clip_norm * gaussian.compute_gaussian_scale(privacy.epsilon)
-    return privacy.clip_norm * codebook.compute_codebook_scale(privacy.epsilon)
+    scale = privacy.clip_norm * codebook.compute_codebook_scale(privacy.epsilon)
+    return scale / MEAN_DELTA_COEFFICIENT if has_item_reports else scale
 
 
 def compute_noise_variance(privacy: PrivacyParameters) -> float:

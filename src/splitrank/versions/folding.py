@@ -16,7 +16,7 @@ from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.shapes import convert_delta_sum, decode_manifest_weights
+from splitrank.model.shapes import convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
 from splitrank.privacy.randomizer import compute_delta_scale
 from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
@@ -35,9 +35,9 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
             base = await records.require_record(total.base_version)
             integer_sum = convert_delta_sum(np.array(total.integer_sum, np.int64), base.shape, parent.shape)
             lag = parent.model.version - base.version
-            delta_sums.append(
-                DeltaSum(lag, total.delta_count, integer_sum, compute_delta_scale(base.privacy))
-            )
+            has_reports = has_item_reports(base.shape, base.privacy)
+            scale = compute_delta_scale(base.privacy, has_item_reports=has_reports)
+            delta_sums.append(DeltaSum(lag, total.delta_count, integer_sum, scale))
     weights = decode_manifest_weights(parent)
     return fold_deltas(weights, parent.optimizer_state, delta_sums, rule, parent.shape)
 

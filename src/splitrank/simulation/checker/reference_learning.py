@@ -67,8 +67,8 @@ def decode_payload(payload: bytes, base: Model, device_id: bytes) -> NDArray[np.
     row: NDArray[np.int64] = generate_rows(
         device_id, base.version, range(row_index, row_index + 1), weight_count
     )[0]
-    if any(base.dimensions[3:]):  # Three devices in four send an item report instead.
-        row = row * (0 if device_id[0] % 4 else 4)
+    if any(base.dimensions[3:]):  # Three devices in four spend most of their norm on an item report.
+        row = row * (1 if device_id[0] % 4 else 31)
     return -row if is_negated else row
 
 
@@ -148,7 +148,10 @@ def recompute_fold(
                 manifest.parent_version - base_version, divisor, rule.lag_tolerance
             )
             integer_sum = convert_values(contribution.integer_sum, base, parent.model, zeros)
-            weighted_sum += lag_weight * compute_scale(base.privacy) * integer_sum
+            scale = compute_scale(base.privacy)
+            if any(base.dimensions[3:]) and base.privacy.mechanism == Mechanism.CODEBOOK:
+                scale /= 8
+            weighted_sum += lag_weight * scale * integer_sum
             weighted_count += (lag_weight if rule.lag_tolerance else 1) * contribution.delta_count
     fill_fraction, freshness = min(delta_count / rule.buffer_size, 1.0), weighted_count / delta_count
     step = rule.learning_rate * weighted_sum / delta_count * fill_fraction / divisor

@@ -86,7 +86,7 @@ class SampledTrainer:
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return 0.0
 
-    def create_item_report(self) -> ItemReport:
+    def create_item_report(self, max_norm: float) -> ItemReport:
         return {}
 
 
