@@ -45,11 +45,11 @@ _CHECKS = [
 ]
 
 
-def _create_settings(node_count):
+def _create_settings(node_count, worker_count):
     store = {"absent_member_timeout_seconds": ABSENCE_SECONDS, "log_group_count": int(node_count == 5)}
     return {
         "time_scale": TIME_SCALE,
-        "gateway": {"sync_interval_seconds": 3600},
+        "gateway": {"sync_interval_seconds": 3600, "worker_count": worker_count},
         "aggregation": {
             "buffer_size": 40,
             "growth_upload_count": 300,
@@ -115,7 +115,7 @@ async def _read_final_state(recorder, token, library_clients):
 
 async def record_history(directory, node_count, seed, fault_pattern, client_count=160):
     history, random, is_stopping = History(), Random(seed), asyncio.Event()
-    settings = _create_settings(node_count)
+    settings = _create_settings(node_count, 2 - seed % 2)  # Two workers send uploads through a forwarder.
     async with LocalCluster.create(
         directory / "cluster", node_count=node_count, settings=settings
     ) as cluster:
