@@ -286,3 +286,35 @@ In the row of seed 76, two suspended commands were resumed by hand for that last
 The hostile server found no violation in 11 of its 12 cases, with five pairs each. In the other, one of ten Python devices seemed
 to refuse a valid response. I attribute that to a hedge that crossed the response; the server now answers those, and the case
 passed. With the defect of finding 15 planted again, the run fails.
+
+### A test that failed once
+
+The short form failed once in CI, and its output was lost. I first suspected a real violation, such as an erasure beside a restarting
+gateway, and six ordinary runs passed. The store's write-ahead log gave the answer: the run had one write of the experiment, with
+`frozen_version` 0, because no client had seen a version yet. The next write was 20 s away, and the faults ended sooner. No arm was ever
+frozen, so three planted violations had no record to change. Three runs at once on three cores showed a second cause: in one, no
+re-encoding succeeded, and "no vectors after a new tag" changed nothing.
+
+The traffic now continues until the history holds each kind of record that a planted violation needs, and a run that still lacks one fails
+and names it. The 2 s sleep before the final reads became a wait of up to 20 s for every gateway to be current. That is looser, but
+no document promises 2 s. The test then passed 20 times in a row at idle priority on shared cores, in 45 to 133 s.
+
+### Later findings
+
+| # | Effect | Cause | Fix | Found by |
+|--:|---|---|---|---|
+| 19 | **A server that stalls a response stops a TypeScript device's syncs forever**, in Node 20 | With `redirect: "error"`, `fetch` ignores an abort once its request has been garbage-collected | The SDK cancels the body's reader itself | The hostile server, which hung in 2 of 10 devices while writing to a socket that nobody read |
+| 20 | **An erased device's uploads return** | The empty store confirmed the erasure just before a restore, which deleted the record before any node had copied it | The restore first copies the store's access records | 3 nodes, seed 301 |
+| 21 | Three in four uploads on a grown model were reported as counted, with a coefficient of 0 | A change gave each device either deltas or item reports, and the sum of item reports is only in memory. Both checkers had been changed with it | Every upload has a share of the delta again | Reviewing that change |
+
+The hang of finding 19 had been taken for a defect of the harness. Every wait of the hostile server now has a timeout, and it stalls a
+response on purpose. A seventh scenario sends display codes that are slow to decode, expand without bound or are invalid. The catalog's text
+now has characters that the dictionary lacks and fields that refer to each other. Even seeds run two workers on each gateway, whose uploads
+pass through the node's forwarder.
+
+| Change to another check | As strict? |
+|---|---|
+| A simulator machine that ends late publishes once more | Yes: an upload that is in no version still fails U1 or U2 |
+| The reference ranking accepts any order of retrieval when every available row is retrieved | Yes: the set and the scores are still compared |
+| The drain test waits until each device has moved | Yes: it still allows no failed request |
+| A replayed session's memory is compared between two catalog sizes | Stricter: 30,000 bytes of growth instead of 240,000 in all |
