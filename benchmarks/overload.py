@@ -99,7 +99,7 @@ async def run_scenario(
 ) -> dict[str, object]:
     device_count = arguments.devices or round(15_000 * arguments.core_fraction)
     report: dict[str, object] = {"scenario": arguments.scenario, "devices": device_count}
-    start = 10 + min(int(device_count / arguments.core_fraction) // 2000, 75)
+    start = 10 + min(int(device_count / arguments.core_fraction) // 1500, 75)
     overload_end = start + (1 if arguments.scenario == "sync-all" else _EVENT_SECONDS)
     end = overload_end + (70 if arguments.scenario == "surge" else 20)
     plan = LoadPlan(

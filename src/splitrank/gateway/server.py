@@ -7,6 +7,7 @@ New connections queue in the process, by port. Measurements are in journal/overl
 import asyncio
 import contextlib
 import math
+import select
 import time
 from collections import deque
 from enum import IntEnum
@@ -51,7 +52,7 @@ class _TrafficClass(NamedTuple):
     listener: Listener
     queue: AdmissionQueue
     context: ConnectionContext
-    is_low_priority: bool  # Served only in a round that leaves no other work.
+    is_low_priority: bool  # Gets a batch only in a round that leaves no other work.
     batch_size: int
     busy_batch_size: int  # While established connections have a backlog.
 
@@ -74,6 +75,7 @@ class HttpServer:
         self._limits = limits
         self._reputation = SourceReputation()
         self._listeners: dict[int, Listener] = {}  # By descriptor.
+        self._listener_poll = select.poll()
         self._traffic_classes: list[_TrafficClass] = []  # Highest priority first.
         self._queues: list[AdmissionQueue] = []
         self._next_round: asyncio.Handle | None = None
@@ -99,6 +101,7 @@ class HttpServer:
         )
         self._listeners[listener.descriptor] = listener
         self.table.poller.register(listener.descriptor, READABLE)
+        self._listener_poll.register(listener.descriptor, READABLE)
         for queue in (listener.queue, listener.suspect_queue):
             context = ConnectionContext(self.table, self._tls, self._handle_request, self._reputation)
             is_low_priority = port is Port.BACKGROUND or queue is listener.suspect_queue
@@ -203,9 +206,12 @@ class HttpServer:
     def _admit_connections(self, ready_listeners: list[Listener | None], *, is_busy: bool) -> bool:
         """Accept, shed and start new connections, and return whether any remain."""
         now = time.monotonic()
+        if is_busy:  # A listener's event may be behind thousands of others.
+            ready_listeners = [
+                self._listeners.get(descriptor) for descriptor, _ in self._listener_poll.poll(0)
+            ]
         for listener in self._listeners.values():
-            # In a busy round, a listener's event may be behind thousands of others.
-            if is_busy or listener.is_flooded or listener in ready_listeners:
+            if listener.is_flooded or listener in ready_listeners:
                 listener.accept_sockets(self._free_descriptors(now), now)
         has_spare_time, has_queued_sockets = not is_busy, False
         for traffic in self._traffic_classes:
@@ -220,7 +226,7 @@ class HttpServer:
                         self._load_monitor.record_shedding()
                 elif has_spare_time:
                     self._start_connections(traffic, traffic.batch_size // 2, now)
-                elif not self._tls:  # A proxy would hold the request until its timeout.
+                elif traffic.queue is traffic.listener.queue:  # The background port is never starved.
                     self._start_connections(traffic, 1, now)
                 has_queued_sockets |= bool(traffic.queue) or traffic.listener.is_flooded
         return has_queued_sockets
