@@ -84,8 +84,8 @@ def summarize_overload(result: LoadResult, start: int, overload_end: int, end: i
             result.get_latency_ms((kind,), start, overload_end, fraction) for fraction in (0.5, 0.99, 1)
         ]
     for name, kinds in (("slate", SYNC_KINDS), ("generator_lag", LAG_KINDS)):
-        report[f"later_{name}_p99_ms_by_second"] = [
-            result.get_latency_ms(kinds, second, second + 1, 0.99) for second in range(overload_end, end)
+        report[f"{name}_p99_ms_by_second"] = [
+            result.get_latency_ms(kinds, second, second + 1, 0.99) for second in range(start, end)
         ]
     return report | {
         "recovery_s": get_recovery_seconds(result, overload_end, end),

@@ -50,10 +50,21 @@ def list_gaps(attempts):
 
 def test_refused_sync_retries_within_seconds_but_on_the_main_port_only_now_and_then():
     attempts = refuse_syncs(*create_policy(), 30)
-    assert list_gaps(attempts)[0] <= 1 and max(list_gaps(attempts)) <= 16
+    assert list_gaps(attempts)[0] <= 1 and max(list_gaps(attempts)) <= 32
     assert [url for _, url in attempts[:3]] == [GATEWAY.url, GATEWAY.background_url, GATEWAY.background_url]
     main_gaps = list_gaps([attempt for attempt in attempts if attempt[1] == GATEWAY.url])
-    assert main_gaps and all(30 <= gap <= 136 for gap in main_gaps)
+    assert main_gaps and all(30 <= gap <= 152 for gap in main_gaps)
+
+
+def test_sync_that_finds_both_ports_full_makes_at_most_four_attempts_in_a_minute():
+    policy, clock = create_policy()
+    start_time = policy.get_sync_due_time()
+    for _ in range(4):
+        clock.now = policy.get_sync_due_time()
+        request = policy.start_sync(b"", is_first_slate=False)
+        clock.now += 3.7 if request.failure_count == 0 else 2.8
+        policy.record_failure(request, is_overload=True)
+    assert policy.get_sync_due_time() > start_time + 60
 
 
 def test_device_without_a_slate_never_leaves_the_first_slate_port():

@@ -222,9 +222,9 @@ async def test_request_that_the_main_port_drops_moves_to_the_background_port_and
 
     config = TransportConfig(timeout_seconds=120, slow_hedge_seconds=0.01, background_connect_seconds=0.01)
     transport = Transport(config=config, create_connection=DroppedConnection)
-    with pytest.raises(TransportError, match="background port"):
+    with pytest.raises(TransportError, match="background port") as raised:
         await transport.send(create_request(GatewayAddress("https://127.0.0.1:1", 2, 3)))
-    assert events == [("connect", 1), ("close", 1), ("connect", 3), ("close", 3)]
+    assert events == [("connect", 1), ("close", 1), ("connect", 3), ("close", 3)] and raised.value.is_overload
 
 
 class QueuedConnection(Connection):

@@ -9,7 +9,8 @@ Both SDKs follow these rules, in addition to those of docs/contributor/protocol.
 - The first network failure, invalid response or `retry_elsewhere` is retried at once. Otherwise the backoff
   is 1, 2, 4, 8 and then 16 s (4 s without a slate) times 0.5 to 1, and at least `retry_after_ms` times 1 to
   1.5. After 6 consecutive failures, uploads wait for the next sync or background opportunity.
-- After the transport reports an overload, uploads wait for 10 to 600 s, or until a sync succeeds.
+- After the transport reports an overload, uploads wait for 10 to 600 s, or until a sync succeeds. A sync's
+  backoff is then at least its wait so far, up to 21 s, times 1 to 1.5. (`fetch` cannot report an overload.)
 """
 
 import math
@@ -34,6 +35,7 @@ _STORAGE_RETRY_SECONDS = 16.0
 _MAIN_PORT_SECONDS = 0.5
 _MAIN_PORT_INTERVAL_SECONDS = 30.0, 120.0  # Drawn uniformly, so that a refused surge does not return at once.
 _MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
+_MAX_OVERLOAD_DELAY_SECONDS = 21.0
 
 
 class RetryPolicy:
@@ -44,6 +46,7 @@ class RetryPolicy:
 
     __slots__ = (
         "_clock",
+        "_first_attempt_time",
         "_is_sync_requested",
         "_is_upload_window_open",
         "_main_port_time",
@@ -68,6 +71,7 @@ class RetryPolicy:
         self._uploads = Schedule(clock, random_source)
         self._overload_hold = Schedule(clock, random_source)  # Of uploads; a sync ends it.
         self._settings = DEFAULT_RETRY_SETTINGS
+        self._first_attempt_time = 0.0  # Of the current sync.
         self._main_port_time = self._next_main_port_time = -math.inf
         self._is_sync_requested = False
         self._is_upload_window_open = False
@@ -119,6 +123,8 @@ class RetryPolicy:
 
     def start_sync(self, body: bytes, *, is_first_slate: bool) -> Request:
         now = self._clock.get_monotonic_time()
+        if not self._syncs.failure_count:
+            self._first_attempt_time = now
         if not self._syncs.failure_count or now >= self._next_main_port_time:
             self._main_port_time = now
             self._next_main_port_time = now + self._random.uniform(*_MAIN_PORT_INTERVAL_SECONDS)
@@ -173,7 +179,13 @@ class RetryPolicy:
 
     def record_failure(self, request: Request, *, is_overload: bool = False) -> None:
         """No response arrived. With `is_overload`, the retry backs off and any upload is postponed."""
-        self._schedule_retry(request, request.gateways[0], 0.0 if is_overload else None)
+        delay_seconds = 0.0
+        if request.path == SYNC_PATH and not request.is_first_slate:
+            wait_seconds = (
+                self._clock.get_monotonic_time() - self._first_attempt_time
+            ) / self._clock.time_scale
+            delay_seconds = min(wait_seconds, _MAX_OVERLOAD_DELAY_SECONDS)
+        self._schedule_retry(request, request.gateways[0], delay_seconds if is_overload else None)
         if is_overload:
             self._overload_hold.postpone_request(MAX_UPLOAD_POSTPONEMENT_SECONDS)
 

@@ -2,7 +2,8 @@
 
 A request fails after 10 s. It moves to the background port once its connect is 0.8 s late or its handshake
 1.5 s, and fails once a connect to that port is 2.8 s late. A gateway counts as overloaded if it closes a
-connection during the TLS handshake, or leaves both a connect and a handshake of one request unanswered.
+connection during the TLS handshake, leaves both a connect and a handshake of one request unanswered, or
+answers a sync's connect on neither port.
 
 The background port serves connections in order. So with that evidence, or with two late handshakes there, a
 request stays in the queue for 70 to 90 s instead of retrying, and tries one more gateway every 30 s.
@@ -113,7 +114,7 @@ class Transport:
         self.round_trip_seconds = 0.0  # Smoothed duration of TCP connects; 0 before the first.
         self.hedge_credit = _INITIAL_HEDGE_CREDIT  # A hedge that repeats a gateway's work costs 1.
         self.was_on_time = False  # Then credit may be overdrawn, so that old stalls prevent no failover.
-        self.was_reset = False  # The last request was refused during a handshake.
+        self.was_refused = False  # The last request ended as an overload.
         self._tls_context = tls_context
         self._create_connection = create_connection
         self._idle: tuple[str, Connection] | None = None
@@ -121,10 +122,14 @@ class Transport:
     async def send(self, request: Request) -> Response:
         race = _Race(self, request)
         try:
-            return await race.result
+            response = await race.result
+            self.was_refused = False
+            return response
+        except TransportError as error:
+            self.was_refused = error.is_overload
+            raise
         finally:
             race.cancel()
-            self.was_reset = race.was_reset
             self.was_on_time = not race.was_late
             self.update_hedge_credit(request, has_repeated_work=race.has_repeated_work)
 
@@ -186,7 +191,7 @@ class _Race:
         self._attempt_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._is_connect_hedged = False
-        self.was_reset = False  # A gateway closed a connection during the handshake.
+        self._was_reset = False  # A gateway closed a connection during the handshake.
         self._was_syn_lost = False
         self._is_queued = False  # A handshake waits on the background port of an overloaded gateway.
         self._is_hedged = False  # A handshake or response was hedged at once.
@@ -224,7 +229,7 @@ class _Race:
         """
         stages = {attempt.stage for attempt in self._tasks}
         was_syn_lost = self._was_syn_lost or _Stage.CONNECTING in stages
-        return self.was_reset or (was_syn_lost and max(stages, default=None) is _Stage.HANDSHAKING)
+        return self._was_reset or (was_syn_lost and max(stages, default=None) is _Stage.HANDSHAKING)
 
     def _cancel_attempt(self, attempt: _Attempt) -> None:
         self._tasks.pop(attempt).cancel()
@@ -294,8 +299,9 @@ class _Race:
         elif is_background and is_connecting:
             # A full background port drops SYNs, and backing off sends fewer than the kernel's retries.
             message = "no gateway accepted a connection on its background port"
+            is_overload = request.path == SYNC_PATH and (self._was_syn_lost or self._transport.was_refused)
             self._timer = self._loop.call_later(
-                config.background_connect_seconds, self._abandon_request, message
+                config.background_connect_seconds, self._abandon_request, message, is_overload
             )
         else:
             delay_seconds = config.slow_hedge_seconds
@@ -311,14 +317,13 @@ class _Race:
     def _is_in_queue(self) -> bool:
         """Return whether a late handshake is due to overload. One alone may be due to a paused gateway."""
         handshake_count = self._count_attempts(_Stage.HANDSHAKING)
-        was_refused = self._transport.was_reset or self._has_seen_overload()
+        was_refused = self._transport.was_refused or self._has_seen_overload()
         return handshake_count >= (1 if was_refused else 2)
 
-    def _abandon_request(self, message: str) -> None:
+    def _abandon_request(self, message: str, is_overload: bool = False) -> None:
+        is_overload = is_overload or self._is_queued or self._has_seen_overload()
         if not self.result.done():
-            self.result.set_exception(
-                TransportError(message, is_overload=self._is_queued or self._has_seen_overload())
-            )
+            self.result.set_exception(TransportError(message, is_overload=is_overload))
 
     def _hedge_slowly(self) -> None:
         """At the limit of open attempts, a silent connect gives way; a sent request may yet be answered."""
@@ -356,7 +361,7 @@ class _Race:
         if self.result.done():
             return
         if attempt.stage is _Stage.HANDSHAKING and isinstance(error, ConnectionError):
-            self.was_reset = True
+            self._was_reset = True
             for other in [other for other in self._tasks if other.gateway == attempt.gateway]:
                 if other.stage < _Stage.SENT:
                     self._cancel_attempt(other)
@@ -366,4 +371,4 @@ class _Race:
             self._start_attempt()
         elif not self._tasks:
             message = f"{attempt.connection.endpoint.authority}: {error!r}"
-            self.result.set_exception(TransportError(message, is_overload=self.was_reset))
+            self.result.set_exception(TransportError(message, is_overload=self._was_reset))
