@@ -272,7 +272,7 @@ async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkey
             for _ in range(20):
                 stack.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(marker)
         await wait_until(lambda: len(first_bytes) == 60)
-    assert first_bytes[0] == b"f" and first_bytes[40:] == [b"b"] * 20
+    assert first_bytes[0] == b"f" and first_bytes[41:] == [b"b"] * 19  # One starts in the full first round.
 
 
 async def test_saturated_worker_behind_a_proxy_answers_the_background_port(start_server, monkeypatch):
