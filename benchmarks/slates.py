@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import statistics
 import tempfile
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from random import Random
@@ -19,6 +20,7 @@ from benchmarks.serving.saturation import SaturationLoad, SaturationResult, fetc
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.wire import decode_request, encode_message
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import load_token_keys
@@ -52,13 +54,24 @@ async def create_sync_load(
     return SaturationLoad(directory, list(map(encode_message, requests)), client_cores)
 
 
+def count_slate_rows(request: SyncRequest, body: bytes) -> Counter[int]:
+    """Count by group score. Sampled items change with time, and take two frames if only some are held."""
+    verify_sync_response(request, body)
+    response, _, groups = decode_sync_body(body)
+    return Counter(
+        score
+        for score, group in zip(response.group_scores, groups, strict=True)
+        for _ in range(group.row_count)
+    )
+
+
 async def verify_samples(load: SaturationLoad, url: str) -> None:
     """Check the responses that were sampled under load, and that none was degraded by shedding."""
     idle_responses = await fetch_responses(url, load.sample_bodies)
     for body, *responses in zip(load.sample_bodies, load.sample_responses, idle_responses, strict=True):
-        loaded, idle = (verify_sync_response(decode_request(body, SyncRequest), each) for each in responses)
-        if len(loaded.group_scores) != len(idle.group_scores):
-            raise WrongAnswerError("a slate under load has other groups than the slate of an idle server")
+        loaded, idle = (count_slate_rows(decode_request(body, SyncRequest), each) for each in responses)
+        if loaded != idle:
+            raise WrongAnswerError(f"rows by group score: {loaded} under load, but {idle} when idle")
 
 
 async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int) -> SaturationResult:

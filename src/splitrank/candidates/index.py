@@ -209,17 +209,15 @@ class CandidateIndex:
             # The response that changes the space has only the vectors that a slate needs.
             fill_bytes if has_space or not request.block_count else 0,
         )
-        ordered_items = self.state.orders.find_items(claims.order_keys)
+        ordered_items = self.state.orders.find_items(claims.order_keys) if claims.order_keys else ()
         step = int.from_bytes(claims.device_id[8:12], "little") + request.slate_counter
-        groups = slates.build_slate(
+        group_contents, group_scores = slates.build_slate(
             step,
             cursor[2],
             ordered_items if is_personalized else None,
             server_time,
             variant.excluded_sources if variant else (),
         )
-        group_contents, scores = zip(*groups, strict=True)
-        group_scores = b"".join(scores)
         model_fields = self._version_field
         if not has_space or request.model_version < model.version:
             cohort = int.from_bytes(claims.device_id[12:], "little") + model.version
@@ -232,13 +230,16 @@ class CandidateIndex:
             _encode_prefix("group_scores", len(group_scores)),
             group_scores,
         ]
-        if variant:
+        if variant and not (variant.has_rules or request.rules_digest):
+            fields.append(variant.switch_fields)
+        elif variant:
             fields.append(
                 variant.get_fields(request, has_space and cursor[0] > 0, library, self.state.orders)
             )
         if ordered_items:
             fields.append(_encode_prefix("ordered_item_numbers", _ITEM_NUMBER.size * len(ordered_items)))
-            fields += [_ITEM_NUMBER.pack(item[0]) for item in ordered_items]
+            for item in ordered_items:
+                fields.append(_ITEM_NUMBER.pack(item[0]))  # Saves a comprehension's call.
         if not cursor[0] and (cursor[1] or group_scores):
             dictionary = self.state.view.display_dictionary
             fields += _encode_prefix("display_dictionary", len(dictionary)), dictionary

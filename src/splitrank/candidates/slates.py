@@ -76,7 +76,7 @@ class SlateBuilder:
         self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
         self._categories = library.last_step.categories
-        self._category_groups: dict[tuple[int, int], list[_Group]] = {}  # By category and held block count.
+        self._category_groups: dict[int, list[_Group]] = {}  # By `category << 8 | held_count`.
         self._counts = counts
         self.follow_library(counts, np.zeros(0, np.uint32))
 
@@ -84,6 +84,7 @@ class SlateBuilder:
         """Discard what the library's new revision or feature space has outdated."""
         old, encoder = self._encoder, self._library.encoder
         self._encoder, self._checked_pages = encoder, {}
+        self._page_selections: dict[int, tuple[int, int, Sequence[Page]]] = {}  # By block count.
         view = encoder.view
         encoded_pages = view.get_chain(PAGES + view.get_plan_region(encoder.region)).get_contents(SINGLE_KEY)[
             0
@@ -131,42 +132,59 @@ class SlateBuilder:
         ordered_items: Sequence[OrderedItem] | None,
         server_time: int,
         excluded_sources: Collection[str],
-    ) -> list[_Group]:
-        """`step` grows by 1 with each slate of a device. Without `ordered_items`, a slate is a page alone."""
-        is_whole = block_count >= self._encoder.plan.block_count
-        prefix = MAX_BLOCK_COUNT if is_whole else _PREFIXES[block_count]
-        held_count = prefix if is_whole else min(max(prefix, self._library.min_block_count), block_count)
-        pages = self._page_sets.get(prefix) or self._page_sets[MAX_BLOCK_COUNT]
+    ) -> tuple[list[bytes], bytes]:
+        """Return the groups and their frames' scores. Without `ordered_items`, a slate is a page alone.
+
+        `step` grows by 1 with each slate of a device.
+        """
+        held_count, whole_count, pages = self._page_selections.get(block_count) or self._select_pages(
+            block_count
+        )
         page_key = held_count, step % len(pages)
-        groups = [self._checked_pages.get(page_key) or self._check_page(page_key, pages[page_key[1]])]
+        content, scores = self._checked_pages.get(page_key) or self._check_page(page_key, pages[page_key[1]])
+        contents = [content]
         if ordered_items is None:
-            return groups
+            return contents, scores
         # The window slides by one group at a time, so that its groups are not all encoded at once.
         first_turn = server_time * _WINDOW_GROUP_COUNT // _WINDOW_SECONDS
         turn = first_turn + (step - first_turn) % _WINDOW_GROUP_COUNT
-        keys: list[_GroupKey] = []
+        groups = []
+        key: _GroupKey
         if "exploration" not in excluded_sources:
-            keys.append((SlateBuilder._list_explored_items, turn, prefix * is_whole))
+            key = SlateBuilder._list_explored_items, turn, whole_count
+            groups.append(self._groups.get(key) or self._create_group(key))
         if (
             step * _GOLDEN_RATIO_32 & 0xFFFFFFFF < self._new_group_threshold
             and "new_items" not in excluded_sources
         ):
-            keys.append((SlateBuilder._list_new_items, self._new_range_key << 40 | turn, prefix * is_whole))
-        groups += [self._groups.get(key) or self._create_group(key) for key in keys]
-        order_count = 0 if "orders" in excluded_sources else len(ordered_items)
-        for index in range(min(order_count, ORDERS_PER_SLATE)):
-            item_number, category, has_related_items = ordered_items[
-                (step * ORDERS_PER_SLATE + index) % order_count
-            ]
-            if has_related_items:
-                key = SlateBuilder._list_related_items, item_number, held_count
-                groups.append(self._groups.get(key) or self._create_group(key))
-            walk = self._category_groups.get((category, held_count))
-            if walk is None:
-                walk = self._encode_category(category, held_count)
-            if category and walk:
-                groups.append(walk[(step + index) % CATEGORY_WALK_LENGTH % len(walk)])
-        return groups
+            key = SlateBuilder._list_new_items, self._new_range_key << 40 | turn, whole_count
+            groups.append(self._groups.get(key) or self._create_group(key))
+        if ordered_items and "orders" not in excluded_sources:
+            order_count = len(ordered_items)
+            for index in range(order_count if order_count < ORDERS_PER_SLATE else ORDERS_PER_SLATE):
+                item_number, category, has_related_items = ordered_items[
+                    (step * ORDERS_PER_SLATE + index) % order_count
+                ]
+                if has_related_items:
+                    key = SlateBuilder._list_related_items, item_number, held_count
+                    groups.append(self._groups.get(key) or self._create_group(key))
+                walk = self._category_groups.get(category << 8 | held_count)
+                if walk is None:
+                    walk = self._encode_category(category, held_count)
+                if category and walk:
+                    groups.append(walk[(step + index) % CATEGORY_WALK_LENGTH % len(walk)])
+        for content, group_scores in groups:
+            contents.append(content)
+            scores += group_scores
+        return contents, scores
+
+    def _select_pages(self, block_count: int) -> tuple[int, int, Sequence[Page]]:
+        """Return how many blocks pages and orders refer to, how many sampled groups do, and the pages."""
+        is_whole = block_count >= self._encoder.plan.block_count
+        prefix = MAX_BLOCK_COUNT if is_whole else _PREFIXES[block_count]
+        held_count = prefix if is_whole else min(max(prefix, self._library.min_block_count), block_count)
+        pages = self._page_sets.get(prefix) or self._page_sets[MAX_BLOCK_COUNT]
+        return self._page_selections.setdefault(block_count, (held_count, prefix * is_whole, pages))
 
     def _check_page(self, key: tuple[int, int], page: Page) -> _Group:
         """Encode `page` again, with other items added, if too few of its own are held and available."""
@@ -247,7 +265,7 @@ class SlateBuilder:
             category, held_count * BLOCK_SIZE, CATEGORY_GROUP_SIZE, CATEGORY_WALK_LENGTH
         )
         groups = [_Group(frame, bytes([CATEGORY_SCORE])) for frame in frames]
-        self._category_groups[category, held_count] = groups
+        self._category_groups[category << 8 | held_count] = groups
         return groups
 
 

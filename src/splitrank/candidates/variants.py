@@ -29,6 +29,7 @@ class CampaignSet:
         self.rules: tuple[CampaignRule, ...] = ()
         self.promoted_numbers = np.zeros(0, np.uint32)
         self.catalog_revision = 0
+        self.is_empty = not campaigns
         self.change_revisions = [0]  # Ascending: those at which the promoted items' rows last changed.
         self._campaigns = campaigns
         self._item_keys = [b"".join(map(compute_item_key, each.item_ids)) for each in campaigns.values()]
@@ -36,7 +37,7 @@ class CampaignSet:
 
     def follow_catalog(self, encoder: FrameEncoder, orders: OrderIndex) -> None:
         self.catalog_revision = encoder.revision
-        if not self._campaigns:
+        if self.is_empty:
             return
         view, region, rules = encoder.view, encoder.region, []
         for (name, campaign), item_keys in zip(self._campaigns.items(), self._item_keys, strict=True):
@@ -101,10 +102,11 @@ class FeedVariant:
         switch_fields: bytes,
     ) -> None:
         self.excluded_sources = excluded_sources
+        self.has_rules = arm_rules != NO_RULES or not campaigns.is_empty
         self._arm_rules = arm_rules
         self._revision = revision
         self._campaigns = campaigns
-        self._switch_fields = switch_fields
+        self.switch_fields = switch_fields
         self._encoded_campaigns: tuple[CampaignRule, ...] | None = None
         self._digest = self._rules_field = b""
 
@@ -119,8 +121,8 @@ class FeedVariant:
             self._encode_rules()
         if request.rules_digest == self._digest and (keeps_rules or not self._digest):
             if request.catalog_revision >= campaigns.change_revisions[-1]:
-                return self._switch_fields
-            return self._switch_fields + campaigns.get_updates(library, request.catalog_revision)
+                return self.switch_fields
+            return self.switch_fields + campaigns.get_updates(library, request.catalog_revision)
         # A restore may lower the revision, but then no device keeps its library or its rules.
         if keeps_rules and request.rules_revision > self._revision:
             raise RefusalError(
@@ -128,7 +130,7 @@ class FeedVariant:
                 f"this gateway has rules revision {self._revision}; the device has {request.rules_revision}",
             )
         updates = campaigns.get_updates(library, 0) if len(campaigns.promoted_numbers) else b""
-        return self._switch_fields + self._rules_field + updates
+        return self.switch_fields + self._rules_field + updates
 
     def _encode_rules(self) -> None:
         self._encoded_campaigns = self._campaigns.rules

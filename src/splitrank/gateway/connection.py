@@ -117,7 +117,6 @@ class Connection:
             yield
             if self._unsent:
                 self._send_queued_bytes()
-            yield
             if self.descriptor < 0:  # It was evicted for another connection.
                 return
             if received and not (plaintext or self._unsent):

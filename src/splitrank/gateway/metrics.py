@@ -1,5 +1,6 @@
 """Gateway metrics. A request increments dictionary entries, which are exported once a second."""
 
+import functools
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -19,12 +20,12 @@ class BufferedCounter:
         self, name: str, description: str, label_name: str, label_values: Iterable[str] = ()
     ) -> None:
         self.counts: defaultdict[str | int, int] = defaultdict(int, dict.fromkeys(label_values, 0))
-        self._counter = Counter(name, description, [label_name])
+        self._get_series = functools.cache(Counter(name, description, [label_name]).labels)
         _BUFFERED_COUNTERS.append(self)
 
     def export_counts(self) -> None:
         for label_value, count in self.counts.items():
-            self._counter.labels(label_value).inc(count)
+            self._get_series(label_value).inc(count)
         self.counts.clear()
 
 

@@ -1,6 +1,7 @@
 """The answer to a sync: a model and a slate of one feature space, library updates and upload outcomes."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -78,10 +79,8 @@ class SyncService:
                 self._encode_shared_fields(now, shed_level, index),
             )
         fields = self._shared_fields + self.directory.encode_gateways(claims.device_id)
-        if request.receipts:
-            fields += encode_fields(
-                SyncResponse, outcomes=self._resolve_receipts(claims.device_id, request.receipts)
-            )
+        for receipt in request.receipts:
+            fields += self._resolve_receipt(claims.device_id, receipt)
         is_personalized = shed_level < ShedLevel.PERSONALIZATION
         fill_bytes, variant = _FILL_BYTES.get(shed_level, 0), variants.select_variant(claims)
         body = index.answer_sync(
@@ -104,11 +103,13 @@ class SyncService:
             catalog_age_seconds=int(time.monotonic() - index.confirmed_at),
         )
 
-    def _resolve_receipts(self, device_id: bytes, receipts: tuple[bytes, ...]) -> tuple[Outcome, ...]:
-        outcomes = []
-        for receipt in receipts:
-            position = verify_receipt(self._receipt_key, device_id, receipt)
-            outcome = _INVALID_RECEIPT if position is None else self._get_outcome(position)
-            metrics.OUTCOMES.counts[OutcomeStatus(outcome.status).name.lower()] += 1
-            outcomes.append(outcome)
-        return tuple(outcomes)
+    def _resolve_receipt(self, device_id: bytes, receipt: bytes) -> bytes:
+        position = verify_receipt(self._receipt_key, device_id, receipt)
+        label, field = _encode_outcome(_INVALID_RECEIPT if position is None else self._get_outcome(position))
+        metrics.OUTCOMES.counts[label] += 1
+        return field
+
+
+@functools.lru_cache(maxsize=4096)
+def _encode_outcome(outcome: Outcome) -> tuple[str, bytes]:
+    return OutcomeStatus(outcome.status).name.lower(), encode_fields(SyncResponse, outcomes=(outcome,))

@@ -68,18 +68,19 @@ class TlsTerminator:
         incoming = self._incoming
         incoming.write(received)
         read_bytes = len(received) + _MIN_READ_BYTES
-        plaintext = b""
+        plaintext, is_consumed = b"", False
         try:
             while record := session.read(read_bytes):
                 plaintext += record
-                if len(record) < read_bytes and not incoming.pending:
+                if is_consumed := len(record) < read_bytes and not incoming.pending:
                     break
             if not plaintext:
                 raise ConnectionAbortedError("the peer closed the TLS session")
         except ssl.SSLWantReadError as error:
             error.__traceback__ = None
         finally:
-            if incoming.pending or self._outgoing.pending:  # A read can only produce a fatal alert.
+            # A read can only produce a fatal alert.
+            if (not is_consumed and incoming.pending) or self._outgoing.pending:
                 incoming.read()
                 self._outgoing.read()
         return plaintext

@@ -23,7 +23,7 @@ from splitrank.protocol.wire import encode_fields
 from splitrank.store.interface import Store
 from splitrank.versions.manifests import require_manifest
 
-_WATCH_TIMEOUT_SECONDS = 5.0
+_WATCH_TIMEOUT_SECONDS = 30.0
 _RETRY_DELAY_SECONDS = 0.5
 _MAX_VARIANT_COUNT = 8192
 
@@ -107,9 +107,12 @@ class VariantSelector:
             for name in each.segments
         }
         self._variants: dict[tuple[int, int | None, str | None, bytes], FeedVariant] = {}
+        self._regional_variants: dict[bytes, FeedVariant] = {}  # Used if nothing else distinguishes devices.
         self._campaign_sets: dict[tuple[bytes, tuple[str, ...]], CampaignSet] = {}
 
     def select_variant(self, claims: TokenClaims) -> FeedVariant:
+        if variant := self._regional_variants.get(claims.region):
+            return variant
         key = (
             self._assign_arms(claims.unit_code) if self._experiments else 0,
             claims.arm_code,
@@ -121,6 +124,8 @@ class VariantSelector:
             if len(self._variants) >= _MAX_VARIANT_COUNT:
                 del self._variants[next(iter(self._variants))]
             variant = self._variants[key] = self._create_variant(*key)
+            if not (self._experiments or self._segments) and len(self._variants) < _MAX_VARIANT_COUNT:
+                self._regional_variants[claims.region] = variant
         return variant
 
     def _list_arms(self, arm_digits: int, arm_code: int | None) -> dict[str, Arm]:

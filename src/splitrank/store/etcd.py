@@ -17,6 +17,7 @@ from splitrank.store.etcd_client import (
     EtcdClient,
     MemberConnection,
     RpcError,
+    discard_future,
 )
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
 from splitrank.store.quota import BULK_QUOTA_SHARE, RESERVED_QUOTA_SHARE
@@ -28,7 +29,7 @@ _COMPACTION_HOLD_PREFIX = b"splitrank-internal/compaction-hold/"
 _COMPACTION_HOLD_SECONDS = 120  # Renewed with each page of the snapshot.
 _COMPACTION_MARKER_KEY = b"splitrank-internal/compaction"
 _KEY_PREFIX = b"splitrank/"
-_WATCH_SECONDS = 2.0  # A watch on a silent member reports nothing, so it is renewed at this interval.
+_WATCH_SECONDS = 2.0  # A watch on a silent member reports nothing, so the key is read at this interval.
 _MAX_CACHED_ENTRIES = 256
 
 _logger = logging.getLogger(__name__)
@@ -177,15 +178,23 @@ class EtcdStore(Store):
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         deadline = time.monotonic() + timeout
-        while True:
-            member, revision, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
-            value = entries[0][1] if entries else None
-            remaining_seconds = deadline - time.monotonic()
-            if value != known_value or remaining_seconds <= 0:
-                return value
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(remaining_seconds, _WATCH_SECONDS)):
-                    await _wait_for_event(member, _encode_key(key), revision + 1)
+        watched_member, watch = None, None
+        try:
+            while True:
+                member, revision, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
+                value = entries[0][1] if entries else None
+                remaining_seconds = deadline - time.monotonic()
+                if value != known_value or remaining_seconds <= 0:
+                    return value
+                if watch is None or watch.done() or member is not watched_member:
+                    if watch:
+                        discard_future(watch)
+                    watch = asyncio.create_task(_wait_for_event(member, _encode_key(key), revision + 1))
+                    watched_member = member
+                await asyncio.wait([watch], timeout=min(remaining_seconds, _WATCH_SECONDS))
+        finally:
+            if watch:
+                discard_future(watch)
 
     async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
         async def hold_compaction(member: MemberConnection) -> int:

@@ -16,7 +16,7 @@ from splitrank.versions.manifests import read_manifest, require_manifest
 
 logger = logging.getLogger(__name__)
 
-_WATCH_TIMEOUT_SECONDS = 2.0
+_WATCH_TIMEOUT_SECONDS = 30.0
 _RETRY_DELAY_SECONDS = 0.25
 _PRELOADED_VERSION_COUNT = 2048  # A week at the default cadence.
 _MAX_PAGE_LOAD_COUNT = 4
