@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.devices_per_core --devices-per-core N... [--release PYTHON]
 
 Each node, etcd included, runs on its own cores of this machine, and the load generator on the rest: about
-five for each server core. The catalog is re-encoded on the server cores, at idle priority.
+two for each server core. The catalog is re-encoded on the server cores, at idle priority.
 Five seconds after the new space is published, the busiest node is paused for good: it neither answers nor
 closes its connections. The exit status is 0 only if the devices were well served in the last run.
 """
@@ -15,6 +15,7 @@ import csv
 import itertools
 import json
 import math
+import pickle
 import shutil
 import signal
 import sys
@@ -132,19 +133,25 @@ class CapacityBenchmark:
         cores = get_available_cores()[::-1]
         # On a small machine the nodes share cores, so that the generator keeps up.
         core_count = min(self.node_count * self.cores_per_node, max(len(cores) // 4, 1))
-        self._server_cores, self._client_cores = cores[:core_count], cores[core_count:] or cores
+        self.server_cores, self.client_cores = cores[:core_count], cores[core_count:] or cores
+        self._history_path = self.directory / "history.pickle"
         self._python = self.release_python or Path(sys.executable)
         self._protocol = Protocol1() if self.release_python else DeviceProtocol()
 
     def _open_cluster(self, name: str) -> LocalCluster:
         cluster = LocalCluster(self.directory / name)
         for index, node in enumerate(cluster.nodes):
-            cores = self._server_cores[index % len(self._server_cores) :: self.node_count]
+            cores = self.server_cores[index % len(self.server_cores) :: self.node_count]
             # The shell replaces the interpreter that the launcher appends.
-            node.command_prefix = pin_command(["sh", "-c", 'shift; exec "$0" "$@"', self._python], cores)
+            node.command_prefix = pin_command(
+                ["sh", "-c", 'shift; exec "$0" "$@"', self._python], cores if name == "run" else ()
+            )
         return cluster
 
     async def prepare_cluster(self) -> None:
+        """Do nothing if `directory` already has a prepared cluster."""
+        if self._history_path.exists():
+            return
         self.directory.mkdir(parents=True, exist_ok=True)
         catalog_path, field_names = self.directory / "catalog.csv", (*RELEASE_ITEM_FIELDS, "url")
         with catalog_path.open("w", newline="") as file:
@@ -162,26 +169,28 @@ class CapacityBenchmark:
             revisions = None  # 0.1.0 answers an old revision like the current one, with a whole slate.
             if not self.release_python:
                 revisions = await CatalogChanger(cluster.config, self.item_count).change_prices_of_a_day()
-            self._history = await record_history(cluster.config, revisions, self._protocol)
+            history = await record_history(cluster.config, revisions, self._protocol)
+        self._history_path.write_bytes(pickle.dumps(history))
 
     async def run_trial(
         self, devices_per_core: int, reconnect_fraction: float = 0.5, worker_count: int = 0
     ) -> dict[str, Any]:
-        device_count = devices_per_core * len(self._server_cores)
+        device_count = devices_per_core * len(self.server_cores)
         connection_count = 0 if self.is_pooled else (1 - reconnect_fraction) * device_count
         worker_count = worker_count or max(
             self.cores_per_node,
             math.ceil(connection_count / (self.node_count - 1) / (0.85 * raise_open_file_limit())),
         )
         shutil.rmtree(self.directory / "run", ignore_errors=True)
-        shutil.copytree(self.directory / "template", self.directory / "run")
+        await asyncio.to_thread(shutil.copytree, self.directory / "template", self.directory / "run")
         for path in (self.directory / "run").glob("*/node.toml"):
             path.write_text(path.read_text().replace("worker_count = 1", f"worker_count = {worker_count}"))
         async with self._open_cluster("run") as cluster:
+            changer = CatalogChanger(cluster.config, self.item_count)
             await cluster.wait_until_ready(timeout=600)
             plan = LoadPlan(
                 config=cluster.config,
-                history=self._history,
+                history=pickle.loads(self._history_path.read_bytes()),
                 protocol=self._protocol,
                 item_count=self.item_count,
                 seed=1,
@@ -194,8 +203,10 @@ class CapacityBenchmark:
                 is_pooled=self.is_pooled,
             )
             result, timeline = await asyncio.gather(
-                run_fleet(plan, self._client_cores), self._run_timeline(cluster, plan)
+                run_fleet(plan, self.client_cores), self._run_timeline(cluster, plan, changer)
             )
+            for node in cluster.nodes:
+                node.send_signal(signal.SIGKILL)
         # The verdict covers a fixed time around the release, so that a slow re-encoding cannot dilute it.
         release_time, end = timeline["release_s"], timeline.pop("end")
         start = max(_RAMP_SECONDS, int(release_time) - 2 * _WINDOW_SECONDS)
@@ -212,13 +223,14 @@ class CapacityBenchmark:
             **summarize_result(result, start, end, release_time),
         }
 
-    async def _run_timeline(self, cluster: LocalCluster, plan: LoadPlan) -> dict[str, Any]:
+    async def _run_timeline(
+        self, cluster: LocalCluster, plan: LoadPlan, changer: CatalogChanger
+    ) -> dict[str, Any]:
         def average_roles(counters: list[Counter[str]]) -> dict[str, float]:
-            core_count = len(self._server_cores) * len(counters) / self.node_count
+            core_count = len(self.server_cores) * len(counters) / self.node_count
             return {role: round(cores / core_count, 3) for role, cores in sum(counters, Counter()).items()}
 
         assert plan.stop_path
-        changer = CatalogChanger(cluster.config, self.item_count)
         changes = asyncio.create_task(changer.run())
         try:
             await asyncio.sleep(plan.start_time + plan.ramp_end - time.time())
@@ -227,7 +239,7 @@ class CapacityBenchmark:
             with contextlib.suppress(TimeoutError):  # Then no device adopts a release, and the run fails.
                 async with asyncio.timeout(_MAX_REENCODING_SECONDS):
                     await run_command(
-                        *command, "--config", cluster.nodes[0].config_path, cores=self._server_cores
+                        *command, "--config", cluster.nodes[0].config_path, cores=self.server_cores
                     )
             release_time = time.time() - plan.start_time
             await asyncio.sleep(_LOSS_DELAY_SECONDS)

@@ -29,13 +29,13 @@ DEVICE_COUNT = 200_000
 WARMUP_SECONDS = 3  # Faults in the index.
 
 
-def parse_arguments(description: str | None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=description)
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--directory", type=Path, help="keeps the imported catalog between runs")
     arguments = parser.parse_args()
+    arguments.directory = arguments.directory and arguments.directory.absolute()
     *other_cores, arguments.server_core = get_available_cores()
     arguments.client_cores = other_cores[-2:] or [arguments.server_core]
     return arguments
@@ -81,7 +81,7 @@ async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int
 
 
 async def main() -> None:
-    arguments = parse_arguments(__doc__)
+    arguments = parse_arguments(argparse.ArgumentParser(description=__doc__))
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
         async with run_cluster(

@@ -1,0 +1,160 @@
+"""Finds the most well-served devices per core, for this release and for release 0.1.0.
+
+Usage: python -m benchmarks.capacity_search --release PYTHON [--reconnect-fraction F...] [--directory PATH]
+
+A round has one trial of `benchmarks.devices_per_core` for each release and fleet. With at least 24 cores they
+run at once, and the releases alternate on each set of cores; otherwise they run in turn.
+A search that has run out of time continues when it is given the same directory again.
+"""
+
+import argparse
+import asyncio
+import json
+import math
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.devices_per_core import CapacityBenchmark
+from benchmarks.serving.cluster import describe_machine
+from splitrank.runtime.resources import get_available_cores
+
+REFERENCE_RECONNECT_FRACTION = 0.5
+# With all connections kept, on the reference fleet, and with none kept.
+_INITIAL_COUNTS = {"current": (72_000, 56_000, 44_000), "release": (36_000, 28_000, 22_000)}
+_CLIENT_CORE_SHARES = {"current": 5, "release": 3}
+_STEP_FACTOR = 1.25
+_RESOLUTION_FACTOR = 1.13
+_PASS_COUNT = 3
+_ROUND_SECONDS = 330
+_MIN_CONCURRENT_CORE_COUNT = 24
+_MIN_CORES_PER_TRIAL = 8
+
+
+def find_bounds(trials: Sequence[dict[str, Any]]) -> tuple[int, float]:
+    """Return the highest load that passed below every failure, or 0, and the lowest that failed."""
+    failing_count = min(
+        (each["devices_per_core"] for each in trials if not each["is_well_served"]), default=math.inf
+    )
+    counts = [each["devices_per_core"] for each in trials]
+    return max((count for count in counts if count < failing_count), default=0), failing_count
+
+
+def select_next_count(trials: Sequence[dict[str, Any]], initial_count: float) -> int | None:
+    """Step until a load passes and one fails, bisect, and repeat the passing load. Return None at the end."""
+    passing_count, failing_count = find_bounds(trials)
+    if not trials:
+        count = initial_count
+    elif not passing_count:
+        count = failing_count / _STEP_FACTOR ** len(trials)
+    elif failing_count > _RESOLUTION_FACTOR * passing_count:
+        count = min(passing_count * _STEP_FACTOR, math.sqrt(passing_count * failing_count))
+    else:
+        is_confirmed = sum(each["devices_per_core"] == passing_count for each in trials) >= _PASS_COUNT
+        return None if is_confirmed else passing_count
+    return int(round(count, -2)) or None
+
+
+class CapacitySearch:
+    def __init__(
+        self, directory: Path, item_count: int, release_python: Path | None, reconnect_fraction: float
+    ) -> None:
+        self.release_name = "release" if release_python else "current"
+        self.name = f"{self.release_name}-{reconnect_fraction:g}"
+        self.benchmark = CapacityBenchmark(
+            directory=directory / f"{self.name}-{item_count}",
+            item_count=item_count,
+            release_python=release_python,
+        )
+        self._reconnect_fraction = reconnect_fraction
+        self._initial_count = float(
+            np.interp(reconnect_fraction, (0, 0.5, 1), _INITIAL_COUNTS[self.release_name])
+        )
+        self._trials_path = self.benchmark.directory / "trials.json"
+        self.trials = json.loads(self._trials_path.read_text()) if self._trials_path.exists() else []
+
+    @property
+    def next_count(self) -> int | None:
+        return select_next_count(self.trials, self._initial_count)
+
+    async def run_next_trial(self) -> None:
+        if count := self.next_count:
+            self.trials.append(await self.benchmark.run_trial(count, self._reconnect_fraction))
+            self._trials_path.write_text(json.dumps(self.trials))
+            print(self.name, json.dumps(self.trials[-1]), file=sys.stderr)
+
+    def list_results(self) -> list[tuple[int, bool, float]]:
+        """Return each trial's devices per core, verdict and slate p99 in ms. JSON has no infinity."""
+        return [
+            (each["devices_per_core"], each["is_well_served"], min(1e6, each["slate_ms"]["p99"]))
+            for each in self.trials
+        ]
+
+
+def _divide_cores(searches: Sequence[CapacitySearch]) -> bool:
+    """Give each search its own cores, if there are enough, and return whether there are."""
+    cores = get_available_cores()
+    if len(cores) < max(_MIN_CONCURRENT_CORE_COUNT, _MIN_CORES_PER_TRIAL * len(searches)):
+        return False
+    shares = [_CLIENT_CORE_SHARES[search.release_name] for search in searches]
+    client_core_count = len(cores) - sum(search.benchmark.node_count for search in searches)
+    for search, share in zip(searches, shares, strict=True):
+        search.benchmark.server_cores = [cores.pop() for _ in range(search.benchmark.node_count)]
+        search.benchmark.client_cores = [cores.pop() for _ in range(client_core_count * share // sum(shares))]
+    return True
+
+
+async def search_capacities(
+    directory: Path,
+    item_count: int,
+    release_python: Path,
+    reconnect_fractions: Sequence[float],
+    deadline: float,
+) -> list[CapacitySearch]:
+    """Return, for each fleet, the search of this release and then that of 0.1.0. `deadline` is monotonic."""
+    searches = [
+        CapacitySearch(directory, item_count, python, fraction)
+        for fraction in reconnect_fractions
+        for python in (None, release_python)
+    ]
+    await asyncio.gather(*(search.benchmark.prepare_cluster() for search in searches))
+    while time.monotonic() + _ROUND_SECONDS < deadline and (
+        pending := [each for each in searches if each.next_count]
+    ):
+        if _divide_cores(pending[:: (-1) ** len(pending[0].trials)]):
+            await asyncio.gather(*(search.run_next_trial() for search in pending))
+        else:
+            await min(pending, key=lambda search: len(search.trials)).run_next_trial()
+    return searches
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument(
+        "--release", type=Path, required=True, help="the interpreter of an installation of 0.1.0"
+    )
+    parser.add_argument("--reconnect-fraction", type=float, nargs="+", default=[REFERENCE_RECONNECT_FRACTION])
+    parser.add_argument("--items", type=int, default=1_000_000)
+    parser.add_argument("--minutes", type=float, default=43, help="the time limit")
+    parser.add_argument("--directory", type=Path, help="keeps the clusters and the trials between runs")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as temporary_name:
+        searches = await search_capacities(
+            (arguments.directory or Path(temporary_name)).absolute(),
+            arguments.items,
+            arguments.release.absolute(),
+            arguments.reconnect_fraction,
+            time.monotonic() + 60 * arguments.minutes,
+        )
+    print(describe_machine())
+    for search in searches:
+        print(search.name, find_bounds(search.trials), search.list_results())
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
