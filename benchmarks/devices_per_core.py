@@ -55,6 +55,7 @@ _WINDOW_SECONDS = 10
 _LOSS_DELAY_SECONDS = 5
 _FAILOVER_SECONDS = 76  # By then every device has synced, and those of the lost node have reconnected.
 _MAX_REENCODING_SECONDS = 200
+_MIN_REENCODING_SECONDS_PER_ITEM = 20e-6  # So much of a re-encoding overlaps the ramp.
 _CREATE_CLUSTER = """
 import sys, pathlib
 from splitrank.cluster.launcher import LocalCluster
@@ -230,17 +231,26 @@ class CapacityBenchmark:
             core_count = len(self.server_cores) * len(counters) / self.node_count
             return {role: round(cores / core_count, 3) for role, cores in sum(counters, Counter()).items()}
 
-        assert plan.stop_path
-        changes = asyncio.create_task(changer.run())
-        try:
+        async def measure_steady_state() -> list[Counter[str]]:
             await asyncio.sleep(plan.start_time + plan.ramp_end - time.time())
-            steady = await measure_utilizations(cluster.nodes, _WINDOW_SECONDS)
+            return await measure_utilizations(cluster.nodes, _WINDOW_SECONDS)
+
+        async def reencode_catalog() -> None:
+            lead_seconds = self.item_count * _MIN_REENCODING_SECONDS_PER_ITEM - _WINDOW_SECONDS
+            await asyncio.sleep(plan.start_time + plan.ramp_end - lead_seconds - time.time())
             command = "chrt", "--idle", 0, self._python.with_name("splitrank"), "catalog", "reencode"
-            with contextlib.suppress(TimeoutError):  # Then no device adopts a release, and the run fails.
-                async with asyncio.timeout(_MAX_REENCODING_SECONDS):
+            with contextlib.suppress(
+                TimeoutError, RuntimeError
+            ):  # Then no device adopts a release, and the run fails.
+                async with asyncio.timeout(_MAX_REENCODING_SECONDS + lead_seconds):
                     await run_command(
                         *command, "--config", cluster.nodes[0].config_path, cores=self.server_cores
                     )
+
+        assert plan.stop_path
+        changes = asyncio.create_task(changer.run())
+        try:
+            steady, _ = await asyncio.gather(measure_steady_state(), reencode_catalog())
             release_time = time.time() - plan.start_time
             await asyncio.sleep(_LOSS_DELAY_SECONDS)
             survivors = list(cluster.nodes)

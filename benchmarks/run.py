@@ -130,9 +130,9 @@ async def measure_capacities(directory: Path, item_count: int, deadline: float) 
 
 
 async def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(add_help=False)
     parser.add_argument("--minutes", type=float, default=42, help="the time limit")
-    arguments = parse_arguments(parser)
+    arguments = parse_arguments(__doc__, parser)
     deadline = time.monotonic() + 60 * arguments.minutes
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)

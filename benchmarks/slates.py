@@ -29,7 +29,8 @@ DEVICE_COUNT = 200_000
 WARMUP_SECONDS = 3  # Faults in the index.
 
 
-def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+def parse_arguments(description: str | None, *parents: argparse.ArgumentParser) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, parents=parents)
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
@@ -81,7 +82,7 @@ async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int
 
 
 async def main() -> None:
-    arguments = parse_arguments(argparse.ArgumentParser(description=__doc__))
+    arguments = parse_arguments(__doc__)
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
         async with run_cluster(
