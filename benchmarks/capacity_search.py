@@ -25,13 +25,13 @@ from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
 REFERENCE_RECONNECT_FRACTION = 0.5
-# With all connections kept, on the reference fleet, and with none kept.
-_INITIAL_COUNTS = {"current": (72_000, 56_000, 44_000), "release": (36_000, 28_000, 22_000)}
-_CLIENT_CORE_SHARES = {"current": 5, "release": 3}
-_STEP_FACTOR = 1.25
-_RESOLUTION_FACTOR = 1.13
+# Devices for each surviving core: with all connections kept, on the reference fleet, and with none kept.
+_INITIAL_COUNTS = {"current": (70_000, 58_000, 52_000), "release": (34_000, 30_000, 26_000)}
+_CLIENT_CORE_SHARES = {"current": 7, "release": 3}
+_STEP_FACTOR = 1.12
+_RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
-_ROUND_SECONDS = 330
+_ROUND_SECONDS = 300
 _MIN_CONCURRENT_CORE_COUNT = 24
 _MIN_CORES_PER_TRIAL = 8
 
@@ -48,12 +48,13 @@ def find_bounds(trials: Sequence[dict[str, Any]]) -> tuple[int, float]:
 def select_next_count(trials: Sequence[dict[str, Any]], initial_count: float) -> int | None:
     """Step until a load passes and one fails, bisect, and repeat the passing load. Return None at the end."""
     passing_count, failing_count = find_bounds(trials)
+    step_factor = _STEP_FACTOR ** min(len(trials), 2)
     if not trials:
         count = initial_count
     elif not passing_count:
-        count = failing_count / _STEP_FACTOR ** len(trials)
+        count = failing_count / step_factor
     elif failing_count > _RESOLUTION_FACTOR * passing_count:
-        count = min(passing_count * _STEP_FACTOR, math.sqrt(passing_count * failing_count))
+        count = min(passing_count * step_factor, math.sqrt(passing_count * failing_count))
     else:
         is_confirmed = sum(each["devices_per_core"] == passing_count for each in trials) >= _PASS_COUNT
         return None if is_confirmed else passing_count
@@ -62,12 +63,18 @@ def select_next_count(trials: Sequence[dict[str, Any]], initial_count: float) ->
 
 class CapacitySearch:
     def __init__(
-        self, directory: Path, item_count: int, release_python: Path | None, reconnect_fraction: float
+        self,
+        directory: Path,
+        item_count: int,
+        node_count: int,
+        release_python: Path | None,
+        reconnect_fraction: float,
     ) -> None:
         self.release_name = "release" if release_python else "current"
         self.name = f"{self.release_name}-{reconnect_fraction:g}"
         self.benchmark = CapacityBenchmark(
-            directory=directory / f"{self.name}-{item_count}",
+            directory=directory / f"{self.name}-{item_count}-{node_count}",
+            node_count=node_count,
             item_count=item_count,
             release_python=release_python,
         )
@@ -115,10 +122,11 @@ async def search_capacities(
     release_python: Path,
     reconnect_fractions: Sequence[float],
     deadline: float,
+    node_count: int = 4,
 ) -> list[CapacitySearch]:
     """Return, for each fleet, the search of this release and then that of 0.1.0. `deadline` is monotonic."""
     searches = [
-        CapacitySearch(directory, item_count, python, fraction)
+        CapacitySearch(directory, item_count, node_count, python, fraction)
         for fraction in reconnect_fractions
         for python in (None, release_python)
     ]
@@ -139,6 +147,7 @@ async def main() -> None:
         "--release", type=Path, required=True, help="the interpreter of an installation of 0.1.0"
     )
     parser.add_argument("--reconnect-fraction", type=float, nargs="+", default=[REFERENCE_RECONNECT_FRACTION])
+    parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--minutes", type=float, default=43, help="the time limit")
     parser.add_argument("--directory", type=Path, help="keeps the clusters and the trials between runs")
@@ -150,6 +159,7 @@ async def main() -> None:
             arguments.release.absolute(),
             arguments.reconnect_fraction,
             time.monotonic() + 60 * arguments.minutes,
+            arguments.nodes,
         )
     print(describe_machine())
     for search in searches:

@@ -9,7 +9,7 @@ def test_search_brackets_the_capacity_and_confirms_it_three_times(capacity):
     while count := select_next_count(trials, 40_000):
         trials.append({"devices_per_core": count, "is_well_served": count <= capacity})
     passing_count, failing_count = find_bounds(trials)
-    assert passing_count <= capacity < failing_count <= 1.13 * passing_count
+    assert passing_count <= capacity < failing_count <= 1.14 * passing_count
     assert trials.count({"devices_per_core": passing_count, "is_well_served": True}) == 3
 
 

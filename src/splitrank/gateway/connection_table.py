@@ -22,6 +22,9 @@ class ServerLimits:
     transfer_timeout_seconds: float = 15.0  # For each step of a handshake, a request or a response.
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = 5.0
+    coalescing_seconds: float = (
+        0.012  # A busy worker starts a round only this often, so that each has a batch.
+    )
     max_burst_seconds: float = 1.0  # How long handshakes may queue before late ones are reset.
 
 

@@ -27,6 +27,13 @@ _BACKGROUND_QUEUE_LENGTH = 16  # In the process.
 _BACKGROUND_FLOOD_SECONDS = 2.0  # Many round trips, because each flood wastes the connects in flight.
 
 
+class _ListeningSocket(socket.socket):
+    """`accept` reads these for each connection, and the base class converts them to enums each time."""
+
+    family = socket.SocketType.family  # type: ignore[assignment]
+    type = socket.SocketType.type  # type: ignore[assignment]
+
+
 class QueuedSocket(NamedTuple):
     socket: socket.socket
     source_host: str
@@ -81,6 +88,7 @@ def _create_listening_socket(host: str, port: int) -> socket.socket:
         listening = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
     except OSError as error:
         raise SplitRankError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+    listening = _ListeningSocket(fileno=listening.detach())
     listening.setblocking(False)
     # Accepted sockets inherit these options.
     listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -28,8 +28,6 @@ _HANDSHAKES_PER_ROUND = 16  # For each port.
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
-# A busy worker starts a round only this often, so that each has a batch. See journal/devices-per-core.md.
-_COALESCING_SECONDS = 0.012
 _COALESCING_UTILIZATION = 0.5
 _COALESCING_HOST_COUNT = 16  # Addresses that have connected since the last sweep.
 
@@ -172,7 +170,9 @@ class HttpServer:
             if self._has_queued_sockets or deferred_connections or (is_busy and self._is_coalescing):
                 self._schedule_round()
             elif self._is_coalescing and not self._next_round:
-                self._period_end_time = max(self._period_end_time + _COALESCING_SECONDS, self._loop.time())
+                self._period_end_time = max(
+                    self._period_end_time + self._limits.coalescing_seconds, self._loop.time()
+                )
                 self._next_round = self._loop.call_at(self._period_end_time, self._serve_round)
 
     def _schedule_round(self) -> None:

@@ -38,6 +38,7 @@ from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
 _RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
+_COALESCING_SECONDS = 0.007  # For one worker on a core. See journal/devices-per-core.md.
 _BUSY_UTILIZATION = 0.6
 _RELEASE_POLL_SECONDS = 0.25
 _MAX_NEW_NODES_PER_POLL = 4
@@ -99,7 +100,8 @@ class GatewayWorker:
         self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
         core_count = len(get_available_cores())
         self._worker_count = config.gateway.get_worker_count(core_count, raise_open_file_limit())
-        self._utilization_meter = UtilizationMeter(self._worker_count / core_count)
+        self._workers_per_core = max(self._worker_count / core_count, 1)
+        self._utilization_meter = UtilizationMeter(self._workers_per_core)
         self._is_draining = False
         self.load_monitor = LoadMonitor()
         self.api = DeviceApi(
@@ -141,6 +143,7 @@ class GatewayWorker:
                 config.gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS
             ),
             max_waiting_connections=get_max_waiting_count(len(get_available_cores()) / self._worker_count),
+            coalescing_seconds=_COALESCING_SECONDS * self._workers_per_core**0.5,
             idle_timeout_seconds=config.gateway.get_idle_timeout_seconds(),
         )
         server = HttpServer(
