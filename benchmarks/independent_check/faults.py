@@ -88,13 +88,14 @@ class Nemesis:
             event = self._random.choice([self._recorder.acknowledged, self._recorder.published])
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(_wait_for_next(event), 3)
-            start = time.time()
+            start, healed = time.time(), None
             try:
                 await asyncio.wait_for(self.list_faults()[name](), 3 * RECOVERY_TIMEOUT_SECONDS)
                 healed = time.time()
                 await asyncio.wait_for(self._wait_for_health(), RECOVERY_TIMEOUT_SECONDS)
             except TimeoutError:
-                self._history.stalls.append(f"not healthy {RECOVERY_TIMEOUT_SECONDS} s after: {name}")
+                stage = "the recovery" if healed else "the fault's own steps"
+                self._history.stalls.append(f"{name}: {stage} timed out")
                 return
             self._history.faults.append((name, start, healed, time.time()))
             print(f"  {name}: healthy {time.time() - healed:.1f} s after the fault ended", flush=True)
