@@ -24,6 +24,7 @@ STATUS_TIMEOUT_SECONDS = 1.0
 REQUIRE_LEADER = (("hasleader", "true"),)
 _HEDGE_DELAY_SECONDS = 0.3
 _RETRY_DELAY_SECONDS = 0.1
+_OUTAGE_RETRY_DELAY_SECONDS = 0.4  # From a timeout to the next answer. Retries take CPU time from gateways.
 _FAILBACK_INTERVAL_SECONDS = 10.0
 _REFRESH_INTERVAL_SECONDS = 1.0
 _CHANNEL_OPTIONS = (
@@ -80,6 +81,7 @@ class EtcdClient:
         self._members: list[MemberConnection] = []
         self._responsive_member: MemberConnection | None = None
         self._failback_time = self._refresh_time = 0.0
+        self._retry_delay_seconds = _RETRY_DELAY_SECONDS
 
     @property
     def members(self) -> list[MemberConnection]:
@@ -143,13 +145,15 @@ class EtcdClient:
                         if member is not first_member:
                             self._failback_time = time.monotonic() + _FAILBACK_INTERVAL_SECONDS
                         self._responsive_member = member
+                        self._retry_delay_seconds = _RETRY_DELAY_SECONDS
                         return member, result
                 if finished and failure_count >= len(self.members):
-                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                    await asyncio.sleep(min(self._retry_delay_seconds, deadline - time.monotonic()))
         finally:
             for attempt in attempts:
                 discard_future(attempt)
         self._responsive_member = None
+        self._retry_delay_seconds = _OUTAGE_RETRY_DELAY_SECONDS
         raise StoreUnavailableError(f"no etcd member answered ({cause}); run `splitrank store status`")
 
     async def call_once(self, member: MemberConnection, request: Any, raft_term: int) -> Any:
