@@ -76,7 +76,9 @@ async def measure_overload(
     capacity = (await load.run_wrk(url, _STEP_SECONDS, 64)).success_rate
     # wrk's timers take linear time: with thousands of them it sends in bursts, between which the node idles.
     delay_ms = _DELAY_MS if max_conns else 0
-    connection_count = round(max_conns + 3.6 * capacity * delay_ms / 1000) or _UNLIMITED_CONNECTION_COUNT
+    connection_count = round(
+        max_conns + 3.6 * capacity * delay_ms / 1000 or _UNLIMITED_CONNECTION_COUNT * arguments.core_fraction
+    )
     steps = [(64, 0), (128, 0), (connection_count, delay_ms)] * (seconds // _STEP_SECONDS if max_conns else 0)
     summaries = [await load.run_wrk(url, _STEP_SECONDS, count, delay_ms=delay) for count, delay in steps]
     plan = LoadPlan(
