@@ -25,6 +25,7 @@ from splitrank.gateway.tls import TlsTerminator
 
 _EVENTS_PER_ROUND = 64
 _HANDSHAKES_PER_ROUND = 16  # For each port.
+_MAX_SPARE_ROUND_SECONDS = 0.01
 _DEFERRED_STEPS_PER_ROUND = 8
 _READS_PER_SAMPLE = 16
 _SWEEP_INTERVAL_SECONDS = 1.0
@@ -79,6 +80,8 @@ class HttpServer:
         self._next_round: asyncio.Handle | None = None
         self._reads_until_sample = 1
         self._has_queued_sockets = False
+        self._spare_batch_size = _HANDSHAKES_PER_ROUND // 2  # For each low-priority class.
+        self._admission_time = 0.0
         self._is_coalescing = False  # Rounds start on a timer, and not as soon as a socket is ready.
         self._period_end_time = 0.0
         self._recent_hosts: set[str] = set()
@@ -206,6 +209,7 @@ class HttpServer:
     def _admit_connections(self, ready_listeners: list[Listener | None], *, is_busy: bool) -> bool:
         """Accept, shed and start new connections, and return whether any remain."""
         now = time.monotonic()
+        self._update_spare_batch_size(now)
         if is_busy:  # A listener's event may be behind thousands of others.
             ready_listeners = [
                 self._listeners.get(descriptor) for descriptor, _ in self._listener_poll.poll(0)
@@ -225,11 +229,19 @@ class HttpServer:
                     if traffic.queue.last_shed_time == now:
                         self._load_monitor.record_shedding()
                 elif has_spare_time:
-                    self._start_connections(traffic, traffic.batch_size // 2, now)
+                    self._start_connections(traffic, self._spare_batch_size, now)
                 elif traffic.queue is traffic.listener.queue:  # The background port is never starved.
                     self._start_connections(traffic, 1, now)
                 has_queued_sockets |= bool(traffic.queue) or traffic.listener.is_flooded
         return has_queued_sockets
+
+    def _update_spare_batch_size(self, now: float) -> None:
+        """Keep rounds short: at 80% load, each millisecond of low-priority work adds five to a round."""
+        if self._has_queued_sockets:  # The previous round then did not wait.
+            is_slow = now - self._admission_time > _MAX_SPARE_ROUND_SECONDS
+            size = self._spare_batch_size * 3 // 4 if is_slow else self._spare_batch_size + 1
+            self._spare_batch_size = min(max(size, 1), _HANDSHAKES_PER_ROUND)
+        self._admission_time = now
 
     def _start_connections(self, traffic: _TrafficClass, max_count: int, now: float) -> None:
         connections: list[TableEntry] = []
