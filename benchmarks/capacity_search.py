@@ -25,8 +25,8 @@ from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
 REFERENCE_RECONNECT_FRACTION = 0.5
-# Devices for each surviving core: with all connections kept, on the reference fleet, and with none kept.
-_INITIAL_COUNTS = {"current": (70_000, 58_000, 52_000), "release": (34_000, 30_000, 26_000)}
+# Devices per core: with all connections kept, on the reference fleet, and with none kept.
+_INITIAL_COUNTS = {"current": (48_000, 48_000, 40_000), "release": (24_000, 22_000, 18_000)}
 _CLIENT_CORE_SHARES = {"current": 7, "release": 3}
 _STEP_FACTOR = 1.12
 _RESOLUTION_FACTOR = 1.14

@@ -8,6 +8,7 @@ import asyncio
 import fcntl
 import hashlib
 import logging
+import math
 import mmap
 import os
 import time
@@ -16,12 +17,13 @@ from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import IO, ClassVar, TypeVar
 
 import msgspec
 
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.runtime.resources import get_available_cores
 from splitrank.store.interface import (
     MAX_COMMIT_BYTES,
     CorruptRecordError,
@@ -41,6 +43,8 @@ _MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
 _RETRY_TIMEOUT_SECONDS = 10
+_PACED_BYTES_PER_CORE_SECOND = 8 << 20  # Costs the store and the reader about 15% of a core.
+_MAX_PACING_SECONDS = 10  # For one blob. Well below the time for which a replaced blob is kept.
 
 _Result = TypeVar("_Result")
 
@@ -105,6 +109,13 @@ async def _retry_call(call_store: Callable[[], Awaitable[_Result]]) -> _Result:
 
 
 class BlobStore:
+    _download_rate: ClassVar[float] = math.inf  # Bytes a second.
+
+    @classmethod
+    def pace_downloads(cls) -> None:
+        """Slow down every download of this process, because gateway workers serve devices on its cores."""
+        cls._download_rate = _PACED_BYTES_PER_CORE_SECOND * len(get_available_cores())
+
     def __init__(self, store: Store, cache_directory: Path) -> None:
         self._store = store
         self._cache_directory = cache_directory
@@ -180,7 +191,10 @@ class BlobStore:
     async def _download_blob(self, reference: BlobReference) -> mmap.mmap:
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
         end_key = get_chunk_range(reference.name)[1]
+        rate = max(self._download_rate, reference.size / _MAX_PACING_SECONDS)
+        chunks: list[tuple[str, bytes]] = []
         while content.tell() < reference.size:
+            await asyncio.sleep(len(chunks) * _CHUNK_BYTES / rate)
             start_key = _get_chunk_key(reference, content.tell())
             chunks = await _retry_call(partial(self._store.get_range, start_key, end_key, limit=2))
             if not chunks:

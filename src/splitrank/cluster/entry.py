@@ -69,6 +69,7 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
             from splitrank.versions.follower import VersionFollower
 
             return await run_aggregator(config, stores, VersionFollower(stores))
+        from splitrank.catalog.blobs import BlobStore
         from splitrank.cluster.control import run_control
 
         if config.gateway.niceness and sys.platform == "linux":
@@ -76,6 +77,7 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
             niceness = config.gateway.niceness + _BULK_NICENESS_OFFSET
             executor = ThreadPoolExecutor(initializer=os.nice, initargs=(niceness,))
             asyncio.get_running_loop().set_default_executor(executor)
+            BlobStore.pace_downloads()
         return await run_control(config, stores)
 
 

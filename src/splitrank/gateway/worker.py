@@ -12,7 +12,7 @@ from pathlib import Path
 from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
-from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
@@ -196,6 +196,8 @@ class GatewayWorker:
             model = service.release.model  # Its index keeps following the catalog in the meantime.
         previous = service.release
         if index := self._catalog.get_index(model.feature_space) or (previous and previous.candidates):
+            if previous is None and self._config.gateway.niceness:
+                BlobStore.pace_downloads()  # The store and the follower outrank this worker.
             inputs = settings, self._membership.controls, model.feature_space
             variants = previous.variants if previous and previous.variants.inputs == inputs else None
             service.release = Release(model, index, variants or VariantSelector(*inputs))
