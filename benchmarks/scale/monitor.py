@@ -36,6 +36,7 @@ def main() -> None:
         sample = {
             "time": round(time.time(), 2),
             "busy_cores": round(psutil.cpu_percent() * psutil.cpu_count() / 100, 2),
+            "stolen_cores": round(psutil.cpu_times_percent().steal * psutil.cpu_count() / 100, 2),
             "cpu_seconds": role_seconds,
             "used_memory_mib": psutil.virtual_memory().used >> 20,
             "connection_count": count_tcp_connections(),
