@@ -50,7 +50,7 @@ async def send_uploads(config: NodeConfig, options: argparse.Namespace, node_cou
     services, clients = [asyncio.create_task(membership.run())], []
     for index in range(node_count):
         path = None if options.direct else config.data_directory / f"{os.getpid()}-{index}.sock"
-        services += [asyncio.create_task(run_forwarder(config, store, path))] if path else []
+        services += [asyncio.create_task(run_forwarder(config, membership, path))] if path else []
         clients += [UploadClient(config, membership, forwarder_path=path) for _ in range(options.workers)]
 
     async def send_upload(due_time: float) -> None:

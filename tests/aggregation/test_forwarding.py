@@ -19,7 +19,7 @@ def socket_path(tmp_path, monkeypatch):
 
 
 def start_forwarder(harness, socket_path):
-    return harness.start_task(run_forwarder(harness.config, harness.stores.control, socket_path))
+    return harness.start_task(run_forwarder(harness.config, harness.membership, socket_path))
 
 
 async def test_batches_of_all_workers_reach_the_aggregator_in_one_request(

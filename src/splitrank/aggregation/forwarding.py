@@ -26,7 +26,6 @@ from splitrank.aggregation.transport import (
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import MembershipFollower
-from splitrank.store.interface import Store
 
 _MERGE_WINDOW_FRACTION = 0.2  # Of the commit interval, after the time at which workers send.
 _FORWARDER_TIMEOUT_SECONDS = MAX_LIVE_SILENCE_SECONDS + 1
@@ -83,11 +82,9 @@ class _ShardForwarder:
                 self._has_requests.clear()
 
 
-async def run_forwarder(config: NodeConfig, store: Store, socket_path: Path) -> None:
+async def run_forwarder(config: NodeConfig, membership: MembershipFollower, socket_path: Path) -> None:
     """Only the node's user may have access to the directory of `socket_path`."""
-    membership = MembershipFollower(config, store)
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-        tasks.create_task(membership.run())
         forwarders = []
         for route in create_routes(config, membership):
             stack.push_async_callback(route.close)

@@ -32,7 +32,7 @@ from splitrank.runtime.tls import create_mutual_tls_context
 logger = logging.getLogger(__name__)
 
 MAX_LIVE_SILENCE_SECONDS = 5.0  # After this, the aggregator of a live node is hung or cut off.
-_SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5  # Unless its node has a recent heartbeat.
+_SILENCE_TIMEOUT_SECONDS = REPLY_DEADLINE_SECONDS + 0.5  # If its node's heartbeat is late too.
 _HEARTBEAT_CHECK_INTERVAL_SECONDS = 0.1
 _PROBE_INTERVAL_SECONDS = 3.0
 _MIN_COLD_FAILOVER_SECONDS = 20.0  # Of consecutive timeouts on a live node.
@@ -54,7 +54,7 @@ class _Connection:
 
         def expire_unless_alive() -> None:
             nonlocal timer
-            if self._membership.has_recent_heartbeat(self.node.name):
+            if not self._membership.is_suspected(self.node.name):
                 timer = self._loop.call_later(_HEARTBEAT_CHECK_INTERVAL_SECONDS, expire_unless_alive)
             elif not timeout.expired():
                 timeout.reschedule(0)
@@ -102,8 +102,9 @@ class ShardRoute:
             self._adopt_nodes(nodes)
         # Otherwise each route would wait for the silence timeout at its own next batch.
         # An answer just before the loss was noticed shows that only the node's heartbeats are late.
-        loss_time = self._membership.get_loss_time(self._current.node.name)
-        if loss_time > self._current.checked_at + HEARTBEAT_INTERVAL_SECONDS:
+        name = self._current.node.name
+        is_lost = self._membership.get_loss_time(name) > self._current.checked_at + HEARTBEAT_INTERVAL_SECONDS
+        if is_lost and self._membership.is_suspected(name):
             self._current.close()
             self._current.set_reachable(False)
             self._start_failover(self._current)

@@ -34,6 +34,7 @@ from splitrank.store.interface import (
 from splitrank.store.quota import wait_for_space
 
 MARKER_PREFIX = "catalog/blobs/"
+CHUNK_PREFIX = "catalog/chunks/"
 PENDING = b"pending"
 COMMITTED = b"committed"
 
@@ -87,7 +88,7 @@ def get_cache_directory(config: NodeConfig) -> Path:
 
 
 def get_chunk_range(blob_name: str) -> tuple[str, str]:
-    return get_prefix_range(f"catalog/chunks/{blob_name}/")
+    return get_prefix_range(f"{CHUNK_PREFIX}{blob_name}/")
 
 
 def _get_chunk_key(reference: BlobReference, offset: int) -> str:

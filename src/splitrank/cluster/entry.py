@@ -37,12 +37,22 @@ def _get_forwarder_path(config: NodeConfig) -> Path | None:
 
 
 async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
-    services = [StoreRelay(stores.control).serve(relay_path)]
+    from splitrank.membership.heartbeats import MembershipFollower
+
+    membership, services, get_range = MembershipFollower(config, RelayedStore(relay_path)), [], None
     if forwarder_path := _get_forwarder_path(config):
         from splitrank.aggregation.forwarding import run_forwarder
 
-        services.append(run_forwarder(config, RelayedStore(relay_path), forwarder_path))
-    await asyncio.gather(*services)
+        services.append(run_forwarder(config, membership, forwarder_path))
+    if config.is_gateway_node:
+        from splitrank.cluster.chunk_sharing import ChunkSharer
+
+        sharer = ChunkSharer(config, stores.control, membership)
+        services.append(sharer.serve())
+        get_range = sharer.get_range
+    if services:
+        services.append(membership.run())
+    await asyncio.gather(StoreRelay(stores.control, get_range).serve(relay_path), *services)
 
 
 async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:

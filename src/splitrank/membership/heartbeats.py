@@ -15,7 +15,6 @@ from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailabl
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MAX_MISSED_HEARTBEATS = 3
 _SUSPECT_MISSED_HEARTBEATS = 2
-_RECENT_HEARTBEAT_SECONDS = 1.6 * HEARTBEAT_INTERVAL_SECONDS
 _LOSS_SYNC_INTERVAL_COUNT = 1.5  # By then, every scrolling device has synced with a live gateway.
 _MIN_LOSS_FRACTION = 0.1  # Of the nodes. A smaller loss affects too few devices to count as recent.
 
@@ -104,7 +103,6 @@ class MembershipFollower:
         self._loss_seconds = _LOSS_SYNC_INTERVAL_COUNT * sync_interval_seconds
         self._loss_end_time = self._reweighting_time = -math.inf
         self._loss_times: dict[str, float] = {}
-        self._change_times: dict[str, float] = {}  # When each heartbeat was first read.
         self._heartbeats: dict[str, Heartbeat] = {}
         self._missed_counts: dict[str, int] = {}
         self.live_nodes: tuple[NodeAddress, ...] = (config.address,)  # Ready, by name; never empty.
@@ -114,9 +112,11 @@ class MembershipFollower:
     def is_alive(self, node_name: str) -> bool:
         return self._missed_counts.get(node_name, MAX_MISSED_HEARTBEATS) < MAX_MISSED_HEARTBEATS
 
-    def has_recent_heartbeat(self, node_name: str) -> bool:
-        """Unlike `is_alive`, this becomes false while the store is down."""
-        return time.monotonic() - self._change_times.get(node_name, -math.inf) < _RECENT_HEARTBEAT_SECONDS
+    def is_suspected(self, node_name: str) -> bool:
+        """Return whether the node's heartbeat is late. If most store nodes' are, the store is the cause."""
+        nodes = get_topology(self._config).active_nodes
+        late_count = sum(self._missed_counts.get(node.name, 0) > 0 for node in nodes)
+        return self._missed_counts.get(node_name, 1) > 0 and 2 * late_count <= len(nodes)
 
     def is_ready(self, node_name: str) -> bool:
         return self.is_alive(node_name) and self._heartbeats[node_name].is_ready
@@ -139,6 +139,14 @@ class MembershipFollower:
             name: heartbeat.address for name, heartbeat in self._heartbeats.items() if heartbeat.address
         }
         return list(nodes.values())
+
+    def list_starting_gateway_nodes(self) -> list[NodeAddress]:
+        return [
+            heartbeat.address
+            for name, heartbeat in self._heartbeats.items()
+            if heartbeat.address and heartbeat.load and heartbeat.load.is_gateway_node
+            if self.is_alive(name) and self.get_health(name).state is NodeState.STARTING
+        ]
 
     def get_loads(self) -> dict[str, NodeLoad]:
         """Return the load of each ready node."""
@@ -165,7 +173,6 @@ class MembershipFollower:
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)
-            self._change_times.pop(name, None)
         for key, value in entries.items():
             self._record_heartbeat(key.removeprefix(_HEARTBEAT_PREFIX), _HEARTBEAT_DECODER.decode(value))
         ready_nodes = {
@@ -198,8 +205,6 @@ class MembershipFollower:
             missed_count = min(int(age_seconds / HEARTBEAT_INTERVAL_SECONDS), MAX_MISSED_HEARTBEATS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0
-        if not missed_count:
-            self._change_times[node_name] = time.monotonic()
         if missed_count == _SUSPECT_MISSED_HEARTBEATS:
             self._record_loss(node_name)
         self._heartbeats[node_name] = heartbeat

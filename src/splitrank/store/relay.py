@@ -6,7 +6,7 @@ Each call has its own connection, and each of its two messages ends with the sen
 
 import asyncio
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,8 +25,13 @@ ResultT = TypeVar("ResultT")
 
 
 class StoreRelay:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, get_range: Callable[..., Awaitable[object]] | None = None) -> None:
+        """`get_range` replaces that of `store`."""
         self._store = store
+        self._readers: dict[str, Callable[..., Awaitable[object]]] = {
+            "get_value": store.get_value,
+            "get_range": get_range or store.get_range,
+        }
         self._joinable_calls: dict[bytes, asyncio.Task[bytes]] = {}  # By request.
         self._cooldowns: dict[bytes, asyncio.Task[None]] = {}
         self._next_value_read_time = 0.0
@@ -58,7 +63,7 @@ class StoreRelay:
                 await self._wait_until_read_due(request, method_name)
             finally:
                 del self._joinable_calls[request]
-            return msgspec.msgpack.encode(("", await getattr(self._store, method_name)(*arguments)))
+            return msgspec.msgpack.encode(("", await self._readers[method_name](*arguments)))
         except SplitRankError as error:
             return msgspec.msgpack.encode((type(error).__name__, str(error)))
 

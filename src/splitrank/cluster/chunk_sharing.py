@@ -1,0 +1,91 @@
+"""Gateway nodes that start together share one download of the catalog. See journal/scaling.md.
+
+Rendezvous hashing gives each range of chunks to one starting node, which reads it from the store for all.
+Chunks are immutable and verified by their reader, so nodes need not agree on who is starting.
+"""
+
+import asyncio
+from collections.abc import Awaitable
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from splitrank.catalog.blobs import CHUNK_PREFIX
+from splitrank.cluster.peers import serve_peers
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.protocol.digests import compute_digest
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.interface import Store
+
+_CHUNKS_PATH = "/v1/catalog-chunks"
+_CACHE_SECONDS = 20.0
+_PEER_TIMEOUT_SECONDS = 2.0
+_MAX_FAILED_PEER_COUNT = 3  # With this many, a firewall probably separates the gateway nodes.
+
+_Range = tuple[str, str, int]
+_Entries = list[tuple[str, bytes]]
+
+
+class ChunkSharer:
+    def __init__(self, config: NodeConfig, store: Store, membership: MembershipFollower) -> None:
+        self._config = config
+        self._store = store
+        self._membership = membership
+        self._reads: dict[_Range, asyncio.Task[_Entries]] = {}
+        self._peers: dict[str, NodeAddress] = {}  # One that has become ready stays, as it has its chunks.
+        self._failed_names: set[str] = set()
+        context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout(_PEER_TIMEOUT_SECONDS)
+        )
+
+    async def serve(self) -> None:
+        async with self._session, serve_peers(self._config, [web.post(_CHUNKS_PATH, self._answer_peer)]):
+            await asyncio.Future()
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> _Entries:
+        """Replaces `Store.get_range`."""
+        key_range, entries = (start_key, end_key, limit), []
+        if start_key.startswith(CHUNK_PREFIX) and (owner := self._find_owner(start_key)):
+            is_owner = owner.name == self._config.name
+            entries = await (self._read_once(key_range) if is_owner else self._ask_peer(owner, key_range))
+        return entries or await self._store.get_range(*key_range)
+
+    def _find_owner(self, key: str) -> NodeAddress | None:
+        starting_nodes = {node.name: node for node in self._membership.list_starting_gateway_nodes()}
+        if self._membership.is_ready(self._config.name) or len(self._failed_names) >= _MAX_FAILED_PEER_COUNT:
+            self._peers.clear()
+            return None
+        self._peers |= starting_nodes | {self._config.name: self._config.address}
+        names = self._peers.keys() - self._failed_names
+        owner_name = min(names, key=lambda name: compute_digest((key + name).encode()))
+        return self._peers[owner_name] if len(names) > 1 else None
+
+    def _read_once(self, key_range: _Range) -> Awaitable[_Entries]:
+        if key_range not in self._reads:
+            self._reads[key_range] = asyncio.create_task(self._read_store(key_range))
+            asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._reads.pop, key_range)
+        return asyncio.shield(self._reads[key_range])
+
+    async def _read_store(self, key_range: _Range) -> _Entries:
+        try:
+            return await self._store.get_range(*key_range)
+        except SplitRankError:
+            return []  # Each reader then asks the store itself.
+
+    async def _ask_peer(self, peer: NodeAddress, key_range: _Range) -> _Entries:
+        url = f"https://{peer.host}:{peer.store_report_port}{_CHUNKS_PATH}"
+        try:
+            async with self._session.post(url, json=key_range, raise_for_status=True) as response:
+                return msgspec.msgpack.decode(await response.read(), type=_Entries)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            self._failed_names.add(peer.name)
+            return []
+
+    async def _answer_peer(self, request: web.Request) -> web.Response:
+        key_range = msgspec.json.decode(await request.read(), type=_Range)
+        return web.Response(body=msgspec.msgpack.encode(await self._read_once(key_range)))
