@@ -3,7 +3,7 @@
 On each client machine, with the same --start-time and a different --seed:
     python -m benchmarks.remote_load run --config node.toml --devices 50000 --start-time T --output 1.pickle
 Then, on any machine:
-    python -m benchmarks.remote_load report [--release-time SECONDS] *.pickle
+    python -m benchmarks.remote_load report [--release-time SECONDS | --surge RATE START END] *.pickle
 
 First `import` loads the synthetic catalog, applies a day of changes and writes history.json, which every
 client machine needs. `change` keeps changing prices until it is stopped. Cause releases and faults by hand.
@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.devices_per_core import summarize_result
+from benchmarks.overload import summarize_overload
 from benchmarks.serving.cluster import create_items
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import CatalogChanger, CursorHistory, record_history
@@ -70,7 +71,11 @@ async def print_report(arguments: argparse.Namespace) -> None:
     for path in arguments.results:
         result.merge(pickle.loads(path.read_bytes()))
     end = arguments.ramp_seconds + arguments.seconds
-    print(json.dumps(summarize_result(result, arguments.ramp_seconds, end, arguments.release_time)))
+    surge_rate, surge_start, surge_end = map(int, arguments.surge)
+    if surge_rate:
+        print(json.dumps(summarize_overload(result, surge_start, surge_end, end)))
+    else:
+        print(json.dumps(summarize_result(result, arguments.ramp_seconds, end, arguments.release_time)))
 
 
 def main() -> None:
