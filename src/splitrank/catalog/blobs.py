@@ -40,6 +40,9 @@ COMMITTED = b"committed"
 
 _CHUNK_BYTES = MAX_COMMIT_BYTES // 4
 _CHUNKS_PER_COMMIT = 3
+_CHUNKS_PER_READ = 2
+_CONCURRENT_READ_COUNT = 8
+_MIN_CONCURRENT_BYTES = 64 << 20  # Smaller blobs mostly go to serving nodes, where a burst would delay syncs.
 _MAX_INLINE_BYTES = 2048
 _MIN_CACHED_BYTES = 1 << 16  # A smaller blob is cheaper to read from the store than to share.
 _DOWNLOAD_LOCK_TIMEOUT_SECONDS = 30
@@ -193,15 +196,20 @@ class BlobStore:
         content = mmap.mmap(-1, reference.size, flags=mmap.MAP_PRIVATE)
         end_key = get_chunk_range(reference.name)[1]
         rate = max(self._download_rate, reference.size / _MAX_PACING_SECONDS)
-        chunks: list[tuple[str, bytes]] = []
-        while content.tell() < reference.size:
-            await asyncio.sleep(len(chunks) * _CHUNK_BYTES / rate)
-            start_key = _get_chunk_key(reference, content.tell())
-            chunks = await _retry_call(partial(self._store.get_range, start_key, end_key, limit=2))
-            if not chunks:
-                raise MissingBlobError(f"catalog blob {reference.name} was replaced while it was being read")
-            for _, chunk in chunks:
-                content.write(chunk)
+        offsets = range(0, reference.size, _CHUNKS_PER_READ * _CHUNK_BYTES)
+        read_chunks = partial(self._store.get_range, end_key=end_key, limit=_CHUNKS_PER_READ)
+        is_concurrent = reference.size >= _MIN_CONCURRENT_BYTES and rate == math.inf
+        read_count = _CONCURRENT_READ_COUNT if is_concurrent else 1
+        for index in range(0, len(offsets), read_count):
+            await asyncio.sleep(offsets.step / rate if index else 0)
+            keys = [_get_chunk_key(reference, each) for each in offsets[index : index + read_count]]
+            for chunks in await asyncio.gather(*(_retry_call(partial(read_chunks, key)) for key in keys)):
+                if not chunks:
+                    raise MissingBlobError(
+                        f"catalog blob {reference.name} was replaced while it was being read"
+                    )
+                for _, chunk in chunks:
+                    content.write(chunk)
         if await asyncio.to_thread(_compute_digest, content) != reference.digest:
             raise CorruptRecordError(f"catalog blob {reference.name} does not match its digest")
         return content
