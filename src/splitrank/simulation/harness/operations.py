@@ -13,7 +13,9 @@ from splitrank.admin.operator import Operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
 from splitrank.membership.connections import open_stores
+from splitrank.model.shapes import get_layout
 from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.records import OfferState
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
@@ -21,6 +23,7 @@ from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.simulation.workload import Target, Workload
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
+from splitrank.versions.lineage import read_parent
 
 ResultT = TypeVar("ResultT")
 
@@ -93,7 +96,12 @@ class Operations:
         return manifest.model.version
 
     async def release_defective(self) -> int:
-        manifest = await self._retry(lambda: self._operator.publish_weights(-create_initial_weights()))
+        async def publish_negated_priors() -> Manifest:
+            latest, _ = await read_parent(self._operator.config.aggregation, self._operator.stores.control)
+            priors = create_initial_weights(get_layout(latest.shape).specs)
+            return await self._operator.publish_weights(-priors)
+
+        manifest = await self._retry(publish_negated_priors)
         self._version_before_defect = self._version_before_defect or manifest.parent_version
         return manifest.model.version
 
