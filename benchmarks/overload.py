@@ -19,13 +19,15 @@ import tempfile
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.devices_per_core import MAX_SLATE_P99_MS, measure_utilizations
 from benchmarks.serving.cluster import get_memory_mib, get_supervisors, run_cluster
 from benchmarks.serving.fleet import run_fleet
 from benchmarks.serving.history import record_history
 from benchmarks.serving.load import MEAN_SESSION_SECONDS, LoadPlan
 from benchmarks.serving.results import LAG_KINDS, SYNC_KINDS, LoadResult
-from benchmarks.serving.slow_machine import TUNNEL_HOST, limit_core, run_tunnel
+from benchmarks.serving.slow_machine import TUNNEL_HOSTS, limit_core, run_tunnel
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.runtime.resources import get_available_cores
@@ -104,6 +106,10 @@ async def run_scenario(
     end = overload_end + (70 if arguments.scenario == "surge" else 20)
     plan = LoadPlan(
         config=cluster.config,
+        # Devices take the tunnel's addresses for several gateways, and so they hedge as in a cluster.
+        nodes=tuple(
+            replace(cluster.config.address, name=host, host=host) for host in TUNNEL_HOSTS if arguments.tunnel
+        ),
         history=await record_history(cluster.config),
         item_count=arguments.items,
         seed=time.time_ns(),
@@ -132,14 +138,14 @@ async def run_scenario(
 
 
 async def run_rounds(arguments: argparse.Namespace, cores: list[int], command_prefix: list[str]) -> None:
-    host = TUNNEL_HOST if arguments.tunnel else "127.0.0.1"
+    host = TUNNEL_HOSTS[0] if arguments.tunnel else "127.0.0.1"
     gateway_settings = {"tls_enabled": True, "worker_count": arguments.workers, "niceness": 10}
     with tempfile.TemporaryDirectory() as directory:
         async with run_cluster(
             Path(directory, "cluster"),
             [cores[-1:]],
             arguments.items,
-            {"listen_host": host, "gateway": gateway_settings},
+            {"listen_host": "0.0.0.0" if arguments.tunnel else host, "gateway": gateway_settings},
             hosts=[host],
             command_prefix=command_prefix,
         ) as cluster:

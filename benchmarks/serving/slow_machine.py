@@ -18,7 +18,7 @@ from urllib.parse import urlencode
 
 from splitrank.simulation.server_faults.network import DEVICE_OCTETS
 
-TUNNEL_HOST = "198.18.0.1"
+TUNNEL_HOSTS = ["198.18.0.1", "198.18.0.2", "198.18.0.3"]  # Of one machine.
 
 _PERIOD_SECONDS = 0.002
 _CALIBRATION_PERIOD_COUNT = 500
@@ -51,7 +51,7 @@ def _run_probe(sender: socket.socket, receiver: socket.socket) -> None:
 def _occupy_core(ready: Event, core: int, free_fraction: float) -> None:
     """Leave more of the core while it is slow: on a shared host its speed varies by 30% within seconds."""
     os.sched_setaffinity(0, [core])
-    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(2))
     with socket.create_server(("127.0.0.1", 0)) as server:
         sockets = socket.create_connection(server.getsockname()), server.accept()[0]
     sockets[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -95,10 +95,10 @@ def _open_interface(addresses: list[str]) -> int:
 
 def _forward_packets(ready: Event, core: int) -> None:
     os.sched_setaffinity(0, [core])
-    os.setsid()  # The scheduler shares a core between sessions, so the tunnel gets up to half.
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))  # Packets take precedence over the node.
     client_side = _open_interface([f"198.18.0.{octet}" for octet in DEVICE_OCTETS])
     _enter_network_namespace()
-    server_side = _open_interface([TUNNEL_HOST])
+    server_side = _open_interface(TUNNEL_HOSTS)
     destinations, parent_pid = {client_side: server_side, server_side: client_side}, os.getppid()
     ready.set()
     while os.getppid() == parent_pid:
@@ -110,10 +110,10 @@ def _forward_packets(ready: Event, core: int) -> None:
 
 @contextlib.contextmanager
 def run_tunnel(core: int) -> Iterator[list[str]]:
-    """Move this process to a new network namespace, from which a process on `core` forwards to TUNNEL_HOST.
+    """Move this process to a new network namespace, from which a process on `core` forwards packets.
 
-    Yield the prefix of a command that runs there. On loopback the sender's core processes each packet, so a
-    dropped SYN costs a server nothing. Here the server's core pays for every packet in both directions.
+    Yield the prefix of a command that runs at TUNNEL_HOSTS. On loopback the sender's core processes each
+    packet, so a dropped SYN costs a server nothing. Here the server's core pays for every packet.
     """
     _enter_network_namespace()
     with _run_process(_forward_packets, core) as pid:

@@ -69,9 +69,24 @@ def count_completed_connects(listener):
 def test_kernel_drops_a_flood_until_the_port_has_run_empty(queue_connections):
     listener, _ = queue_connections(300)
     serve_indexes(listener, 2.0)
-    assert count_completed_connects(listener) < 50
+    assert count_completed_connects(listener) < 8
     listener.accept_sockets(1000, 2.0)
-    assert not listener.is_flooded and count_completed_connects(listener) > 50
+    assert not listener.is_flooded and 16 < count_completed_connects(listener) < 50
+    listener.accept_sockets(1000, 3.1)  # A second has passed without shedding.
+    assert count_completed_connects(listener) > 50
+
+
+def test_standing_queue_of_abandoned_connections_in_the_kernel_floods_the_port(
+    queue_connections, monkeypatch
+):
+    monkeypatch.setattr("splitrank.gateway.listener._MAX_ACCEPT_COUNT", 4)
+    listener, _ = queue_connections(0)
+    assert count_completed_connects(listener) > 50
+    for now in (0.0, 0.2, 0.3):
+        assert not listener.is_flooded
+        listener.accept_sockets(1000, now)
+        serve_indexes(listener, now)
+    assert listener.is_flooded
 
 
 def test_overload_floods_the_port_early_and_resets_no_admitted_connection(queue_connections):

@@ -14,10 +14,11 @@ from splitrank.gateway.admission import SourceReputation, is_accept_queue_full
 from splitrank.gateway.poller import READABLE, Poller
 
 _BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
+_OVERLOAD_BACKLOG = 32  # What a port admits between two floods, however long a starved worker's round takes.
 _SEND_BUFFER_BYTES = 1 << 16  # Holds a whole response, and bounds the kernel memory of a slow reader.
 _HANDSHAKE_DEADLINE_SECONDS = 0.03  # A device hedges after 40 ms.
 _MIN_QUEUE_LENGTH = 8  # These are served however late, since no newer connection replaces them.
-_MIN_LATE_COUNT = 64  # With fewer, a stall of the worker would pass for a low rate.
+_MIN_LATE_COUNT = 32  # With fewer, a stall of the worker would pass for a low rate.
 _MAX_ACCEPT_COUNT = 256
 _MAX_SOCKET_COUNT = 32
 # A waiting connection takes one page of TCP memory, which Linux restricts from 6% of the RAM on.
@@ -62,7 +63,7 @@ class AdmissionQueue(deque[QueuedSocket]):
 
     def is_overloaded(self, now: float) -> bool:
         if now - self.last_shed_time < _OVERLOAD_END_SECONDS:
-            return self._has_waited(_HANDSHAKE_DEADLINE_SECONDS, now)
+            return len(self) >= _OVERLOAD_BACKLOG or self._has_waited(_HANDSHAKE_DEADLINE_SECONDS, now)
         # At the rate so far, the queue takes `len(self) / _late_count` times the oldest's wait to drain.
         served_ratio = self._late_count / len(self) if _MIN_LATE_COUNT <= self._late_count < len(self) else 1
         return self._has_waited(served_ratio * self.max_burst_seconds, now)
@@ -115,23 +116,33 @@ class Listener:
         self.queue = AdmissionQueue(max_burst_seconds)
         self.suspect_queue = AdmissionQueue(max_burst_seconds)  # From sources that present no token.
         self.is_flooded = False
+        self._backlog = _BACKLOG
+        self._backlog_start_time = math.inf  # Since then, the kernel's queue has not run empty.
         self._sockets = [self.socket]
         self._reputation = reputation
 
     def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
-        if self.is_flooded and len(self.queue) <= _MIN_QUEUE_LENGTH:
-            self._set_flooded(False)
-        for _ in range(0 if self.is_flooded else min(_MAX_ACCEPT_COUNT, free_descriptor_count)):
-            if not self._accept_socket(self.socket, now):
-                break
+        if self._backlog < _BACKLOG and len(self.queue) <= _MIN_QUEUE_LENGTH:
+            is_overloaded = self.is_flooded or now - self.queue.last_shed_time < _OVERLOAD_END_SECONDS
+            self._set_backlog(_OVERLOAD_BACKLOG if is_overloaded else _BACKLOG)
+        if not self.is_flooded:
+            count = min(_MAX_ACCEPT_COUNT, free_descriptor_count)
+            has_backlog = (
+                all(self._accept_socket(self.socket, now) for _ in range(count))
+                and count == _MAX_ACCEPT_COUNT
+            )
+            self._backlog_start_time = min(self._backlog_start_time, now) if has_backlog else math.inf
 
     def shed_late_connections(self, now: float) -> None:
         """Suspects are reset, because the kernel would drop the SYNs of all sources alike."""
         if self.suspect_queue.is_overloaded(now):
             self.suspect_queue.shed_older_connections(_HANDSHAKE_DEADLINE_SECONDS, now)
-        if self.queue.max_burst_seconds < math.inf and self.queue.is_overloaded(now):
-            self.queue.shed_older_connections(self.queue.max_burst_seconds, now)
-            self._set_flooded(True)
+        max_burst_seconds = self.queue.max_burst_seconds
+        # Behind a standing queue in the kernel, every connection may be abandoned, so that none queues here.
+        is_behind = now - self._backlog_start_time > max_burst_seconds / 4
+        if is_behind or (max_burst_seconds < math.inf and self.queue.is_overloaded(now)):
+            self.queue.shed_older_connections(max_burst_seconds, now)
+            self._set_backlog(0)
 
     def close(self) -> None:
         """Stop listening. Queued sockets can still be taken."""
@@ -150,11 +161,11 @@ class Listener:
         queue.append(QueuedSocket(client_socket, address[0], now))
         return True
 
-    def _set_flooded(self, is_flooded: bool) -> None:
-        if is_flooded != self.is_flooded and self._sockets:
-            self.is_flooded = is_flooded
+    def _set_backlog(self, backlog: int) -> None:
+        if backlog != self._backlog and self._sockets:
+            self._backlog, self.is_flooded = backlog, not backlog
             for listening in self._sockets:
-                listening.listen(0 if is_flooded else _BACKLOG)
+                listening.listen(backlog)
 
 
 class BackgroundListener(Listener):
@@ -195,4 +206,4 @@ class BackgroundListener(Listener):
             remaining_count -= len(events)
             for descriptor, _ in events:
                 self._accept_socket(self._sockets_by_descriptor[descriptor], now)
-        self._set_flooded(now < self._flood_end_time)
+        self._set_backlog(0 if now < self._flood_end_time else _BACKLOG)
