@@ -1,3 +1,85 @@
-# Event to new order
+# Event to new order, and the first tile
 
-A device must reorder its feed within 1 ms in Python and 2.5 ms in Hermes, at the 99th percentile.
+## Problem
+
+The targets are a p99 of 1 ms in Python, 2.5 ms in Hermes and 10 ms in Chromium at 4x throttling, and a first tile within 100 ms.
+The first benchmark had only dwells, and gave 1.5 to 2.6 ms in Python and 3.4 ms in Hermes. Adding views, hidden items, campaigns
+and a sync in every 100 events raised that to 2.8 to 5.1 ms and 6.2 to 7.5 ms. A request for two tiles ranks twice if one belongs
+to a campaign, and the first event after a sync scanned the neighbours of four anchors again.
+
+All figures are from a Zen 5 virtual machine whose other cores were overloaded. One build's median varied by a factor of 1.5 to 2
+between runs. Gains in µs are therefore from profiles with a timer around each function or line, which adds about 40%.
+**Every p99 target is still missed on this machine.**
+
+## Roofline
+
+| | Python | Hermes |
+|---|---|---|
+| Arithmetic of one ranking | Under 1 MFLOP. BLAS has 2% of the samples in `perf`. | |
+| Unit costs, in a hot loop | 0.35 µs a NumPy call | 7 to 12 ns an array read, 4 to 8 a property read, 30 to 50 `Set.has`, 60 an append |
+| Floor, estimated from operation counts | About 330 calls: 0.12 ms | 0.3 to 0.5 ms |
+| Measured, one ranking | 0.7 to 0.8 ms | 1.1 to 1.5 ms |
+
+The wrong guess was that fewer NumPy calls would halve the time. Within an event, a call takes 2 to 5 µs, and `perf` is flat: the
+interpreter loop has 13%, and no other symbol 4%. Cache misses are the likely cause, but this machine has no hardware counters.
+An event of 0.8 ms takes 2.0 ms after a sleep of 16 ms, 2.2 ms after reading 80 MB, and 2.5 ms after an install, without a page
+fault. Installs precede 1% of the events, so they set the p99. An app's events all follow a pause, so the benchmark now reports
+that case too. Reaching 1 ms there would take compiled code.
+
+## Python
+
+| Change | Its own gain |
+|---|---|
+| Events summed into tables, features as one matrix product of terms, items unpacked once for features and network | None in its first run. With the three changes below, 15% of the median without campaigns, when old and new shared a core. |
+| The rankings of a call share the history's sums, and a campaign's rows skip retrieval | An event with a campaign tile: 1.74 to 1.14 ms |
+| The planner reads only the rows of campaigns that are due; rows are found at install | 128 to 49 µs with 4 campaigns |
+| Scans outlast price changes | Not resolved on the default library. It applies only if the sync changed no item and no popularity. |
+
+All 4,000 tiles of a recorded scenario stayed the same through these changes. Together they take the p99 from 4.6 to 5.1 ms down to
+2.5 to 3.2 ms. Without campaigns and with the linear model, separate runs show no gain: 2.1 ms before, and 2.1 to 2.6 ms after.
+
+Not built: scoring both rankings of a call in one pass, for an estimated 15% of such calls. A dummy ranking at the end of an
+install would warm the caches only for a benchmark, whose next event follows at once.
+
+## TypeScript
+
+| Change | µs for each event in Hermes |
+|---|---|
+| One loop over the candidates, with both dot products packed into one double, and sums shared by a call's rankings | 1,815 to 1,040 |
+| The network's units as a linked list of objects, and quickselect in place | 697 to 456 |
+| A bit for each campaign in each row, instead of a `Set` of buried rows for each ranking | 383 to 78 |
+| Neighbours in buckets that are sorted when they are read | 183 to 112 |
+| Neighbours outlast price changes | The first event after a sync: from 2.1 to 1.3 times the median |
+| **Rejected:** caching by row the terms that only a view changes, and each event's network outputs | 10% in the profile, and nothing without the timers |
+| **Rejected:** joining a display's symbols once | 3 of the 67 KB that an event allocates |
+| **Rejected:** 30-bit image hashes, which V8 stores unboxed | 4% of Chromium's samples, and nothing in its median |
+
+Scoring and training now have separate code for the features, which costs 2.5 KB of the gzipped bundle. A test compares them on
+random libraries. Garbage collection adds about 1 ms to 2.5% of the events in Hermes.
+
+Chromium's median of 1.3 ms is as long as the interpreter's, probably because each event waits for a frame and starts with cold caches.
+Its p99 consists mostly of a page's first events, before the JIT compiler has run. The earlier benchmark kept one page for all sessions.
+
+## First tile
+
+| Change | Hermes, 36,352 items | Chromium at 4x |
+|---|---|---|
+| Hashing image URLs without encoding them, and their common prefix once | 44 to 17 ms | 50 to 8 ms |
+| A direct-mapped table to find repeated items | About 8 ms less | 36 to 9 ms |
+| Storing the four sort orders | About 80 to 45 ms in all | Removes a step of 45 ms |
+
+The first two rows' earlier Chromium figures are from a busier minute. The stored orders take 8 bytes an item, and an install that changes
+an item or a popularity rewrites them: 320 KB for 40,000 items.
+
+Throttled Chromium cannot reach 100 ms while it reads the library first. A page that does nothing but read 2.9 MB from IndexedDB
+takes 81 ms with 715 records, and 50 ms with one. Ranking the first tiles from the slate and four blocks was estimated at 100 ms, and
+not built: a web shop starts the SDK at every return from a product page, where the rest of the library matters most.
+
+## Bundle
+
+Nothing cheap was found. Of 166 KB minified, pako has 28, MessagePack 22, SHA-3 11 and pbf 9, and no module of the SDK more than 6.
+
+## New installations
+
+The 0.5% to 0.6% of tiles missing in `workloads/new-installations.toml` are no exhausted library. In one run, all 155 short viewports
+preceded the device's first response, whose three round trips last five times as long in simulated time.
