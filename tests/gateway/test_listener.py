@@ -138,12 +138,24 @@ def test_background_connections_beyond_one_backlog_wait_in_the_kernel_in_order(c
 
 def test_full_background_port_drops_syns_for_seconds_although_it_has_room_again(create_background_listener):
     listener = create_background_listener(64, 60)
-    for now in (0.0, 1.0, 1.9):
+    for now in (0.0, 1.9):
         listener.accept_sockets(1000, now)
         serve_indexes(listener, now)
     assert count_completed_connects(listener) == 0
     listener.accept_sockets(1000, 2.1)
-    assert len(serve_indexes(listener, 2.1)) == 12 and count_completed_connects(listener) > 30
+    listener.accept_sockets(1000, 2.2)
+    assert len(serve_indexes(listener, 2.2)) == 16 and count_completed_connects(listener) > 30
+
+
+@pytest.mark.parametrize(("handshake_count", "is_flooded"), [(10, True), (30, False)])
+def test_background_queue_grows_no_faster_than_handshakes_start(
+    create_background_listener, monkeypatch, handshake_count, is_flooded
+):
+    monkeypatch.setattr("splitrank.gateway.listener._INITIAL_WAITING_COUNT", 20)
+    listener = create_background_listener(64, 40)
+    listener.allowed_waiting_count += handshake_count
+    listener.accept_sockets(1000, 0.0)
+    assert len(serve_indexes(listener, 0.0)) == 16 and listener.is_flooded == is_flooded
 
 
 def test_flood_from_a_suspect_is_reset_and_leaves_the_port_open(queue_connections):

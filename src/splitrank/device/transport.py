@@ -3,7 +3,7 @@
 A request fails after 10 s. It moves to the background port once its connect is 0.8 s late or its handshake
 1.5 s, and fails once a connect to that port is 2.8 s late. A gateway counts as overloaded if it closes a
 connection during the TLS handshake, leaves both a connect and a handshake of one request unanswered, or
-answers a sync's connect on neither port.
+answers a sync's connect on neither port. Every other retry then allows only 0.8 s, and so sends one SYN.
 
 The background port serves connections in order. So with that evidence, or with two late handshakes there, a
 request stays in the queue for 70 to 90 s instead of retrying, and tries one more gateway every 30 s.
@@ -300,9 +300,9 @@ class _Race:
             # A full background port drops SYNs, and backing off sends fewer than the kernel's retries.
             message = "no gateway accepted a connection on its background port"
             is_overload = request.path == SYNC_PATH and (self._was_syn_lost or self._transport.was_refused)
-            self._timer = self._loop.call_later(
-                config.background_connect_seconds, self._abandon_request, message, is_overload
-            )
+            is_probe = is_overload and request.failure_count % 2  # The other retries suit a slow network.
+            delay_seconds = config.main_connect_seconds if is_probe else config.background_connect_seconds
+            self._timer = self._loop.call_later(delay_seconds, self._abandon_request, message, is_overload)
         else:
             delay_seconds = config.slow_hedge_seconds
             if request.is_first_slate and not request.is_after_backoff:

@@ -34,13 +34,13 @@ def has_peer_closed(connection: socket.socket) -> bool:
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
 
 
-def is_accept_queue_full(listening: socket.socket) -> bool:
-    """Return whether the queue is within an eighth of its limit, which leaves room for connects in flight."""
+def get_accept_queue_size(listening: socket.socket) -> tuple[int, int]:
+    """Return the length and the limit of the kernel's queue. Only Linux reports them."""
     if sys.platform != "linux":
-        return False
+        return 0, socket.SOMAXCONN
     tcp_info = listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACCEPT_QUEUE.size)
     length, limit = _ACCEPT_QUEUE.unpack(tcp_info)
-    return bool(length >= limit - limit // 8)
+    return length, limit
 
 
 class ShedLevel(IntEnum):

@@ -10,7 +10,7 @@ import psutil
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import SourceReputation, is_accept_queue_full
+from splitrank.gateway.admission import SourceReputation, get_accept_queue_size
 from splitrank.gateway.poller import READABLE, Poller
 
 _BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
@@ -25,6 +25,7 @@ _MAX_SOCKET_COUNT = 32
 _RAM_BYTES_PER_WAITING_CONNECTION = 32 * 4096
 _OVERLOAD_END_SECONDS = 1.0  # This long without shedding ends an overload.
 _BACKGROUND_QUEUE_LENGTH = 16  # In the process.
+_INITIAL_WAITING_COUNT = 1024
 _BACKGROUND_FLOOD_SECONDS = 2.0  # Many round trips, because each flood wastes the connects in flight.
 
 
@@ -173,6 +174,7 @@ class BackgroundListener(Listener):
 
     There they take no descriptor and no CPU time, and their devices do not retry. One listening socket holds
     only _BACKLOG of them, so several share the port. When they are full, the port is flooded.
+    Entering the queue takes five packets, so it also may grow no faster than the worker serves connections.
     """
 
     def __init__(
@@ -192,16 +194,22 @@ class BackgroundListener(Listener):
         for descriptor in self._sockets_by_descriptor:
             self._poller.register(descriptor, READABLE)
         self.descriptor = self._poller.fileno()
+        self.allowed_waiting_count = (
+            _INITIAL_WAITING_COUNT  # The server adds 1 for each handshake on any port.
+        )
         self._flood_end_time = -math.inf
 
     def accept_sockets(self, free_descriptor_count: int, now: float) -> None:
-        if not self.is_flooded and is_accept_queue_full(self.socket):
-            self._flood_end_time = now + _BACKGROUND_FLOOD_SECONDS
+        if not self.is_flooded:
+            length, limit = get_accept_queue_size(self.socket)
+            # An eighth of the limit is left for connects in flight.
+            if length >= min(limit - limit // 8, self.allowed_waiting_count / len(self._sockets)):
+                self._flood_end_time = now + _BACKGROUND_FLOOD_SECONDS
         remaining_count = min(_MAX_ACCEPT_COUNT, free_descriptor_count)
         while (count := min(_BACKGROUND_QUEUE_LENGTH - len(self.queue), remaining_count)) > 0:
             # epoll reports the ready sockets in rotation, so their queues advance together.
             if not (events := self._poller.poll(0, count)[:count]):
-                self._flood_end_time = -math.inf
+                self._flood_end_time, self.allowed_waiting_count = -math.inf, _INITIAL_WAITING_COUNT
                 break
             remaining_count -= len(events)
             for descriptor, _ in events:

@@ -74,6 +74,7 @@ class HttpServer:
         self._limits = limits
         self._reputation = SourceReputation()
         self._listeners: dict[int, Listener] = {}  # By descriptor.
+        self._background: BackgroundListener | None = None
         self._listener_poll = select.poll()
         self._traffic_classes: list[_TrafficClass] = []  # Highest priority first.
         self._queues: list[AdmissionQueue] = []
@@ -95,11 +96,11 @@ class HttpServer:
         else:  # A new connection is then as cheap as a request, and a load balancer opens them at will.
             max_burst_seconds, batch_sizes = math.inf, (_EVENTS_PER_ROUND, _EVENTS_PER_ROUND)
         arguments = host, port_number, self._reputation, max_burst_seconds
-        listener = (
-            BackgroundListener(*arguments, self._limits.max_waiting_connections)
-            if self._tls and port is Port.BACKGROUND
-            else Listener(*arguments)
-        )
+        if self._tls and port is Port.BACKGROUND:
+            self._background = BackgroundListener(*arguments, self._limits.max_waiting_connections)
+            listener: Listener = self._background
+        else:
+            listener = Listener(*arguments)
         self._listeners[listener.descriptor] = listener
         self.table.poller.register(listener.descriptor, READABLE)
         self._listener_poll.register(listener.descriptor, READABLE)
@@ -260,6 +261,8 @@ class HttpServer:
             connections.append(Connection(traffic.context, queued.socket, queued.source_host))
             if not (self._tls or traffic.is_low_priority):
                 self._load_monitor.record_accept_delay(queue_delay)
+        if self._background:
+            self._background.allowed_waiting_count += len(connections)
         run_in_stages(connections)
 
     def _free_descriptors(self, now: float) -> int:
