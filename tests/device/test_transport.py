@@ -261,10 +261,12 @@ async def advance_time(monkeypatch):
     return advance
 
 
-def send_to_queue(*, is_background=False):
+def send_to_queue(*, is_background=False, background_ports=(3, 4, 5)):
     ports, is_served = [], asyncio.Event()
     transport = Transport(create_connection=lambda endpoint: QueuedConnection(endpoint, ports, is_served))
-    request = create_request(*(GatewayAddress(f"https://{port}.test:1", 2, port) for port in (3, 4, 5)))
+    request = create_request(
+        *(GatewayAddress(f"https://{port}.test:1", 2, port) for port in background_ports)
+    )
     sending = asyncio.create_task(transport.send(dataclasses.replace(request, is_background=is_background)))
     return sending, ports, is_served
 
@@ -278,6 +280,13 @@ async def test_refused_sync_waits_in_the_background_queue_without_retrying(advan
     await advance_time(25)
     is_served.set()
     assert (await sending).body == b"slate" and ports == [1, 1, 5, 3]
+
+
+async def test_sync_that_one_gateway_refused_does_not_wait_long_for_a_paused_one(advance_time):
+    sending, ports, _ = send_to_queue(background_ports=(3, 4))
+    await advance_time(4.1)
+    sending.cancel()
+    assert ports == [1, 1, 3, 4]
 
 
 async def test_wait_in_the_background_queue_ends_as_an_overload(advance_time):

@@ -7,7 +7,7 @@ answers a sync's connect on neither port. Every other retry then allows only 0.8
 
 The background port serves connections in order. So with that evidence, or with two late handshakes there, a
 request stays in the queue for 70 to 90 s instead of retrying, and tries one more gateway every 30 s.
-See journal/overload.md.
+Until two gateways have shown overload, it does so within seconds. See journal/overload.md.
 
 If a connect, handshake or sync response is 40 ms later than 1.2 round trips, the transport hedges: it also
 tries the next gateway, and continues only the attempt that is furthest along. The second TCP connect may
@@ -193,6 +193,7 @@ class _Race:
         self._is_connect_hedged = False
         self._was_reset = False  # A gateway closed a connection during the handshake.
         self._was_syn_lost = False
+        self._silent_gateways: tuple[GatewayAddress, ...] = ()  # One entry for each unanswered connect.
         self._is_queued = False  # A handshake waits on the background port of an overloaded gateway.
         self._is_hedged = False  # A handshake or response was hedged at once.
         self.was_late = False
@@ -240,6 +241,9 @@ class _Race:
 
     def _start_attempt(self) -> None:
         gateways = self._request.gateways
+        if self._is_queued and len(queued := {attempt.gateway for attempt in self._tasks}) < len({*gateways}):
+            while gateways[self._attempt_count % len(gateways)] in queued:
+                self._attempt_count += 1
         gateway = gateways[self._attempt_count % len(gateways)]
         self._attempt_count += 1
         connection = self._transport.acquire_connection(self._request, gateway)
@@ -289,9 +293,8 @@ class _Race:
         is_background = is_before_request and request.is_background
         if is_background and self._is_in_queue():
             self._set_queued(True)
-            for other in [other for other in self._tasks if other.stage is _Stage.CONNECTING]:
-                self._cancel_attempt(other)
-            self._timer = self._loop.call_later(config.queue_hedge_seconds, self._hedge_slowly)
+            self._cancel_silent_connects()
+            self._timer = self._loop.call_later(self._get_queue_hedge_delay(), self._hedge_slowly)
         elif can_hedge and self._transport.is_hedging_allowed() and not request.is_after_backoff:
             self._is_connect_hedged |= is_connecting
             self._is_hedged |= not is_connecting
@@ -320,6 +323,19 @@ class _Race:
         was_refused = self._transport.was_refused or self._has_seen_overload()
         return handshake_count >= (1 if was_refused else 2)
 
+    def _cancel_silent_connects(self) -> None:
+        for attempt in [attempt for attempt in self._tasks if attempt.stage is _Stage.CONNECTING]:
+            self._was_syn_lost = True
+            self._silent_gateways += (attempt.gateway,)
+            self._cancel_attempt(attempt)
+
+    def _get_queue_hedge_delay(self) -> float:
+        """A paused gateway queues connections too, so a long wait needs evidence from two gateways."""
+        config, queued = self._transport.config, {attempt.gateway for attempt in self._tasks}
+        if max(len(queued), len({*self._silent_gateways} - queued)) >= min(len(self._request.gateways), 2):
+            return config.queue_hedge_seconds
+        return min(config.slow_hedge_seconds * max(len(self._silent_gateways), 1), config.queue_hedge_seconds)
+
     def _abandon_request(self, message: str, is_overload: bool = False) -> None:
         is_overload = is_overload or self._is_queued or self._has_seen_overload()
         if not self.result.done():
@@ -331,7 +347,7 @@ class _Race:
             self._request.is_first_slate or self._request.is_background or self._count_attempts(_Stage.SENT)
         ):
             # The main port may be dropping packets, whose retransmissions would prolong its overload.
-            self._was_syn_lost |= any(attempt.stage is _Stage.CONNECTING for attempt in self._tasks)
+            self._cancel_silent_connects()
             self._cancel_attempts()
             self._request = replace(self._request, is_background=True)
         connecting = [attempt for attempt in self._tasks if attempt.stage is _Stage.CONNECTING]
