@@ -108,3 +108,31 @@ the new nodes too. The first node is never removed, because the operator's confi
 
 No run needed the override. The target of 5 million uploads was missed: the host had a load average of 80 to 160 on 32 cores, and the
 simulator lagged by over 200 s at p99. One planned addition was not exercised, because the change before it had not ended by the drain.
+
+## Uploads without an SDK
+
+Each upload of the last campaign started an app, loaded a library, ran the randomizer and opened a connection. The servers' promises
+need none of that, so `population.bulk_uploads_per_s` now adds valid uploads with random payloads on kept connections. Each device
+sends two with a real token. They go to the gateways that the SDK devices know, so joined nodes get them too. They get the same duplicates,
+replays and conflicts, and enter the same ledger, from which the checker recomputes every version. They have no injected packet loss, and
+the checker asks for the outcome of only a sample; it derives the others from their receipts. SDK devices still add about 50 uploads a second.
+
+The whole simulator then took 0.27 to 0.88 ms of CPU for each acknowledged upload, on five cores that it shared with the servers and with other
+work. The first three seeds had one worker on each gateway, and pinned the simulator to two busy cores. The later ones have two workers and,
+on five cores, no pinning. Only seed 208 let the model grow. There, the defective release could not be injected, because the harness built it
+for the linear shape; that is fixed.
+
+| Seed | Commit | Options | Faults | Acknowledged uploads | Violations |
+|--:|---|---|--:|--:|--:|
+| 201 | 071b01a | `--bulk-uploads 4000` | 28 | 561,570 | 0 |
+| 202 | f878f95 | The same | 27 | 418,073 | 0 |
+| 203 | 96fbc62 | The same | 27 | 377,781 | 0 |
+| 204 | c7efb99 | None | 26 | 1,410,892 | 0 |
+| 221 | b59f55d | `--seconds 450 --gap 15` | 30 | 1,545,585 | 0 |
+| 205 | e0517b3 | The same | 30 | 1,835,135 | 0 |
+| 206 | 0d6c67d | The same | 31 | 584,163 | 0 |
+| 207 | 086b562 | The same | 31 | 410,300 | 0 |
+| 208 | 3e05e08 | The same | 27 | 1,466,120 | 0 |
+
+The 257 faults include 26 gateway joins with a drain and 25 changes of store nodes. No run needed the override or was repeated, and all 816 folds
+were recomputed.

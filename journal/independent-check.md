@@ -296,8 +296,10 @@ frozen, so three planted violations had no record to change. Three runs at once 
 re-encoding succeeded, and "no vectors after a new tag" changed nothing.
 
 The traffic now continues until the history holds each kind of record that a planted violation needs, and a run that still lacks one fails
-and names it. The 2 s sleep before the final reads became a wait of up to 20 s for every gateway to be current. That is looser, but
-no document promises 2 s. The test then passed 20 times in a row at idle priority on shared cores, in 45 to 133 s.
+and names it. A missing re-encoding follows once the uploads have stopped: with a fold every second, one on starved cores lost
+every race to publish for four minutes. That also ended a run of seed 302 after 14 faults, with no other violation. The 2 s sleep before the final reads became a wait of up to 20 s for every gateway to be current. That is looser, but
+no document promises 2 s. The test then passed 20 times in a row on seven shared cores, in 45 to 133 s,
+and after the change to the re-encoding, 7 times on two or three shared cores, in 103 to 208 s.
 
 ### Later findings
 
