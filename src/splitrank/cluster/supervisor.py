@@ -80,11 +80,15 @@ async def _supervise_children(config: NodeConfig, config_path: Path, draining: a
     metrics_directory = get_metrics_directory(config)
     shutil.rmtree(metrics_directory, ignore_errors=True)
     _create_metrics_directory(metrics_directory)
+    follower = asyncio.create_task(_supervise_child(Role.FOLLOWER, config_path, metrics_directory, draining))
     try:
         async with asyncio.TaskGroup() as group:
-            for role in [Role.FOLLOWER, Role.CONTROL, *store_roles, *[Role.GATEWAY] * worker_count]:
+            for role in [Role.CONTROL, *store_roles, *[Role.GATEWAY] * worker_count]:
                 group.create_task(_supervise_child(role, config_path, metrics_directory, draining))
+            await asyncio.shield(follower)
     finally:
+        follower.cancel()  # Last, because the workers finish their uploads through it.
+        await asyncio.wait([follower])
         shutil.rmtree(metrics_directory, ignore_errors=True)
 
 
