@@ -95,6 +95,7 @@ async def test_invalid_commands_change_nothing(tmp_path):
             (editor.set_arm("w", "a", excluded_sources=["x"]), "excluded_sources"),
             (editor.set_arm("v", "a", fraction=0.1), "at most 4"),
             (editor.set_arm("W\n", "a", fraction=0.1), "experiment name"),
+            (editor.set_arm("w", "Big", fraction=0.1), "arm name must be"),
             (editor.stop_experiment("v"), "must be one of"),
             (editor.delete_campaign("v"), "must be one of"),
             (editor.set_campaign("v", item_ids=item_ids, segments=["vip"]), "would have 600"),

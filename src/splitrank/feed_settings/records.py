@@ -58,6 +58,16 @@ def _convert_value(value: object, value_type: Any, description: str) -> Any:
         raise SplitRankError(f"invalid {description}: {error}") from error
 
 
+def _check_name(name: str, kind: str) -> None:
+    try:
+        msgspec.convert(name, Name)
+    except msgspec.ValidationError:
+        raise SplitRankError(
+            f"the {kind} name must be 1 to 40 characters from a-z, 0-9, '_' and '-', and start with a letter "
+            f"or digit, got {name[:100]!r}"
+        ) from None
+
+
 class SettingsEditor:
     """Each command is one compare-and-set, through the fenced stores that `run_command` yields."""
 
@@ -70,7 +80,8 @@ class SettingsEditor:
 
     async def set_arm(self, experiment_name: str, arm_name: str, /, **changes: object) -> Experiment:
         """Set the given fields of `Arm`. The experiment and the arm are created if they are absent."""
-        _convert_value(experiment_name, Name, "experiment name")
+        _check_name(experiment_name, "experiment")
+        _check_name(arm_name, "arm")
 
         def change_arm(settings: FeedSettings) -> None:
             experiment = settings.experiments.get(experiment_name, Experiment(name=experiment_name))
@@ -98,7 +109,7 @@ class SettingsEditor:
 
     async def set_campaign(self, name: str, /, **fields: object) -> Campaign:
         """Create or replace a campaign with the given fields of `Campaign`, and delete those that ended."""
-        _convert_value(name, Name, "campaign name")
+        _check_name(name, "campaign")
         campaign: Campaign = _convert_value(fields, Campaign, "campaign")
         if campaign.has_ended(time.time()):
             raise SplitRankError(f"end must be in the future, got {campaign.end}")
