@@ -127,7 +127,9 @@ export class Device {
   }
 
   /** Return the next images to fetch, in order. Report each, and call again until the list is empty. */
-  getPrefetchUrls({ isMetered = true } = {}): string[] {
+  getPrefetchUrls(options: { isMetered?: boolean } = {}): string[] {
+    if (typeof options !== "object") throw new TypeError(`options must be { isMetered }, got ${options}`);
+    const { isMetered = true } = options;
     checkBoolean("isMetered", isMetered);
     return this.client.listImageUrls(isMetered);
   }

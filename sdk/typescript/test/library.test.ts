@@ -304,6 +304,7 @@ test("the image cache keeps to its size, and a failed image is not listed again 
   phone.device.setCachedImages(
     Object.fromEntries(createRange(0, 10).map((index) => [`old-${index}`, 10_000])),
   );
+  expect(() => phone.device.getPrefetchUrls(false as never)).toThrow("options must be");
   const [first, second] = phone.device.getPrefetchUrls();
   phone.device.recordFailedImage(first);
   expect(phone.device.recordCachedImage(second, 15_000)).toEqual(["old-0", "old-1"]);
