@@ -117,7 +117,7 @@ def test_library_is_bounded_in_bytes_and_fills_within_an_hour():
     while not sizes or client.cache.state.block_count < client.cache.state.total_block_count:
         assert client.sync(catalog.get_index(), DEFAULT_FILL_BYTES).response.block_count >= 4
         sizes.append(client.response_size)
-    assert 4 < len(sizes) <= 55 and 0.65 < sum(sizes) / MAX_LIBRARY_BYTES < 0.75  # It is nearly all text.
+    assert 4 < len(sizes) <= 55 and 0.4 < sum(sizes) / MAX_LIBRARY_BYTES < 0.5  # It is nearly all text.
 
 
 @pytest.mark.slow

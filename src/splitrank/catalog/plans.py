@@ -27,9 +27,9 @@ from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
-MAX_LIBRARY_BYTES = 2_250_000  # On the wire, over the life of an installation.
+MAX_LIBRARY_BYTES = 2_670_000  # On the wire, over the life of an installation.
 # Text is paid for again whenever a title, an image or the item itself is replaced.
-_TEXT_DOWNLOAD_COUNT = 1.5
+_TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see journal/library-simulation.md.
 MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
 _ROW_BYTES = 24  # Besides the display fields and related slots.
