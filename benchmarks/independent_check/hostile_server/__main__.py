@@ -15,11 +15,13 @@ _MIN_TIMED_PAIR_COUNT = 5
 async def find_violations(sdk_name, scenario, pair_count):
     """Return the violations, and the planted ones that were not detected. Times need several pairs."""
     list(scenario.create_steps())  # Fills the caches, so that encoding delays no measurement.
+    is_timed = pair_count >= _MIN_TIMED_PAIR_COUNT
+    barrier = asyncio.Barrier(2 * pair_count) if is_timed else None
     traces = await asyncio.gather(
-        *(record_trace(sdk_name, scenario, is_active) for is_active in (False, True) * pair_count)
+        *(record_trace(sdk_name, scenario, is_active, barrier) for is_active in (False, True) * pair_count)
     )
     selected = [checks.check_content, checks.check_installs, checks.check_uploads]
-    selected += [checks.check_times] * (pair_count >= _MIN_TIMED_PAIR_COUNT)
+    selected += [checks.check_times] * is_timed
     violations = [violation for check in selected for violation in check(scenario, traces)]
     for check, name, mutated in checks.list_mutations(traces):
         if set(check(scenario, mutated)) <= set(check(scenario, traces)):

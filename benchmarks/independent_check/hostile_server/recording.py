@@ -90,13 +90,15 @@ class _Server:
             await asyncio.wait_for(request.writer.wait_closed(), _TIMEOUT_SECONDS)
         return time.monotonic() - start
 
-    async def run_rounds(self, steps, is_active):
+    async def run_rounds(self, steps, is_active, barrier):
         rounds, is_accepted = [], None
         while True:
             try:
                 step = steps.send(is_accepted)
             except StopIteration:
                 return rounds
+            if barrier:
+                await asyncio.wait_for(barrier.wait(), _TIMEOUT_SECONDS)
             await self.call_app("start_session")
             previous = await self.wait_for_sync()
             start = time.monotonic()
@@ -119,7 +121,8 @@ class _Server:
             )
 
 
-async def record_trace(sdk_name, scenario, is_active):
+async def record_trace(sdk_name, scenario, is_active, barrier):
+    """With `barrier`, devices start each round together, so idle and active ones meet the same CPU load."""
     server = _Server()
     async with await asyncio.start_server(server.serve_connection, "127.0.0.1") as listener:
         with tempfile.TemporaryDirectory() as directory:
@@ -134,7 +137,9 @@ async def record_trace(sdk_name, scenario, is_active):
             )
             try:
                 return Trace(
-                    is_active, await server.run_rounds(scenario.create_steps(), is_active), server.uploads
+                    is_active,
+                    await server.run_rounds(scenario.create_steps(), is_active, barrier),
+                    server.uploads,
                 )
             finally:
                 server.process.kill()
