@@ -20,6 +20,7 @@ from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.store.interface import StoreUnavailableError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
@@ -261,6 +262,12 @@ class Nemesis:
                     await self._operators.perform_action("reshape")
         await self._kill_nodes(1)
 
+    async def _remove_node(self, node):
+        """The store may still be starting. The fault's timeout bounds the retries."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                return await self._cluster.remove_node(node)
+
     async def _change_gateway_nodes(self):
         """One is killed or drained, and the other stays through the later faults."""
         await self._start(nodes := [await self._cluster.add_gateway_node() for _ in range(2)])
@@ -268,7 +275,7 @@ class Nemesis:
         await self._sleep_randomly()
         if self._random.random() < 0.5:
             await nodes[0].kill()
-        await self._cluster.remove_node(nodes[0])
+        await self._remove_node(nodes[0])
 
     async def _add_store_node(self, operator_node, *arguments):
         """The command is suspended and repeated, and every node is killed while the new one joins."""
@@ -289,7 +296,7 @@ class Nemesis:
     async def _replace_store_node(self):
         replaced, other = self._choose_nodes(2)
         await self._add_store_node(other, "replace-node", replaced.config.name)
-        await self._cluster.remove_node(replaced)
+        await self._remove_node(replaced)
 
     async def _add_and_remove_store_node(self):
         """One of the remaining nodes returns with a disk from before both changes."""
@@ -301,4 +308,4 @@ class Nemesis:
             await self._kill(nodes := self._cluster.store_nodes)
             await self._damage_disks([damaged], "old")
             await self._start(nodes)
-            await self._cluster.remove_node(removed)
+            await self._remove_node(removed)
