@@ -72,7 +72,8 @@ Both changes double the gain without any attack. Neither matters on REES46, whos
 | A dead zone of 0.068 | 0.029 | 0.70 | 0.73 | 0.4 | 0.6 |
 
 - **The dead zone** shortens the mean delta by what attackers can add, so that every step is uphill for the honest devices. It is the best
-  defence here, but a shop whose honest mean is shorter learns nothing: on KuaiRand it left a gain of 0.006. It is in
+  defence here, but a shop whose honest mean is shorter learns nothing: on KuaiRand it left a gain of 0.006. With the final deltas, it
+  still lost about a quarter of the gain on both logs. It is in
   `benchmarks/alternatives/update_rules.py`.
 - **More damping** (64) was worse on `uci_clothing` and on REES46 with histories, by about 0.1.
 - **Separate roles for the linear weights and the network** were worse than one role for both (-1.0 against -0.3), because the attackers then
@@ -82,3 +83,12 @@ Both changes double the gain without any attack. Neither matters on REES46, whos
 - **Subtracting a cluster** was rejected on paper. An attacker who picks only the sign of a random row keeps 45% of the effect, and
   leaves every second moment as it is. A median instead of the mean along the attack's direction leaves 70%. Either needs more than a sum in each seal.
 - **Two codewords instead of 16** take away the attacker's choice, which is worth only a factor of 1.25, and triple the variance.
+
+## Open
+
+- The goal is about met only on simulated shoppers, whose sessions have hundreds of tiles. With each user's history, REES46 comes close, but
+  mostly because the gain is then nine times as large: version 1 demotes revisits, and those shoppers revisit often.
+- The figures are for 5% of the uploads. The server accepts 16 uploads a day from a device, and an honest one sends 2. An attacker can also
+  choose among recent base versions, which gives it more codewords. Neither advantage was measured.
+- Item reports have no defence beyond the limit on an offset. The attackers' vector of z-scores has a norm of about 550 at 50 million uploads.
+  Spent on demoting the most viewed items, it gives a hit rate of 0.187: below the linear model's 0.198, and above version 1's 0.176.
