@@ -122,7 +122,7 @@ I also meant to cut the workers to four a node, but a gateway node does not inhe
 The collapse was gone nevertheless, which points to the store nodes' load and not to the number of workers; the run also had 15%
 more gateway node cores. The new space was published at 34 s. The gateway with the most syncs in the warm-up was destroyed at 79 s, and the
 leader at 114 s. All 2,302,663 acknowledged uploads were resolved, their p99 was 1.5 s and they recovered in 9 s. There was no
-violation, and 99.99% of tiles were valid. `benchmarks/scale/report.json` is this run's report.
+violation, and 99.99% of tiles were valid.
 
 It missed only the slate p99, so **no size is known at which the reference fleet is well served**. The p99 was about 135 ms before
 the release too, with a simulator lag of 5 ms. Two causes are likely, and neither was isolated. Slow machines were 80% busy while fast
@@ -134,3 +134,56 @@ a network of this many machines. 0.13% of the sessions were full clients, and a 
 | Gateways | 63.7 |
 | The network tunnels' two processes | 37.1 |
 | Other, such as kernel threads | 18.0 |
+
+## Why p99 was 135 ms before any fault
+
+Neither cause named above held up: [the weights had equalized the load](node-weights.md#on-real-machines), and a round trip to a
+loaded machine took 2 to 3 ms in a small cluster. Two others were found.
+
+**The directory.** With 60 nodes, rebuilding the rendezvous table took 20 ms, and all twelve workers of a machine did so every 5 s.
+Most syncs also missed the cache of encoded gateway lists. Small clusters show neither. Sorting keys that hold both score and node
+index takes 2 ms, and joining encoded addresses takes 1.4 µs instead of 14.
+
+**Three workers a core.** On one 4-core machine, with `benchmarks.remote_load`, one run each:
+
+| Devices | Workers | Gateway cores | Slate p99, from two generators |
+|--:|--:|--:|--:|
+| 39,000 | 4 | 1.09 | 28, 30 ms |
+| 39,000 | 4, with niceness 0 | 1.12 | 30, 29 ms |
+| 39,000 | 12 | 1.41 | 38, 42 ms |
+| 65,000 | 4 | 1.33 | 34, 38 ms |
+| 65,000 | 12 | 1.75 | 77, 79 ms |
+
+The default now provides 25,000 connections a core instead of 60,000, which is five workers on four cores under a limit of 20,000
+open files. Past its limit a worker closes connections after the response, which costs handshakes but refuses nobody.
+
+Three earlier attempts measured only the generators, as did a third generator at 65,000. A machine with 16,384 ephemeral ports spent
+83% of its time in `connect` once it had used most of them for one destination. So a small cluster needs many small generator machines.
+
+## With default settings
+
+Simulated devices now use BoringSSL with X25519, which takes 250 µs for a verified handshake instead of OpenSSL's 850 with P-256.
+
+| Run | Devices | Gateway and store cores | Simulator cores | Slate p50, p99, p99.9 (ms) | Violations |
+|---|--:|--:|--:|--:|--:|
+| A tenth, `benchmarks/scale/tenth-report.json` | 301,000 | 24 and 6 | 64 | 14, 96, 403 | 0 |
+| Full, `benchmarks/scale/report.json` | 3,015,000 | 208 and 12 | 560 | 21, **108**, 198 | 0 |
+
+**A tenth.** A first attempt was stopped before its faults, because the simulators had read the directory before the gateway nodes
+were ready. The second passed. Of its 32 simulator machines, 31 saw a p99 of 46 to 77 ms, and one with a lag of 65 ms saw 554.
+
+**Full.** It gave each gateway the 60,000 devices that the tenth's survivors had held. The p99 of 1 s windows was about 70 ms until the
+gateway was lost at 78 s, and about 120 ms from then on. The leader was lost at 112 s. Gateway machines were 60% busy: 58 cores in
+workers, 44 in the tunnels, 12 in kernel threads and 8 stolen by the host.
+
+| Lag p99 of a simulator machine | Machines | Their slate p99 |
+|---|--:|--:|
+| 5 to 9 ms | 35 | 60 to 79 ms |
+| 10 to 14 ms | 21 | 73 to 121 ms |
+| 16 to 32 ms | 14 | 109 to 228 ms |
+
+All talked to the same servers, so more simulator cores would probably pass. That is untested, and the run counts as a miss.
+
+The budget also made it differ from the tenth. It had a warm-up of 120 s instead of 160, 160 s of measurement instead of 200, and a
+drain of 40 s. Three simulator machines that were slow in a short CPU test were left out. The simulators probably started too late to copy
+libraries of every age: devices downloaded 8.4 KiB of changed items a minute instead of 1.6, and 0.3 KiB of overlays instead of 2.1.

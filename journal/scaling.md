@@ -149,3 +149,42 @@ slates a second that they later sustained. Goodput was 6,900 to 8,300 a second. 
 after the surge, against a target of 5 s. Until then the refused sessions' retries kept the nodes saturated, with up to 74,000 failed
 connections a second, each of which also costs the tunnel's time. From 5 s after the surge, new requests had a median of at most
 126 ms and a p99 of at most 631 ms.
+
+## Sixty nodes that start together
+
+Each node needs an index of about 110 MB. Starting nodes now divide its chunks by rendezvous hashing: each reads its share from the
+store and serves it to the others. Nodes that already served devices take no part, and a failed peer costs one read from the store.
+
+| 60 one-core nodes, one run each | Seconds until ready: least, median, most | Over 30 s |
+|---|--:|--:|
+| Each reads the store (other machines, and before workers warmed their caches) | 16, 26, 33 | 12 |
+| Shared chunks | 25, 27, 33 | 2 |
+| Shared chunks, and eight reads at a time | 15, 17, 30.3 | 1 |
+
+**Wrong guess: the store's bandwidth was the whole limit.** Sharing took each store node's traffic down to about 120 MB, but the
+download still took 17 s: 220 sequential round trips, each to another busy machine. The second slowest node of the last run took 22.5 s.
+Concurrent reads were not measured without sharing. Of 52 nodes with four cores, the 51 whose logs survived were ready in 9 to 13 s.
+
+## From 4 to 64 again
+
+With the [cheaper directory](scale-run.md#why-p99-was-135-ms-before-any-fault), warmed workers and store nodes without devices:
+
+| Devices a node | Slate p99, 4 nodes | Slate p99, 64 nodes |
+|--:|--:|--:|
+| 8,000 | 27 ms | 53 ms |
+| 11,000 | 32 ms | 45 ms |
+| 14,000 | 119 ms; 50 in the last 10 s | 78 ms |
+
+Each row is 15 s after a ramp. During the ramps of the last two, p99 reached 463 ms on 4 nodes and 287 on 64. At 17,000 the small
+cluster's generators fell behind, and the large one was not tried, so neither limit is exact. A join of 60 nodes and their drain under
+32,000 devices had no failed request, and a p99 of at most 50 ms in each 5 s.
+
+| Overload for 20 s, on one-core nodes | Goodput | Afterwards |
+|---|--:|---|
+| 29,000 sessions a second on 4 nodes, by mistake: the other 12 were not ready | Near 0 on those nodes | Not normal within 48 s |
+| The same on 16 nodes, about 3.9 times their capacity, with every refused device queued | 22% | p99 near 200 ms until the run ended 45 s later |
+| 3 times the capacity of 4 nodes, after the fixes in [overload.md](overload.md) | 75% | p99 100 to 440 ms for 43 s, until the backlog was served |
+
+In the second run devices made 110,000 connection attempts a second. The tunnel took the core, and left the workers a tenth of it.
+In the third, capacity was the best of three steps beforehand, 1,580 sessions a second. The backlog was later served at up to 1,925, of
+which the goodput is 62%. Its generators lagged by 194 ms at p99. It was not repeated on 16 nodes.
