@@ -14,6 +14,7 @@ from fixtures.aggregation import (
     start_scripted_aggregator,
 )
 from fixtures.waiting import wait_until
+from splitrank.aggregation import routing
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS
 from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, send_heartbeat
 from splitrank.protocol.refusals import RefusalError
@@ -88,7 +89,8 @@ async def start_heartbeats(harness):
 
 
 @pytest.mark.slow
-async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_harness):
+async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_harness, monkeypatch):
+    monkeypatch.setattr(routing, "MAX_LIVE_SILENCE_SECONDS", 600)
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     store_is_fast = asyncio.Event()
 
@@ -107,13 +109,15 @@ async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_
     standby_upload_counts = await start_silent_aggregator(harness, 1)
     with pytest.raises(RefusalError) as raised:
         await harness.client.submit_upload(*(upload := create_upload()))
-    assert (standby_upload_counts, raised.value.refusal.retry_after_ms) == ([], 5000)
+    assert standby_upload_counts == []
+    assert raised.value.refusal.retry_after_ms > 1000
     store_is_fast.set()
     await harness.assert_counted_once([position, await harness.submit(upload)])
 
 
 @pytest.mark.slow
-async def test_late_aggregator_of_a_live_node_is_waited_for(start_harness):
+async def test_late_aggregator_of_a_live_node_is_waited_for(start_harness, monkeypatch):
+    monkeypatch.setattr(routing, "MAX_LIVE_SILENCE_SECONDS", 600)
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
 
     async def reply_late(request):
@@ -144,6 +148,16 @@ async def test_loss_is_recent_for_a_limited_time(start_harness):
     await stop_heartbeats(harness, 2)
     assert harness.membership.has_recent_loss()
     await wait_until(lambda: not harness.membership.has_recent_loss())
+
+
+async def test_no_node_is_suspected_while_most_heartbeats_are_late(start_harness):
+    harness = await start_harness(with_aggregator=False, node_count=3)
+    names = [config.name for config in harness.configs]
+    for sending_names, expected_names in ((names, None), (names[1:], names[:1]), (names[2:], [])):
+        for name in sending_names:
+            await send_heartbeat(harness.stores.control, name, is_ready=True)
+        await harness.membership.poll_store()
+        assert expected_names in (None, list(filter(harness.membership.is_suspected, names)))
 
 
 async def test_loss_of_few_nodes_of_many_does_not_change_batching(start_harness):

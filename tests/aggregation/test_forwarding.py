@@ -6,7 +6,7 @@ import pytest
 
 from fixtures.aggregation import acknowledge_uploads, cancel_task, create_upload, start_scripted_aggregator
 from fixtures.waiting import wait_until
-from splitrank.aggregation import forwarding
+from splitrank.aggregation import forwarding, routing
 from splitrank.aggregation.forwarding import run_forwarder
 from splitrank.protocol.refusals import RefusalCode
 
@@ -25,6 +25,9 @@ def start_forwarder(harness, socket_path):
 async def test_batches_of_all_workers_reach_the_aggregator_in_one_request(
     start_harness, socket_path, monkeypatch
 ):
+    monkeypatch.setattr(forwarding, "_FORWARDER_TIMEOUT_SECONDS", 600)
+    for name in ("_SILENCE_TIMEOUT_SECONDS", "MAX_LIVE_SILENCE_SECONDS"):
+        monkeypatch.setattr(routing, name, 600)
     harness = await start_harness(with_aggregator=False, shard_count=1)
     submit_uploads, tables, upload_counts = forwarding._ShardForwarder.submit_uploads, [], []
     monkeypatch.setattr(

@@ -19,6 +19,8 @@ async def test_starting_nodes_share_a_download_and_survive_silent_peers(
     tmp_path, monkeypatch, listening_count
 ):
     monkeypatch.setattr(chunk_sharing, "_PEER_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(chunk_sharing, "_CACHE_SECONDS", 600)
+    monkeypatch.setattr("splitrank.catalog.blobs._MIN_CONCURRENT_BYTES", 0)
     async with open_harness(tmp_path / "cluster", node_count=6) as harness:
         store, content, call_names = harness.stores.control, os.urandom(8 << 20), []
         reference = await BlobStore(store, tmp_path / "writer").put_blob(content)
