@@ -80,3 +80,61 @@ anchor displaces a stronger one. Weighting anchors as a moving average gave only
 After a sale of 50,000 items, slate p99 was 0.3 to 1.8 s for 70 s, and 317 ms over the run. Sharing one overlay among all
 cursors from before the sale, together with the smaller library, brought that to 169 ms at a generator lag of 53 ms. In
 both runs, 99% of devices had each change within 72 s.
+
+With 40,700 items, a Python device needs 110 ms to apply the sale, which stalls its simulator process: slate p99 was 583 ms with
+40 full clients on two cores. With 2 full clients on three cores it was 167 ms, at a lag of 8 ms. The worst stall, of two seconds,
+came 110 s after the sale, and its cause is unknown.
+
+## Library size with prefix codes
+
+[Prefix codes](library-protocol.md#prefix-codes-instead-of-deflate) cut a row from 83 to 45 bytes. These are runs of three
+simulated days with 40,700 items, in KiB per scrolling minute:
+
+| Seed | Cores | Syncs completed | Total | Fills | Replaced rows | Price and stock | Slates | Fill p99, minutes |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | Contended | 64,299 | 8.80 | 3.76 | 1.97 | 1.95 | 0.72 | 64 |
+| 2 | Contended | 72,506 | 9.06 | 3.92 | 1.93 | 1.98 | 0.81 | 63 |
+| 3 | Contended | 70,736 | 9.40 | 4.24 | 1.97 | 1.99 | 0.80 | 61 |
+| 1 | Two of its own | 87,886 | 10.05 | 4.35 | 2.25 | 2.08 | 0.91 | 38 |
+
+We chose that size from an estimate and the first row, and expected the missing syncs to add 0.7. They added 1.25: at 144 times
+real speed, contention also shortens fills. Text then got a weight of 2.4 instead of 1.5, in a budget of 2.67 MB instead of 2.25.
+That gives about 36,000 synthetic items, and leaves REES46 at 65,000. A new feature space now sends 430 KB of vectors instead of 260.
+
+The larger library did not raise intent coverage, which was 0.956 and 0.943 in `many-categories`, and 0.946 to 0.963 in the runs
+above. Moving slots to small categories lowers it, so the misses are probably shoppers who have seen all of a larger category.
+One seed of `benchmarks.feed` each, with 40,700 items:
+
+| Change | Intent coverage before | After |
+|---|--:|--:|
+| 8 items of each category instead of 4 | 0.952 | 0.937 |
+| 3 points of popularity less for each doubling of an item's rank within its category | 0.955 | 0.946 |
+| 2 points more | 0.955 | 0.956 |
+| A first round of one item a category, on new installations | 0.898 | 0.906 |
+
+Seed 3 failed check S5 in 24 samples. Its five examples are one item at the plan's cutoff, held as unavailable although in stock.
+We reproduced a harmless cause without a store, but could not confirm it for that run: the item loses its slot, and its successor is
+removed before the device syncs. The slot is then only marked unavailable, and keeps the old row. The check was not changed.
+
+## A store outage
+
+`workloads/store-outage.toml` showed a retry storm. Without a quorum a gateway held each upload for 3 s, so its device hedged it to
+every gateway, and was told to retry after a second. Every polling loop also retried etcd ten times a second.
+
+| Change | Attempts for each request | CPU seconds of gateways | Of the other Python processes | Slate p99 |
+|---|--:|--:|--:|---|
+| None | 3.58 | 101 | 203 | 2.2 s, on contended cores |
+| After 10 s of failures, refuse at once while one batch keeps trying; the delay is a quarter of the outage | 1.66 | 53 | 267 | 115 ms, on two cores |
+| Also retry etcd every 0.4 s after a timeout | 1.66 | 55 | 169 | 29 ms, on three cores |
+
+## A simulator that could not catch up
+
+On too few cores, `late-deltas` had 96% full sessions instead of 10%. A late session ended at once, so the next one found a full
+client free, whose cost sustained the lag. A session now lasts at least half of its drawn time. The next run had 11% at a lag of
+5 s, but also less load.
+
+## The soak
+
+Three simulated days, 704 versions and three feature space changes on three nodes, before the prefix codes. The nodes' memory was
+2,152 MiB at first, 2,723 after 40 hours and 2,739 at the end. One node's directory grew from 141 to 151 MiB, stepped once to 226,
+which is about one more of etcd's 64 MB log files, and ended at 227.
