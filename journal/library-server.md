@@ -106,7 +106,7 @@ byte the same. Prefix codes had already replaced DEFLATE, which took 22 to 25 fo
 | Vectors: cached columns, and one set difference in NumPy for a batch | 4.6 | 2.3 |
 | Descriptions: one tokenizer call for a column's distinct texts, instead of one cached call for each field | 19.4 | 13.6 |
 
-A million items then took 35 CPU seconds instead of 49. What remains is flat: compressing the stored items and tokenizing their
+A million items then took 35 CPU seconds instead of 49. Side by side on two busier cores, it took 40 and release 0.1.0 took 29. What remains is flat: compressing the stored items and tokenizing their
 text are a tenth each. Worker processes could divide the rest, but an import shares its machine with gateways; they were not built.
 
 ## Partial writes
