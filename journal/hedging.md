@@ -75,3 +75,15 @@ Gateways now serve established connections before handshakes, so those hedges no
 
 A device used to stay with the gateway that answered until its session ended. A gateway that joins would then have waited hours for
 its share, so a device now follows the list as soon as its first entry changes.
+
+## A hedge that succeeds first is free
+
+On a network that loses a tenth of its exchanges, hedges spend the budget as fast as syncs earn it. So some devices had none left when
+their gateway died, and waited 1.5 s. A hedge that is answered first has replaced a lost message or a dead gateway, and now costs nothing.
+One that loses the race, or fails, is charged as before.
+
+With 5% of requests and 5% of responses lost, and half of the devices reconnecting, `workloads/machine-loss.toml` shortened to 65 s had a
+slate p99 of 31 ms, 61 ms in its worst five seconds, and a slate recovery of 0 s. That is one run, and the old rule was not run beside it.
+
+Reading the code showed another fault. Behind nginx, a hedge's immediate 502 ended the race and cancelled the request that the gateway
+was about to answer. Both SDKs now wait for that request.

@@ -170,3 +170,96 @@ Beside 50 pipelining connections, 50 of 50 uploads were acknowledged instead of 
 
 The first version raised the shed level on any reset, so 400 one-byte connections got uploads refused. That now takes 1.5 s of resets
 of addresses in good standing. A flood of real ClientHellos from many addresses still looks like overload.
+
+## A queue instead of retries
+
+On 16 machines, new requests were slow for 55 s after a surge, with up to 74,000 failed connections a second ([scaling.md](scaling.md)).
+
+### Roofline
+
+Let C be the capacity and u the resident load, as a share of C. A surge of 3C for 20 s leaves (2 + u) × 20 s of work. Spare capacity
+drains it in (2 + u) × 20 / (1 - u) seconds: 47 s at u = 0.1, and 60 s at 0.25. In order of arrival that is also the longest wait. In random
+order the longest is 20 s more, plus one backoff. New requests can be normal at once, if the backlog sends nothing while it waits.
+
+Goodput of 95% leaves 2.5% of a session's cost for each refused device. These costs are derived from packet counts and CPU shares in the
+tunnel model below, where packets take about 30% of a session, as on the cloud machines.
+
+| Step | Packets | Share of a session |
+|---|--:|--:|
+| A dropped SYN | 1 | 1.2% |
+| Entering a queue: SYN, SYN-ACK, ACK, ClientHello, ACK. The session needs these anyway | 5 | 15% |
+| The old retries of one refused device, counted from its timers | about 23 SYNs | 28% |
+
+So on such a network 95% allows two SYNs for each refused device, which its first hedged connect already spends. On loopback the client's
+core pays for all of these.
+
+### Measuring
+
+Loopback had hidden the problem, and three cores cannot overload a fourth. `benchmarks/serving/slow_machine.py` adds two things.
+`--core-fraction` takes part of every 2 ms away from the node. `--tunnel` forwards each packet through a process on the node's core.
+
+- Capacity is again the best step, as in 0.1.0. On a busy host, two saturated steps in a row served 1,263 and 899 sessions a second.
+- A second node on the same core, as a measure of its speed, failed: the scheduler gave the two unequal shares.
+- The process that takes the core away now times a fixed task, and leaves more of the core while it is slow. Sessions a second times that
+  task's duration varied by 8% from its mean, where the rate alone varied by 20%. The fraction is relative to the first second, so capacity differs between invocations.
+- At a fraction of 0.25 or less, the node's fixed costs take most of it, and the results say little.
+- The first tunnel shared a scheduler group with the load generator. It became the bottleneck, and the gateway saw no overload at all.
+
+### Options
+
+Each row is one run in the tunnel model, at a core fraction of 0.4, on a busy host. Compare only rows of the same offered rate.
+
+| Offered sessions/s | Rule | Slates/s in the surge, and after it | Failed requests/s at most | Normal after |
+|--:|---|--:|--:|--:|
+| 2,200; the tunnel gets half of the core | Old: backlog of 16, resets, retries | 439, 330 | 3,960 | over 12 s |
+| | Every refused device queues in the kernel | 450, 660 | 128 | 1 s |
+| 1,400; packets take precedence from here on | Old | 348, 310 | 3,909 | over 8 s |
+| | Every device queues; a batch between floods | 420, 835 | 0 | 0 s |
+| 2,100, about 3C | Every device queues | 55, 400 | 505 | 2 s |
+| | The queue stays closed after its first flood (by a bug) | 388, 390 | 3,498 | 7 s, and one slow second at 14 s |
+| | **The queue grows as fast as connections are served; every other retry is one SYN** | 399, 480 | 2,613 | 5 s |
+
+**A short backlog leaks.** It admits every SYN that arrives while it has room, and then drops their ClientHellos, which are retransmitted.
+It completed 1,289 connections a second to serve 390. A flooded port now has a backlog of 0 and accepts nothing until its queue has run out.
+A socket filter would drop only SYNs, but the kernel refused it to an unprivileged process, and the gateway runs as one.
+
+**The kernel's accept queue holds connections cheaply.** A connection there takes no descriptor and no CPU time, only about 6 KB. Several
+listening sockets share the background port, for about 30,000 connections with 4 GiB a core. A device leaves a silent main port after 0.8 s,
+before its SYN is retransmitted, and waits there. Its timeout is jittered, since otherwise the head of a long queue is always about to leave.
+
+**Wrong guess: queueing costs nothing, because the session needs those packets anyway.** It pays for them at the worst time. On 16 cloud
+machines at 3.9C, goodput was 22%. The model showed the same once its packets took precedence over the node, and gave three causes:
+
+1. A starved worker's round lasted so long that the main port admitted far more than it served. It now admits 32 between two floods.
+   Alone this gained nothing in an 8 s surge (59 against 55 slates a second).
+2. The worker then accepted only connections that their devices had abandoned, so no queue stood in the process and it never saw an
+   overload: 25 slates a second. Treating a standing kernel queue as overload gave 177, with the background port closed in both runs.
+3. Two queued devices for each served one take a quarter of the core or more. The queue now grows by one for each connection served, so
+   an overload of up to 2x is queued whole, and the rest retries after as long as it has already waited, up to 32 s.
+
+The price of the third is the order: beyond 2x, some devices wait over a minute. `python -m benchmarks.alternatives.admission_rules queue-all`
+keeps the other choice, which drains faster and suits a network whose packets are cheap.
+
+**A paused gateway queues connections too.** A device that a stalled gateway had refused was seen to wait 30 s, most likely at a paused one.
+The long wait now needs evidence from two gateways.
+
+**Background batches.** At load u, each millisecond of background work lengthens a round by 1 / (1 - u). During an upload burst on half a core,
+batches of 8 gave rounds of 30 to 50 ms, and a sync p99 of 105 and 198 ms at 68% load. Sizing the batch for 10 ms rounds gave 85 ms at 94% load.
+Small batches are less efficient: on a third of a core, the backlog drained at 290 a second, against a capacity of 530. `admission_rules fixed-batch` keeps the old rule.
+
+Not measured alone: flooding a port as soon as its queue would outlast a second; one background handshake in every round; polling the
+listeners of a busy worker before accepting. Delaying the first ACK took a session from 5.1 to about 4.1 outgoing packets.
+
+### Behind nginx
+
+The gap of 20% was mostly the benchmark's. wrk keeps its timers in a list, so with thousands it sent in bursts, between which the queue drained.
+
+| Change, cumulative | Goodput |
+|---|--:|
+| None, on 0.4 of a core | 87%, 78% |
+| A few hundred connections with short delays | 105%, 85% |
+| Capacity and overload alternate every 2 s | 94%; 87% on 0.3 of a core |
+| `proxy_ignore_client_abort on`: an abandoned request no longer costs a backend connection | 96%, 114%, 96%, 98%, 99% |
+
+Two faults were the gateway's. With `max_conns`, some request in each window had no delay, so the shed level stayed 0. It now rises when
+no round has emptied the queue for 1.5 s. And the background port got no time at all, so 7 to 13 attempts in each run went unanswered for 10 s; now none do.
