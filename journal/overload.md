@@ -201,7 +201,7 @@ Loopback had hidden the problem, and three cores cannot overload a fourth. `benc
 - Capacity is again the best step, as in 0.1.0. On a busy host, two saturated steps in a row served 1,263 and 899 sessions a second.
 - A second node on the same core, as a measure of its speed, failed: the scheduler gave the two unequal shares.
 - The process that takes the core away now times a fixed task, and leaves more of the core while it is slow. Sessions a second times that
-  task's duration varied by 8% from its mean, where the rate alone varied by 20%. The fraction is relative to the first second, so capacity differs between invocations.
+  task's duration varied by up to 10% from its mean, where the rate alone varied by 20%. The fraction is relative to the first second, so capacity differs between invocations.
 - At a fraction of 0.25 or less, the node's fixed costs take most of it, and the results say little.
 - The first tunnel shared a scheduler group with the load generator. It became the bottleneck, and the gateway saw no overload at all.
 
@@ -233,7 +233,7 @@ machines at 3.9C, goodput was 22%. The model showed the same once its packets to
 1. A starved worker's round lasted so long that the main port admitted far more than it served. It now admits 32 between two floods.
    Alone this gained nothing in an 8 s surge (59 against 55 slates a second).
 2. The worker then accepted only connections that their devices had abandoned, so no queue stood in the process and it never saw an
-   overload: 25 slates a second. Treating a standing kernel queue as overload gave 177, with the background port closed in both runs.
+   overload: 25 slates a second. Treating a standing kernel queue as overload gave 177. Both runs also closed the background port during a detected overload.
 3. Two queued devices for each served one take a quarter of the core or more. The queue now grows by one for each connection served, so
    an overload of up to 2x is queued whole, and the rest retries after as long as it has already waited, up to 32 s.
 
