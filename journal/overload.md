@@ -263,3 +263,13 @@ The gap of 20% was mostly the benchmark's. wrk keeps its timers in a list, so wi
 
 Two faults were the gateway's. With `max_conns`, some request in each window had no delay, so the shed level stayed 0. It now rises when
 no round has emptied the queue for 1.5 s. And the background port got no time at all, so 7 to 13 attempts in each run went unanswered for 10 s; now none do.
+
+### What is still missed
+
+Five runs of the final code on half a core had a goodput of 93%, 106%, 79%, 94.6% and 79%, and were normal after 5, 2, 20, 3 and 8 s. From 2 s on,
+0 to 4 of 68 seconds had a p99 above 100 ms. These runs cannot separate the gateway from its surroundings: the generator lagged by up to 0.6 s,
+and saturated steps of one ramp differed by 16%. The backlog drained at 60% to 85% of capacity, so some devices waited over 70 s.
+Upload bursts had a sync p99 of 90 to 169 ms at about 70% load, with 20 ms of generator lag.
+
+On four cloud machines at 3.0C, goodput was 75%, or 62% of the rate at which the backlog drained. New requests had a p99 of 100 to 440 ms
+until it was gone, after 43 s. Not tried: draining below saturation, which would lengthen the refused devices' wait in proportion.
