@@ -147,7 +147,7 @@ Both versions ran at the same time on separate cores, with the same generator an
 | Reference, 100,000 items | **36,000** (85 and 94) | 18,000 (102) |
 | None kept, 100,000 items | **29,000** (71) | **10,000** (55) |
 
-- At 1M items no gain in well-served devices is established, and with all connections kept 0.2.0 did worse. Gateways stall for 0.2 to 1.6 s around the
+- At 1M items, at that point, no gain in well-served devices is established, and with all connections kept 0.2.0 did worse. Gateways stall for 0.2 to 1.6 s around the
   loading of a new feature space; the cause is not identified. Batching adds about 15 ms at any load above 50%.
 - Gateway CPU for each device is about 1.5 times lower on the reference fleet (after the loss: 69% of a core at 40,000, against 40% at 15,500).
 - Download without TLS framing: 10.4 KiB a scrolling minute against 23.4 (target 10; 9.1 with 100,000 items).
@@ -156,3 +156,62 @@ Both versions ran at the same time on separate cores, with the same generator an
 decides it, at under 60% gateway CPU. That stall is the next thing to profile. Suspects are the follower process, which outranks the workers
 while it relays the new index, and threads that hold the interpreter lock while they adopt it. At 85,000 devices a core with all connections kept, the
 re-encoding at idle priority never finished and the cluster collapsed; that host was contended too.
+
+## The stalls at 1M items
+
+CPU time by process for each second, beside that second's p99, showed three causes. Neither of the suspects above was the main one.
+
+1. **Every worker encoded all its caches again**, at its start and for each feature space. A new plan or a sale discarded all its groups.
+2. **Planning the libraries** after a re-encoding took 0.6 s in the control process, at nice 0. Workers at nice 10 got 27% of the core in that
+   second, and its p99 was 7.8 s.
+3. **The first catalog change on another node** downloads the 111 MB source through etcd, also at nice 0: 2.3 s of a whole core.
+   After the loss of the node that took the changes, that is just when the survivors are busiest.
+
+| Change | Before | After |
+|---|--:|--:|
+| Warming the caches before readiness, which takes 0.7 s: a worker's CPU time in its first 1,000 syncs | 800 ms | 36 ms |
+| A new space takes over the cached frames and replaces only their vectors: the same after a release | 800 ms (as at a start) | 33 ms |
+| Overlays from an array of each slot's revisions, instead of `np.isin` over the catalog's changes | 3.4 ms an overlay | absent from the profile |
+| These together: slate p99 in the first second of load on a new cluster | 6 s at 40,000 devices a core | 169 ms at 60,000 |
+| The control process's threads at nice 14: p99 while it plans | 7.8 s | at most 0.5 s, on another fleet |
+| Blob downloads paced to 8 MiB/s a core, for at most 10 s: the node's core during the download | 100% | 24% to 42% |
+
+The paced run also had 3.5 s at about 90%, whose cause I did not identify. The price of pacing is that this first change takes 12 s instead of 2.5.
+
+**Not built: encoding once for a node, into files that its workers map.** That was the plan. But only vectors depend on the space, and they
+are stored uncompressed, so a release needs almost no encoding at all. Sharing would save only the 0.7 s at a start.
+
+The slots' revisions also give the number of changes since any cursor. So one rule, by changes, replaced the two that rounded a cursor.
+
+## CPU time of a session
+
+A sync of a fleet with 0.85 handshakes a sync took 515 µs on a busy Zen 5 host: interpreter 39%, BoringSSL 27%, kernel 22%, libc 7%.
+So the roofline for a gateway without Python is about 290 µs, and no Python line has over 1.5% of the profile. An idle 1-core store node was 16% busy.
+Variants ran at the same time on one core, where two of equal cost agreed within 0.4%.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Shortcuts for devices without rules, cached outcome fields, fewer calls in a slate | 429 to 418 µs | yes |
+| The same in `benchmarks.slates`, against the commit before experiments and campaigns | from -10% and -12% to -10%, -5% and -5% | yes |
+| A larger `malloc` thread cache | 515 to 513 µs | no |
+| `PYTHONMALLOC=malloc` | 418 to 411 µs; nothing in an earlier test | no |
+| A watch stays open between its reads, and followers time out after 30 s | idle node 16% to 12%, in consecutive runs on a noisy host | yes |
+| No bandwidth probes in gRPC | 12% to 11%, within the noise | no |
+| A round every 7 ms × √(workers a core) instead of 12 ms | p50 27 ms at 35,200 devices a core before, and 18 ms at 37,000 after, on different machines | yes |
+
+The period matters because one sync in seven first waits 40 ms for the lost node, and then for two rounds. So p99 is 60 to 70 ms even on idle survivors.
+
+## The measurement's own faults
+
+- The generator needed 1.5 to 2 ms a request, 42% of it in OpenSSL's handshake. BoringSSL takes 190 µs instead of 700. Its garbage collector also
+  paused for 100 ms. Even so, five cores could not drive four servers: those trials failed with seconds of generator lag and gateways under 75% busy.
+- `benchmarks.slates` sometimes reported a wrong answer. It compared frame counts, and a sampled group, which changes every minute, has one frame or two.
+  It now compares the row count of each group score.
+- The host's speed varied between rounds: a load of 46,400 took 51% of a core and passed, then 61% and failed. So one failure now disqualifies a load.
+- The trials with all and with no connections kept predate paced downloads. The failure at 37,000 is one 10 s window with a p99 of 31 s at the node's
+  loss, and that at 39,700 has one of 571 ms. Both fit cause 3, but those trials were not profiled.
+- On the reference fleet, the pass at 48,000 had a p99 of 3.4 s before its window began, and the failure at that load one window of 31 s. In both rounds the
+  virtual cores waited for their host for over 140 s in all. I did not establish that as the cause.
+
+[The results](../docs/results.md#devices-per-server-core) miss the factor of 3. A session costs about 0.6 of what it did in 0.1.0, and
+what remains above the roofline is spread over the whole interpreter. With all connections kept, the open-file limit also forces up to seven workers onto one core.
