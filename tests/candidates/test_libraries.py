@@ -221,3 +221,25 @@ def test_largest_items_fit_in_responses_even_if_all_of_them_change():
         client.sync(catalog.get_index())
         assert len(client.get_slate()) >= 300
         check_client(catalog, client)
+
+
+def test_displaced_item_leaves_its_slot_although_the_successor_was_removed_before_the_sync():
+    catalog = LocalCatalog(
+        [create_item(index, sales_rank=index + 1) for index in range(3000)], slot_count=1024
+    )
+    client, successor = IndexClient(), create_item(2999, sales_rank=600)
+    client.sync(catalog.get_index())
+    previous_plan = catalog.view.get_plan("")[0]
+    catalog.apply_changes([successor])
+    catalog.plan_libraries(1)
+    (slot,) = np.flatnonzero(previous_plan != catalog.view.get_plan("")[0]).tolist()
+    catalog.apply_changes([], [successor.item_id], plans_libraries=False)
+    client.sync(catalog.get_index())
+    assert previous_plan[slot] not in client.cache.library.columns["item_number"]
+    check_client(catalog, client)
+
+    catalog.apply_changes([successor])
+    catalog.plan_libraries(1)
+    client.sync(catalog.get_index())
+    assert successor.item_id in client.get_items()
+    check_client(catalog, client)

@@ -25,13 +25,16 @@ from splitrank.catalog.view import (
     ItemNumbers,
 )
 from splitrank.model.arrays import IndexArray
+from splitrank.protocol.displays import PLAIN_PREFIX
 from splitrank.protocol.framing import create_frame, read_frame
+from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
 from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table
 from splitrank.protocol.wire import parse_message
 
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
 _ROW_BYTES = 32
+_EMPTY_DISPLAY = PLAIN_PREFIX + b"\t" * 6
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 _REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
@@ -178,8 +181,8 @@ class FrameEncoder:
         slots, whole_slots = changed.availabilities, changed.items
         if len(changed.items):
             is_visible = self.get_availabilities(changed.items) != Availability.HIDDEN
-            slots = np.sort(np.append(slots, changed.items[~is_visible]))
-            whole_slots = changed.items[is_visible]
+            whole_slots, hidden_slots = changed.items[is_visible], changed.items[~is_visible]
+            slots = np.sort(np.append(slots, hidden_slots))
             lengths = self.view.get_chain(ITEMS).get_rows(numbers[whole_slots], _LENGTH_DTYPE)["length"]
             fitting_count = np.cumsum(lengths + _ROW_BYTES).searchsorted(
                 max_item_bytes or MAX_OVERLAY_ITEM_BYTES
@@ -188,6 +191,9 @@ class FrameEncoder:
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
             if len(whole_slots := whole_slots[:fitting_count]):
                 frames.append(self._encode_whole_rows(whole_slots))
+            # A device may still hold the previous item of a reassigned slot, which is not the hidden one.
+            if (is_reassigned := self.plan.revisions[hidden_slots] > self.plan.first_revision).any():
+                frames.append(self._encode_empty_rows(hidden_slots[is_reassigned]))
         if len(slots):
             is_available = self.get_availabilities(slots) == Availability.AVAILABLE
             frames.append(self._encode_rows(slots, availabilities=is_available))
@@ -235,6 +241,14 @@ class FrameEncoder:
         if self.has_related_items:
             columns["related_slots"] = self._get_related_slots(item_numbers)
         return self._encode_rows(slots, **columns)
+
+    def _encode_empty_rows(self, slots: IndexArray) -> bytes:
+        attributes = np.zeros(len(slots), ATTRIBUTE_DTYPE)
+        attributes["item_number"] = NO_ITEM_NUMBER
+        displays, availabilities = [_EMPTY_DISPLAY] * len(slots), np.zeros(len(slots), np.bool_)
+        return self._encode_rows(
+            slots, attributes=attributes, displays=displays, availabilities=availabilities
+        )
 
     def _get_item_columns(self, item_numbers: ItemNumbers) -> dict[str, Any]:
         items = self.view.get_chain(ITEMS)
