@@ -116,7 +116,8 @@ One seed of `benchmarks.feed` each, with 40,700 items:
 
 Seed 3 failed check S5 in 24 samples. Its five examples are one item at the plan's cutoff, held as unavailable although in stock.
 We reproduced a harmless cause without a store, but could not confirm it for that run: the item loses its slot, and its successor is
-removed before the device syncs. The slot is then only marked unavailable, and keeps the old row. The check was not changed.
+removed before the device syncs. The slot was then only marked unavailable, and kept the old row. The check was not changed. Instead,
+an overlay now empties such a slot, with a row that both SDKs already accepted.
 
 ## A store outage
 

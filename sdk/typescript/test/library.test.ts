@@ -126,6 +126,23 @@ test.each([1, 2, 3])("random overlays give the tiles of a plain map (seed %i)", 
   );
 });
 
+test("a slot that a row empties takes a later item, also after a restart", async () => {
+  await fillLibrary();
+  const emptyRow = {
+    ...selectSlots([5]),
+    attributes: encodePlanes([4, [2 ** 32 - 1]], [2, [0]], [3, [0]]),
+    displayLengths: encodePlanes([2, [7]]),
+    displays: Uint8Array.of(0, 9, 9, 9, 9, 9, 9),
+    availabilities: encodePlanes([1, [0]]),
+  };
+  await syncLibrary({ updates: [emptyRow] });
+  await phone.restart();
+  const tiles = await listTiles();
+  expect([tiles.has(5), tiles.size]).toEqual([false, 256 * BLOCK_COUNT - 1]);
+  await syncLibrary({ updates: [createItems([5])] });
+  expect((await listTiles()).size).toBe(256 * BLOCK_COUNT);
+});
+
 test.each([
   ["library/5/items", 5],
   ["library/7/vectors", 7],
