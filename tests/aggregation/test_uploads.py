@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import os
 import ssl
+import time
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -161,7 +163,10 @@ async def test_full_store_refuses_new_uploads_but_answers_retries_and_publishes(
 async def test_queue_is_bounded_and_every_upload_is_answered_without_an_aggregator(start_harness):
     harness = await start_harness(with_aggregator=False, shard_count=1)
     receipts = []
-    with pytest.raises(RefusalError, match="queue is full"):
+    with (
+        patch("time.monotonic", return_value=time.monotonic()),  # All uploads then expire together.
+        pytest.raises(RefusalError, match="queue is full"),
+    ):
         for _ in range(10_000):
             receipts.append(harness.client.submit_upload(*create_upload()))
     errors = await asyncio.gather(*receipts, return_exceptions=True)
