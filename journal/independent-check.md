@@ -320,3 +320,26 @@ pass through the node's forwarder.
 | The reference ranking accepts any order of retrieval when every available row is retrieved | Yes: the set and the scores are still compared |
 | The drain test waits until each device has moved | Yes: it still allows no failed request |
 | A replayed session's memory is compared between two catalog sizes | Stricter: 30,000 bytes of growth instead of 240,000 in all |
+
+### Final repeat
+
+Each run had the full schedule and detected 40 of 40 planted violations. `lost` uploads are those of the deliberate restore.
+
+| Commit | Nodes | Seed | Faults | Acknowledged | Counted | Stale | Lost | Library states | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| f33a46b | 1 | 310 | 17 | 9,732 | 8,340 | 453 | 939 | 587 | 0 |
+| f33a46b | 3 | 312 | 30 | 45,792 | 40,455 | 1,527 | 3,810 | 1,056 | 0 |
+| 27d4927 | 5 | 313 | 31 | 63,274 | 57,060 | 3,207 | 3,007 | 1,298 | 0 |
+| 33e4c71 | 3 | 314 | 30 | 34,782 | 31,344 | 2,424 | 1,014 | 961 | 0 |
+| 33e4c71 | 1 | 315 | 17 | 11,540 | 9,970 | 511 | 1,059 | 506 | 0 |
+
+A first run of seed 313 crashed in its 21st fault, so its history was not checked. The harness had restarted all six nodes, and removed one
+without retrying while the store started. Started again from those disks, the store had a leader within 3 s. The removal is now retried.
+
+The hostile server first ran on two saturated cores, and reported four time differences: two with slower active devices in Python, and two
+with slower idle ones in TypeScript. Active devices fall behind the idle ones, so the two groups met different loads. Run one at a time, an
+idle and an active Python device took equal times in both steps. Timed rounds now start together.
+
+On 27d4927, 13 of the 14 cases then passed with five pairs. In "full disk", one Python device of ten repeated its request unchanged, which a
+failed commit would not cause, since that lowers `max_block_count`. I attribute it to a hedge that crossed the response: the server repeats its
+response only where a step must be accepted. I did not confirm that. In four more runs, all ten devices agreed.
