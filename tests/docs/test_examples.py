@@ -98,9 +98,13 @@ async def test_backend_example_changes_the_feed(tmp_path, monkeypatch):
         output = await asyncio.to_thread(run_script, script, tmp_path, ADMIN_URL=cluster.config.admin_url)
         monkeypatch.chdir(cluster.config.secrets_directory)
         exec(read_example("backend/admin-api.md", "python"), namespace := {})
-        for token in (json.loads(output.splitlines()[-1])["token"], namespace["token"]):
-            prices = await asyncio.to_thread(fetch_prices, cluster.gateways, token)
-            assert prices == {"jacket": "69.00", "boots": "120.00"}
+        tokens = json.loads(output.splitlines()[-1])["token"], namespace["token"]
+
+        async def is_change_served():
+            prices = [await asyncio.to_thread(fetch_prices, cluster.gateways, token) for token in tokens]
+            return prices == [{"jacket": "69.00", "boots": "120.00"}] * 2
+
+        await wait_until(is_change_served)
 
 
 async def test_contributor_example_counts_one_upload(tmp_path):
