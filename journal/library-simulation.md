@@ -100,8 +100,9 @@ simulated days with 40,700 items, in KiB per scrolling minute:
 We chose that size from an estimate and the first row, and expected the missing syncs to add 0.7. They added 1.25: at 144 times
 real speed, contention also shortens fills. Text then got a weight of 2.4 instead of 1.5, in a budget of 2.67 MB instead of 2.25.
 That gives about 36,000 synthetic items, and leaves REES46 at 65,000. A new feature space now sends 430 KB of vectors instead of 260.
-Only 12 simulated hours were run at that size, which gave 9.14. So short a run overstates fills (4.87) and understates changes
-(2.95). Scaling the last row's parts gives about 9.3.
+Twelve simulated hours at that size gave 9.14. So short a run overstates fills (4.87) and understates changes
+(2.95). Scaling the last row's parts gave about 9.3. Two days (`--set run.duration_s=1200`) on seeds 1 to 3 then gave 9.16, 9.71 and 10.26,
+with no safety violation.
 
 The larger library did not raise intent coverage, which was 0.956 and 0.943 in `many-categories`, and 0.946 to 0.963 in the runs
 above. Moving slots to small categories lowers it, so the misses are probably shoppers who have seen all of a larger category.
