@@ -86,6 +86,8 @@ class MemberSupervisor:
         if accept_data_loss and not self._has_leader:
             self._override_deadline = time.monotonic() + _OVERRIDE_SECONDS
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
+        # `store recover` returns on the state "leader", and the operator's next command must not be fenced.
+        is_fencing = self._state == "leader" and self._process.override_marker_path.exists()
         return MemberReport(
             log=None if has_leader else await self._process.read_log(),
             is_running=self._is_admitted,
@@ -95,7 +97,7 @@ class MemberSupervisor:
             has_free_space=self._is_admitted or free_bytes >= MIN_FREE_BYTES,
             free_bytes=free_bytes,
             group_token=self._group_token,
-            state=self._state,
+            state="fencing earlier writers" if is_fencing else self._state,
             target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
         )
