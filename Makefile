@@ -26,8 +26,8 @@ lint: .venv/installed-dev
 	.venv/bin/mypy
 
 schema: .venv/installed-dev
-	.venv/bin/python -m grpc_tools.protoc --proto_path src/splitrank/protocol \
-		--descriptor_set_out src/splitrank/protocol/splitrank.binpb splitrank.proto
+	.venv/bin/python -m grpc_tools.protoc --proto_path sdk/python/splitrank/protocol \
+		--descriptor_set_out sdk/python/splitrank/protocol/splitrank.binpb splitrank.proto
 
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)

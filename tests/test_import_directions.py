@@ -6,12 +6,11 @@ from pathlib import Path
 
 import pytest
 
-import splitrank
-
 pytestmark = pytest.mark.slow
 
-SOURCE_DIRECTORY = Path(splitrank.__file__).parent
-PURE = {"errors", "key_exchange", "protocol", "model", "privacy"}
+SDK_DIRECTORY = Path(__file__).parents[1] / "sdk/python/splitrank"
+SOURCE_DIRECTORIES = (SDK_DIRECTORY, Path(__file__).parents[1] / "src/splitrank")
+PURE = {"errors", "protocol", "model", "privacy"}
 SERVER_BASE = PURE | {"config", "runtime", "store"}
 SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
 SERVICES |= {"feed_settings"}
@@ -52,17 +51,17 @@ def list_file_imports(path):
 
 
 def list_imports(package):
-    for path in (SOURCE_DIRECTORY / package).rglob("*.py"):
-        yield from list_file_imports(path)
+    for directory in SOURCE_DIRECTORIES:
+        for path in (directory / package).rglob("*.py"):
+            yield from list_file_imports(path)
 
 
 def test_no_modules_import_each_other():
     """Imports under TYPE_CHECKING and within functions count too."""
     paths = {
-        ".".join(path.relative_to(SOURCE_DIRECTORY.parent).with_suffix("").parts).removesuffix(
-            ".__init__"
-        ): path
-        for path in SOURCE_DIRECTORY.rglob("*.py")
+        ".".join(path.relative_to(directory.parent).with_suffix("").parts).removesuffix(".__init__"): path
+        for directory in SOURCE_DIRECTORIES
+        for path in directory.rglob("*.py")
     }
     imports = {
         module: {
@@ -74,7 +73,8 @@ def test_no_modules_import_each_other():
 
 
 def test_every_package_has_a_rule():
-    assert {path.parent.name for path in SOURCE_DIRECTORY.glob("*/__init__.py")} == set(ALLOWED_IMPORTS)
+    paths = [path for directory in SOURCE_DIRECTORIES for path in directory.glob("*/__init__.py")]
+    assert {path.parent.name for path in paths} == set(ALLOWED_IMPORTS)
 
 
 @pytest.mark.parametrize("package", ALLOWED_IMPORTS)

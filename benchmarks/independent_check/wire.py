@@ -18,7 +18,7 @@ PENDING, COUNTED, STALE, LOST = range(4)
 BLOCK_SIZE = 256
 REPOSITORY = Path(__file__).parents[2]
 
-_SCHEMA = (REPOSITORY / "src/splitrank/protocol/splitrank.binpb").read_bytes()
+_SCHEMA = (REPOSITORY / "sdk/python/splitrank/protocol/splitrank.binpb").read_bytes()
 _MESSAGE_CLASSES = {
     name.rpartition(".")[2]: message_class
     for name, message_class in message_factory.GetMessages(

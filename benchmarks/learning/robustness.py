@@ -36,8 +36,8 @@ from splitrank.evaluation.projection import ExampleSample, plan_buffers, sample_
 from splitrank.evaluation.replay import Fleet
 from splitrank.evaluation.scoring import TILE_COUNT
 from splitrank.evaluation.sequences import Span
+from splitrank.model.attention import Dimensions
 from splitrank.model.examples import ExampleBatch, build_examples
-from splitrank.model.network import Dimensions
 from splitrank.model.shapes import get_layout
 from splitrank.model.training import score_batch
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY

@@ -12,9 +12,9 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import ImagePlanner, ImagePolicy, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.tiles import read_catalog_fields
+from splitrank.model.attention import Dimensions
 from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
-from splitrank.model.network import Dimensions
 from splitrank.model.personal_weights import PersonalWeights, personalize_weights
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.training import compare_models, train_session

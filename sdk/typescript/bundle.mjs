@@ -8,7 +8,8 @@ const outfile = "../../src/splitrank/demo/storefront/static/splitrank.js";
 // tests/device/test_typescript.py recomputes this digest to check that the bundle is current.
 const inputs = [
   "package-lock.json",
-  ...readdirSync("src")
+  ...readdirSync("src", { recursive: true })
+    .filter((name) => name.endsWith(".ts"))
     .sort()
     .map((name) => `src/${name}`),
 ];

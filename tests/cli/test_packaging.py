@@ -26,7 +26,8 @@ def test_command_sdk_and_changelog_have_the_project_version():
 @pytest.mark.slow
 def test_every_imported_package_is_declared_with_a_lower_bound():
     declared = dict(requirement.split(">=") for requirement in PROJECT["dependencies"])
-    nodes = [node for path in (ROOT / "src").rglob("*.py") for node in ast.walk(ast.parse(path.read_text()))]
+    paths = [*ROOT.glob("src/**/*.py"), *ROOT.glob("sdk/python/splitrank/**/*.py")]
+    nodes = [node for path in paths for node in ast.walk(ast.parse(path.read_text()))]
     modules = [node.module for node in nodes if isinstance(node, ast.ImportFrom)]
     modules += [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
     packages = {module.partition(".")[0] for module in modules} - sys.stdlib_module_names - {"splitrank"}

@@ -84,7 +84,14 @@ def test_example_configuration_loads_and_has_the_stated_defaults(tmp_path):
 
 
 def test_pages_that_the_code_names_exist():
-    patterns = ("src/**/*.py", "src/**/*.proto", "sdk/typescript/src/*.ts", "benchmarks/**/*.py", "deploy/*")
+    patterns = (
+        "src/**/*.py",
+        "sdk/python/splitrank/**/*.py",
+        "sdk/python/splitrank/**/*.proto",
+        "sdk/typescript/src/**/*.ts",
+        "benchmarks/**/*.py",
+        "deploy/*",
+    )
     text = "".join(path.read_text() for pattern in patterns for path in ROOT.glob(pattern))
     page_names = set(re.findall(r"\b(?:docs|journal)/[\w/.-]+\.md", text))
     assert page_names

@@ -1,6 +1,6 @@
 import { expect, test, vi } from "vitest";
 import { BUDGET_KEY, Device, MemoryStorage, type Records } from "../src/index.js";
-import { computeCrc32, createView, encodeFrame, uint32 } from "../src/schema.js";
+import { computeCrc32, createView, encodeFrame, uint32 } from "../src/protocol/framing.js";
 import { createSlate } from "./gateway.js";
 import { type Answer, failNetwork, phone, refuse, runFor } from "./phone.js";
 import { OTHER_TOKEN, TOKEN } from "./support.js";

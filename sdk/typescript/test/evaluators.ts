@@ -1,9 +1,9 @@
 /** The SDK's result for each section of the conformance vectors. It runs in Node and in Hermes. */
 
-import { NO_BEHAVIOUR, decodeBehaviour, encodeBehaviour } from "../src/behaviour.js";
-import { encodeCacheChanges, loadCache } from "../src/cache-records.js";
-import { type Cache, EMPTY_CACHE, applySyncResponse, getReportedFeatureSpace } from "../src/cache.js";
-import { Feed } from "../src/feed.js";
+import { NO_BEHAVIOUR, decodeBehaviour, encodeBehaviour } from "../src/device/behaviour.js";
+import { encodeCacheChanges, loadCache } from "../src/device/cache-records.js";
+import { type Cache, EMPTY_CACHE, applySyncResponse, getReportedFeatureSpace } from "../src/device/cache.js";
+import { Feed } from "../src/device/feed.js";
 import {
   type BehaviourEvent,
   EMPTY_HISTORY,
@@ -11,13 +11,13 @@ import {
   computeDwellStrength,
   createEvent,
   dropVector,
-} from "../src/history.js";
-import { ImagePlanner } from "../src/images.js";
-import { createExternalItem, getItem, unpackVector } from "../src/items.js";
-import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/messages.js";
-import { Scorer } from "../src/scoring.js";
-import { countUpload, createItemReport, extendLog, extendSession } from "../src/training-log.js";
-import { type Pool, createPool, getDisplay, getOffer } from "../src/pool.js";
+} from "../src/model/history.js";
+import { ImagePlanner } from "../src/device/images.js";
+import { createExternalItem, getItem, unpackVector } from "../src/protocol/items.js";
+import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/protocol/messages.js";
+import { Scorer } from "../src/model/scoring.js";
+import { countUpload, createItemReport, extendLog, extendSession } from "../src/model/training-log.js";
+import { type Pool, createPool, getDisplay, getOffer } from "../src/device/candidates.js";
 import {
   type Budget,
   alignItemReport,
@@ -28,15 +28,20 @@ import {
   expireDebits,
   generateRow,
   resolveLimits,
-} from "../src/privacy.js";
-import { encodeMessage } from "../src/protobuf.js";
-import { listServerOrder, retrieveRows } from "../src/retrieval.js";
-import { computeCrc32, computeDigest, readOrSkip } from "../src/schema.js";
-import { CACHED_IMAGE_BONUS, TileSelector } from "../src/selection.js";
-import { decodeSyncBody } from "../src/tables.js";
-import { runSteps } from "../src/timing.js";
-import { compareModels, trainSession } from "../src/training.js";
-import { NO_PERSONAL_WEIGHTS, addPersonalDelta, decodeWeights, personalizeWeights } from "../src/weights.js";
+} from "../src/privacy/randomizer.js";
+import { encodeMessage } from "../src/protocol/wire.js";
+import { listServerOrder, retrieveRows } from "../src/model/retrieval.js";
+import { computeCrc32, computeDigest, readOrSkip } from "../src/protocol/framing.js";
+import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
+import { decodeSyncBody } from "../src/protocol/tables.js";
+import { runSteps } from "../src/device/timing.js";
+import { compareModels, trainSession } from "../src/model/training.js";
+import {
+  NO_PERSONAL_WEIGHTS,
+  addPersonalDelta,
+  decodeWeights,
+  personalizeWeights,
+} from "../src/model/weights.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>

@@ -8,9 +8,9 @@ import {
   SyncResponse,
   UploadRequest,
   UploadResponse,
-} from "../src/messages.js";
-import { type Decoded, decodeMessage, encodeMessage } from "../src/protobuf.js";
-import { encodeText, readFrame, hashText } from "../src/schema.js";
+} from "../src/protocol/messages.js";
+import { type Decoded, decodeMessage, encodeMessage } from "../src/protocol/wire.js";
+import { encodeText, readFrame, hashText } from "../src/protocol/framing.js";
 import { getResponse } from "./support.js";
 
 export type TableFields = Partial<Decoded<typeof ItemTable>>;

@@ -2,7 +2,7 @@
 
 import { deflateRawSync } from "node:zlib";
 import { expect, test, vi } from "vitest";
-import { createFrame } from "../src/schema.js";
+import { createFrame } from "../src/protocol/framing.js";
 import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
 import { type Answer, Phone, QuotaStorage, countBytes, failNetwork, phone, refuse, runFor } from "./phone.js";
 

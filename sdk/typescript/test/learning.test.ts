@@ -2,13 +2,13 @@
 
 import { beforeEach, expect, test, vi } from "vitest";
 import { BUDGET_KEY, MemoryStorage } from "../src/index.js";
-import { Scorer } from "../src/scoring.js";
-import { trainSession } from "../src/training.js";
+import { Scorer } from "../src/model/scoring.js";
+import { trainSession } from "../src/model/training.js";
 import { createSlate } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
-vi.mock("../src/scoring.js", { spy: true });
-vi.mock("../src/training.js", { spy: true });
+vi.mock("../src/model/scoring.js", { spy: true });
+vi.mock("../src/model/training.js", { spy: true });
 
 const getRankingWeights = (callIndex: number) => vi.mocked(Scorer).mock.calls.at(callIndex)![0];
 

@@ -2,8 +2,8 @@
 
 import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
-import * as messages from "../src/messages.js";
-import { type MessageType, decodeMessage } from "../src/protobuf.js";
+import * as messages from "../src/protocol/messages.js";
+import { type MessageType, decodeMessage } from "../src/protocol/wire.js";
 import {
   type SlateOptions,
   createItems,
@@ -52,7 +52,10 @@ async function listTiles() {
 }
 
 test("the message tables equal splitrank.proto", () => {
-  const schema = readFileSync("../../src/splitrank/protocol/splitrank.proto", "utf8").replace(/\/\/.*/g, "");
+  const schema = readFileSync("../../sdk/python/splitrank/protocol/splitrank.proto", "utf8").replace(
+    /\/\/.*/g,
+    "",
+  );
   const definitions = [...schema.matchAll(/message (\w+) \{([^}]*);\s*\}/g)];
   expect(definitions.length).toBeGreaterThanOrEqual(10);
   for (const [, name, body] of definitions) {

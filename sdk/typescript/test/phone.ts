@@ -6,7 +6,7 @@ import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN, toHex } from "./support.js";
 
 // Virtual time stands still while code runs. network.test.ts covers the duration of training.
-vi.mock("../src/timing.js", async (importOriginal) => ({
+vi.mock("../src/device/timing.js", async (importOriginal) => ({
   ...(await importOriginal()),
   runInFixedTime: (work: Function) => work(() => false),
 }));

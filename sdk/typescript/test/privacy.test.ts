@@ -1,6 +1,6 @@
 // The randomizers draw from the operating system, so these bounds are six standard deviations wide.
 import { expect, test } from "vitest";
-import { computeDotProduct } from "../src/model.js";
+import { computeDotProduct } from "../src/model/features.js";
 import {
   type RandomSource,
   alignItemReport,
@@ -9,7 +9,7 @@ import {
   generateRow,
   randomizeComparison,
   randomizeDelta,
-} from "../src/privacy.js";
+} from "../src/privacy/randomizer.js";
 
 const CODEBOOK = { mechanism: 0, epsilon: 4, clipNorm: 2 };
 const DEVICE_ID = new Uint8Array(16);

@@ -1,18 +1,18 @@
 /** The fast paths of ranking, against their plain definitions on seeded random libraries. */
 
 import { expect, test } from "vitest";
-import { EMPTY_CACHE, applySyncResponse } from "../src/cache.js";
-import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/history.js";
-import { getItem } from "../src/items.js";
-import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model.js";
-import { Network } from "../src/network.js";
-import { decodeOrders, encodeOrders } from "../src/orders.js";
-import { type Pool, createPool } from "../src/pool.js";
-import { retrieveRows } from "../src/retrieval.js";
-import { Scorer } from "../src/scoring.js";
-import { decodeSyncBody } from "../src/tables.js";
-import { runSteps } from "../src/timing.js";
-import { WEIGHT_COUNT } from "../src/weights.js";
+import { EMPTY_CACHE, applySyncResponse } from "../src/device/cache.js";
+import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/model/history.js";
+import { getItem } from "../src/protocol/items.js";
+import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model/features.js";
+import { Network } from "../src/model/attention.js";
+import { decodeOrders, encodeOrders } from "../src/device/sort-indexes.js";
+import { type Pool, createPool } from "../src/device/candidates.js";
+import { retrieveRows } from "../src/model/retrieval.js";
+import { Scorer } from "../src/model/scoring.js";
+import { decodeSyncBody } from "../src/protocol/tables.js";
+import { runSteps } from "../src/device/timing.js";
+import { WEIGHT_COUNT } from "../src/model/weights.js";
 import {
   type SlateOptions,
   createItems,

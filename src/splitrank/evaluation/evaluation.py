@@ -23,9 +23,9 @@ from splitrank.evaluation.scoring import (
     rank_by_item_knn,
 )
 from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.attention import Dimensions
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.model.history import EventKind
-from splitrank.model.network import Dimensions
 from splitrank.model.personal_weights import personalize_weights
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
 from splitrank.model.training import score_batch, train_session

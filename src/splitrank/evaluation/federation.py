@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.network import Dimensions
+from splitrank.model.attention import Dimensions
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout, has_item_reports
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
 from splitrank.model.weights import Weights

@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.attention import Dimensions
 from splitrank.model.examples import ExampleBatch, Session, build_examples
 from splitrank.model.history import EventKind
-from splitrank.model.network import Dimensions
 
 
 class ImpressionLists:

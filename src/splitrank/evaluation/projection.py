@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.attention import Dimensions
 from splitrank.model.examples import Examples, build_examples
-from splitrank.model.network import Dimensions
 from splitrank.model.training import train_examples
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.privacy.item_codes import REPORTER_DELTA_FACTOR, REPORTER_FRACTION

@@ -15,6 +15,7 @@ from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
 from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.attention import Dimensions
 from splitrank.model.history import (
     MAX_INTEREST_COUNT,
     EventArray,
@@ -23,7 +24,6 @@ from splitrank.model.history import (
     create_event,
     join_events,
 )
-from splitrank.model.network import Dimensions
 from splitrank.model.ranking import DisplayState, rank_pool
 from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights

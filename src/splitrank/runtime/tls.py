@@ -4,8 +4,8 @@ import contextlib
 import ssl
 from typing import Any
 
-from splitrank.key_exchange import restrict_key_exchange
 from splitrank.runtime.files import get_file_stamp
+from splitrank.runtime.key_exchange import restrict_key_exchange
 from splitrank.runtime.secrets import SecretFiles
 
 

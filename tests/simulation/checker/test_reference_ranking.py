@@ -2,9 +2,9 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from splitrank.model.attention import Dimensions
 from splitrank.model.history import EventKind, History, create_event
 from splitrank.model.library_index import LibraryIndex
-from splitrank.model.network import Dimensions
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.retrieval import Pool
 from splitrank.model.weights import WEIGHT_COUNT

@@ -10,8 +10,8 @@ import numpy as np
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.library import Library
+from splitrank.model.attention import Dimensions
 from splitrank.model.history import History, join_events
-from splitrank.model.network import Dimensions
 from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_candidates
 from splitrank.model.shapes import decode_manifest_weights
 from splitrank.protocol.versions import Manifest

@@ -1,0 +1,183 @@
+"""The installed model, library and slate, and the rules by which a sync response replaces them."""
+
+import logging
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from splitrank.device.library import Library, create_library
+from splitrank.device.slate import Slate, create_slate
+from splitrank.model.attention import LINEAR_DIMENSIONS, Dimensions
+from splitrank.model.shapes import ShapeError, convert_weights, get_layout
+from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
+from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, LibraryId
+from splitrank.protocol.rules import NO_RULES, FeedRules
+from splitrank.protocol.sync_body import SyncBody, decode_promoted_updates
+from splitrank.protocol.tables import ItemTable
+from splitrank.protocol.versions import Model, ModelShape
+
+EMPTY_LIBRARY = create_library()
+EMPTY_SLATE = create_slate((), b"", EMPTY_LIBRARY)
+
+_logger = logging.getLogger(__name__)
+
+
+class SyncState(Message, frozen=True, kw_only=True):
+    """The cursor, and the other small values of the last installed response."""
+
+    model_version: UInt32 = 0  # The highest version ever installed, even if the model's record was lost.
+    feature_space: bytes = b""  # The tag of every vector in the library and the slate.
+    slate_counter: UInt32 = 0
+    library_id: LibraryId = b""
+    catalog_revision: UInt53 = 0
+    block_count: BlockCount = 0
+    vector_block_count: BlockCount = 0
+    total_block_count: BlockCount = 0
+    ordered_item_numbers: bytes = b""
+    is_training_enabled: bool = True
+    is_reranking_enabled: bool = True
+    clock_offset_seconds: float = 0.0  # The server's Unix time minus the device's.
+    price_time: float = 0.0  # Unix time on the device's clock at which the catalog revision was current.
+    rules: FeedRules = NO_RULES
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Cache:
+    """Immutable, so that one assignment switches the feed from one complete state to the next."""
+
+    state: SyncState = SyncState()  # noqa: RUF009
+    model: Model | None = None
+    weights: Weights | None = None  # None unless this app can apply `model` to the items.
+    library: Library = EMPTY_LIBRARY
+    slate: Slate | None = None
+
+    @property
+    def model_version(self) -> int:
+        return self.state.model_version
+
+    @property
+    def feature_space(self) -> bytes:
+        return self.state.feature_space
+
+    @property
+    def dimensions(self) -> Dimensions:
+        """Those of `weights`."""
+        model = self.state.rules.frozen_model or self.model
+        return LINEAR_DIMENSIONS if self.weights is None or not model else Dimensions(*model.dimensions)
+
+    @property
+    def reset_version(self) -> int:
+        """Identifies the personal weights that apply. None apply to a frozen model."""
+        return self.model.reset_version if self.model and not self.state.rules.frozen_model else -1
+
+    @property
+    def reported_feature_space(self) -> bytes:
+        """The tag for a sync request. An empty one asks for both a model and a slate."""
+        is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
+        return self.feature_space if is_complete else b""
+
+    def remove_items(self) -> "Cache":
+        """Return the cache that a client with only a cursor would have."""
+        return replace(self, library=EMPTY_LIBRARY, slate=self.slate and EMPTY_SLATE)
+
+    def limit_blocks(self, block_count: int) -> "Cache":
+        """Return the cache with at most `block_count` blocks, and a cursor that says so."""
+        if block_count >= self.state.block_count:
+            return self
+        vector_block_count = min(self.state.vector_block_count, block_count)
+        return replace(
+            self,
+            state=msgspec.structs.replace(
+                self.state, block_count=block_count, vector_block_count=vector_block_count
+            ),
+            library=self.library.resize_blocks(min(block_count, self.library.block_count)),
+        )
+
+
+def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_schema: int) -> Weights | None:
+    if model is None or not feature_space or model.feature_space != feature_space:
+        return None
+    if model.feature_schema > min(max_feature_schema, FEATURE_SCHEMA):
+        return None
+    try:
+        shape = ModelShape(model.feature_schema, model.dimensions)
+        weights = decode_weights(model.weights, get_layout(shape).weight_count)
+        return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA, model.dimensions))
+    except (ProtocolError, ShapeError) as error:
+        _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
+        return None
+
+
+def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[ItemTable]) -> Model:
+    """Return the model that the response installs or keeps."""
+    response, state = body.response, cache.state
+    model = response.model or cache.model
+    if response.model_version < state.model_version:
+        raise ProtocolError(f"model_version {response.model_version} is below {state.model_version}")
+    if response.catalog_revision < state.catalog_revision:
+        raise ProtocolError(f"catalog_revision {response.catalog_revision} is below {state.catalog_revision}")
+    if model is None or model.version != response.model_version or not model.feature_space:
+        raise ProtocolError(f"version {response.model_version} has no model, or an empty feature_space")
+    for received in filter(None, (response.model, (response.rules or NO_RULES).frozen_model)):
+        if compute_digest(received.weights) != received.weights_digest:
+            raise ProtocolError(f"the weights of version {received.version} do not match their digest")
+    for table in (*body.updates, *body.groups, *promoted_updates):
+        if table.vectors is not None and table.feature_space != model.feature_space:
+            raise ProtocolError(f"a table's vectors lack the feature_space of version {model.version}")
+    if response.kept_block_count > state.block_count:
+        raise ProtocolError(f"kept_block_count {response.kept_block_count} exceeds {state.block_count}")
+    if len(response.ordered_item_numbers) % 4:
+        raise ProtocolError("the length of ordered_item_numbers must be a multiple of 4")
+    return model
+
+
+def apply_sync_response(
+    cache: Cache,
+    body: SyncBody,
+    unix_time: float,
+    *,
+    max_feature_schema: int = FEATURE_SCHEMA,
+    keeps_items: bool = True,
+) -> Cache:
+    """Return the cache after `body`, or raise ProtocolError if that would be older or inconsistent."""
+    promoted_updates = decode_promoted_updates(body.response.promoted_updates) if keeps_items else []
+    response, model = body.response, _validate_response(cache, body, promoted_updates)
+    library, slate = EMPTY_LIBRARY, EMPTY_SLATE
+    keeps_rules = (
+        not response.rules
+        and response.kept_block_count
+        and model.feature_space == cache.reported_feature_space
+    )
+    rules = cache.state.rules if keeps_rules else response.rules or NO_RULES
+    if keeps_items:
+        library = cache.library if response.kept_block_count else create_library(response.display_dictionary)
+        library = library.resize_blocks(response.kept_block_count).resize_blocks(response.block_count)
+        if model.feature_space != cache.feature_space:
+            library = library.drop_vectors()
+        library = library.apply_updates(body.updates)
+        promoted = (
+            cache.slate.inline_items if keeps_rules and cache.slate else create_library(library.dictionary)
+        )
+        promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
+        promoted = promoted.apply_updates(promoted_updates)
+        slate = create_slate(body.groups, response.group_scores, promoted)
+    state = SyncState(
+        model_version=model.version,
+        feature_space=model.feature_space,
+        slate_counter=cache.state.slate_counter + 1,
+        library_id=response.library_id,
+        catalog_revision=response.catalog_revision,
+        block_count=response.block_count,
+        vector_block_count=response.vector_block_count,
+        total_block_count=response.total_block_count,
+        ordered_item_numbers=response.ordered_item_numbers,
+        is_training_enabled=response.is_training_enabled and not rules.frozen_model,
+        is_reranking_enabled=response.is_reranking_enabled,
+        clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
+        price_time=float(unix_time) - response.catalog_age_seconds,
+        rules=rules,
+    )
+    weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
+    return Cache(state=state, model=model, weights=weights, library=library, slate=slate)

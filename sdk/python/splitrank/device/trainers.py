@@ -1,0 +1,92 @@
+"""What a device learns from its sessions, and a wrapper that bounds the duration of training."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.model.attention import Dimensions
+from splitrank.model.examples import Session
+from splitrank.model.history import EventArray, History, join_events
+from splitrank.model.personal_weights import PersonalWeights
+from splitrank.model.retrieval import EMPTY_POOL, Pool
+from splitrank.model.training import compare_models, train_session
+from splitrank.model.training_log import TrainingLog
+from splitrank.model.weights import Weights
+from splitrank.privacy.item_codes import ItemReport
+from splitrank.protocol.versions import Model
+
+ResultT = TypeVar("ResultT")
+
+
+class LearningState(NamedTuple):
+    """It depends on behaviour, so it is stored only in the behaviour record."""
+
+    feature_space: bytes = b""  # Of `log`.
+    log: TrainingLog = TrainingLog()
+    personal_weights: PersonalWeights = PersonalWeights()
+
+
+class Trainer(Protocol):
+    """The examples of one upload. Those of another feature space than the model's are left out."""
+
+    def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]: ...
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float: ...
+
+    def create_item_report(self, max_norm: float) -> ItemReport: ...
+
+
+@dataclass(slots=True, eq=False)
+class SessionExamples:
+    feature_space: bytes
+    history: History
+    events: list[EventArray] = field(default_factory=list)
+    pool: Pool = EMPTY_POOL  # As at the end of the session.
+    log: TrainingLog = field(default_factory=TrainingLog)  # As at its start.
+
+    def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
+        if model.feature_space != self.feature_space:
+            return np.zeros(len(weights))
+        return train_session(weights, self._create_session(), Dimensions(*model.dimensions))
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
+        if model.feature_space != self.feature_space:
+            return 0.0
+        session = self._create_session()
+        return compare_models(weights, reference_weights, session, Dimensions(*model.dimensions))
+
+    def create_item_report(self, max_norm: float) -> ItemReport:
+        return self.extend_log().create_item_report(max_norm)
+
+    def extend_log(self) -> TrainingLog:
+        return self.log.add_events(join_events(*self.events))
+
+    def _create_session(self) -> Session:
+        session = Session(history=self.history, events=join_events(*self.events), pool=self.pool)
+        return self.log.extend_session(session)
+
+
+class TimeLimitedTrainer(NamedTuple):
+    """Runs `trainer` on another thread, and raises TimeoutError after `timeout_seconds` of wall time."""
+
+    trainer: Trainer
+    timeout_seconds: float
+
+    def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
+        return self._run_with_timeout(lambda: self.trainer.compute_delta(weights, model))
+
+    def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
+        return self._run_with_timeout(lambda: self.trainer.compare_weights(weights, reference_weights, model))
+
+    def create_item_report(self, max_norm: float) -> ItemReport:
+        return self.trainer.create_item_report(max_norm)  # No response can make it slow.
+
+    def _run_with_timeout(self, train: Callable[[], ResultT]) -> ResultT:
+        executor = ThreadPoolExecutor(1, "splitrank-training")
+        future = executor.submit(train)
+        executor.shutdown(wait=False)
+        return future.result(self.timeout_seconds)

@@ -1,0 +1,159 @@
+/** The one stored record that depends on behaviour. Its size, compressed or not, never does. */
+
+import {
+  type BehaviourEvent,
+  EMPTY_HISTORY,
+  type History,
+  MAX_INTEREST_COUNT,
+  MAX_SKIP_COUNT,
+  addEvents,
+  listEvents,
+} from "../model/history.js";
+import { Item } from "../protocol/items.js";
+import { MAX_RULE_COUNT } from "../protocol/messages.js";
+import { decodeFormat1History } from "./migration.js";
+import {
+  bytes,
+  computeDigest,
+  decodeFrame,
+  defineRecord,
+  encodeFrame,
+  formatHex,
+  readOrSkip,
+  text,
+} from "../protocol/framing.js";
+import {
+  EVENT_LENGTH,
+  MAX_LOG_LENGTH,
+  type TrainingLog,
+  decodeEvent,
+  encodeEvent,
+} from "../model/training-log.js";
+import { FEATURE_COUNT, NO_PERSONAL_WEIGHTS, type PersonalWeights } from "../model/weights.js";
+
+export const MAX_HIDDEN_COUNT = 256;
+export const MAX_ORDERED_COUNT = 16;
+export const TILE_BITMAP_LENGTH = 65536 / 32;
+
+// Offsets in the record's 32-bit words, which start with three identifiers and two numbers of events.
+const PERSONAL_OFFSET = 5;
+const HIDDEN_OFFSET = PERSONAL_OFFSET + FEATURE_COUNT;
+const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
+const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
+const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
+const EVENTS_OFFSET = TILES_OFFSET + TILE_BITMAP_LENGTH;
+const MAX_EVENT_COUNT = MAX_INTEREST_COUNT + MAX_SKIP_COUNT;
+const LOG_OFFSET = EVENTS_OFFSET + MAX_EVENT_COUNT * EVENT_LENGTH;
+const WORD_COUNT = LOG_OFFSET + MAX_LOG_LENGTH * EVENT_LENGTH;
+
+const BehaviourRecord = defineRecord({ featureSpace: text, seed: bytes, words: bytes });
+
+export type ImpressionCount = [campaignId: number, utcDay: number, tileCount: number];
+
+export interface Behaviour {
+  historyId: number;
+  featureSpace: string; // Of the history's vectors.
+  history: History;
+  hiddenItems: ReadonlySet<number>; // Hashes of item identifiers, oldest first.
+  orderedItems: ReadonlySet<number>;
+  impressions: ImpressionCount[]; // For the campaigns' daily caps.
+  previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
+  log: TrainingLog;
+  trainingId: number; // Of the account under which `log` was recorded.
+  personalWeights: PersonalWeights;
+}
+
+export const NO_BEHAVIOUR: Behaviour = {
+  historyId: 0,
+  featureSpace: "",
+  history: EMPTY_HISTORY,
+  hiddenItems: new Set(),
+  orderedItems: new Set(),
+  impressions: [],
+  previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
+  log: [],
+  trainingId: 0,
+  personalWeights: NO_PERSONAL_WEIGHTS,
+};
+
+/** Return a name of fixed length for `tag`, whose own length the server chooses. */
+export const hashFeatureSpace = (tag: Uint8Array) => formatHex(computeDigest(tag));
+
+/** XOR `buffer` with a xorshift stream. Otherwise a storage that compresses, as IndexedDB does, undoes the padding. */
+function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
+  const words = new Int32Array(buffer);
+  let state = seed.reduce((value, byte) => (value << 8) | byte, 0) | 1;
+  for (let index = 0; index < words.length; index++) {
+    state ^= state << 13;
+    state ^= state >>> 17;
+    words[index] ^= state ^= state << 5;
+  }
+  return buffer;
+}
+
+export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
+  const events = listEvents(behaviour.history);
+  const words = new Uint32Array(WORD_COUNT);
+  const { historyId, trainingId, log, personalWeights } = behaviour;
+  words.set([historyId, trainingId, personalWeights.resetVersion, events.length, log.length]);
+  new Float32Array(words.buffer).set(personalWeights.offsets, PERSONAL_OFFSET);
+  words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
+  words.set([...behaviour.orderedItems], ORDERED_OFFSET);
+  words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
+  words.set(behaviour.previousTiles, TILES_OFFSET);
+  events.forEach((event, index) => words.set(encodeEvent(event), EVENTS_OFFSET + index * EVENT_LENGTH));
+  log.forEach((event, index) => words.set(event, LOG_OFFSET + index * EVENT_LENGTH));
+  const seed = Uint8Array.from({ length: 4 }, () => 256 * Math.random());
+  return encodeFrame(BehaviourRecord, {
+    ...behaviour,
+    seed,
+    words: new Uint8Array(applyMask(words.buffer, seed)),
+  });
+}
+
+const createHistory = (events: BehaviourEvent[]) =>
+  addEvents(
+    EMPTY_HISTORY,
+    events.filter(
+      ({ item, strength }) =>
+        strength >= 0 && strength <= 1 && readOrSkip(() => Item.parse(Item.format(item))),
+    ),
+  );
+
+/** Return undefined if `encoded` is corrupt. */
+export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
+  const record = readOrSkip(() => decodeFrame(BehaviourRecord, encoded));
+  if (record?.words.length !== 4 * WORD_COUNT) {
+    const old = readOrSkip(() => decodeFormat1History(encoded));
+    return (
+      old && {
+        ...NO_BEHAVIOUR,
+        featureSpace: hashFeatureSpace(old.featureSpace),
+        history: createHistory(old.events),
+      }
+    );
+  }
+  const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
+  const [historyId, trainingId, resetVersion, eventCount, logLength] = words;
+  const readEvents = (offset: number, length: number) =>
+    Array.from({ length }, (_, index) =>
+      words.subarray(offset + index * EVENT_LENGTH, offset + (index + 1) * EVENT_LENGTH),
+    );
+  const offsets = new Float32Array(words.buffer, 4 * PERSONAL_OFFSET, FEATURE_COUNT);
+  const impressions = Array.from(
+    { length: MAX_RULE_COUNT },
+    (_, index) => [...words.subarray(IMPRESSIONS_OFFSET + 3 * index).subarray(0, 3)] as ImpressionCount,
+  );
+  return {
+    historyId,
+    featureSpace: record.featureSpace,
+    history: createHistory(readEvents(EVENTS_OFFSET, Math.min(eventCount, MAX_EVENT_COUNT)).map(decodeEvent)),
+    log: readEvents(LOG_OFFSET, Math.min(logLength, MAX_LOG_LENGTH)),
+    trainingId,
+    personalWeights: { resetVersion, offsets: offsets.map((offset) => offset || 0) },
+    hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
+    orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
+    impressions: impressions.filter(([, , tileCount]) => tileCount > 0),
+    previousTiles: new Int32Array(words.buffer, 4 * TILES_OFFSET, TILE_BITMAP_LENGTH),
+  };
+}

@@ -1,0 +1,129 @@
+/** The stored form of the cache. The cursor's record holds a checksum of each record that belongs to it. */
+
+import { type Block, PART_NAMES, alignRecord, computeChecksum } from "./library.js";
+import { type Cache, EMPTY_CACHE, limitBlocks, selectWeights } from "./cache.js";
+import { Model, SyncResponse } from "../protocol/messages.js";
+import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
+import { decodeMessage, encodeMessage } from "../protocol/wire.js";
+import {
+  NO_BYTES,
+  areBytesEqual,
+  bytes,
+  computeCrc32,
+  defineList,
+  defineRecord,
+  encodeFrame,
+  float,
+  readOrSkip,
+  uint32,
+  uint8,
+} from "../protocol/framing.js";
+import { type Records, readRecord } from "./storage.js";
+import type { Steps } from "./timing.js";
+
+const CursorRecord = defineRecord({
+  cursor: {
+    parse: (value) => SyncResponse.decode(bytes.parse(value)),
+    format: (cursor: SyncResponse) => SyncResponse.encode(cursor),
+  },
+  featureSpace: bytes,
+  slateCounter: uint32,
+  clockOffset: float,
+  priceTime: float,
+  references: defineList(float),
+  scores: defineList(uint32),
+  inlineBlockCount: uint8,
+  dictionaryChecksum: uint32,
+  blockChecksums: defineList(defineList(uint32)), // The inline blocks, then the library's.
+});
+
+const BLOCK_KEY_PATTERN = /^(library|inline)\//;
+
+const checksums = new WeakMap<Uint8Array, number>();
+
+export function getChecksum(record: Uint8Array, compute = computeChecksum): number {
+  if (record.length === 0) return 0;
+  if (!checksums.has(record)) checksums.set(record, compute(record));
+  return checksums.get(record)!;
+}
+
+const getBlockKey = (prefix: string, index: number, part: number) => `${prefix}/${index}/${PART_NAMES[part]}`;
+
+/** Return the records that differ between `stored` and `cache`, which has a slate. An empty record is a deletion. */
+export function* encodeCacheChanges(stored: Records, cache: Cache): Steps<Records> {
+  const { blocks: inlineBlocks, ...slate } = cache.slate!;
+  const records: Records = { dictionary: cache.dictionary };
+  for (const key in stored)
+    if (BLOCK_KEY_PATTERN.test(key) || FORMAT_1_KEYS.includes(key)) records[key] = NO_BYTES;
+  const blockChecksums = [];
+  for (const [prefix, blocks] of Object.entries({ inline: inlineBlocks, library: cache.blocks })) {
+    for (const [index, block] of blocks.entries()) {
+      block.forEach((record, part) => (records[getBlockKey(prefix, index, part)] = record));
+      blockChecksums.push(block.map((record) => getChecksum(record)));
+      yield;
+    }
+  }
+  const changes: Records = {};
+  for (const key in records) {
+    if (records[key] !== stored[key] && (records[key].length || stored[key]?.length))
+      changes[key] = records[key];
+  }
+  yield;
+  const weights = encodeMessage(Model, cache.model!);
+  if (!areBytesEqual(weights, stored.weights ?? NO_BYTES)) changes.weights = weights;
+  const dictionaryChecksum = getChecksum(cache.dictionary, computeCrc32);
+  changes.cursor = encodeFrame(CursorRecord, {
+    ...cache,
+    ...slate,
+    inlineBlockCount: inlineBlocks.length,
+    dictionaryChecksum,
+    blockChecksums,
+  });
+  return changes;
+}
+
+/** Return the blocks before the first corrupt one. */
+function loadBlocks(records: Records, prefix: string, blockChecksums: number[][]): Block[] {
+  const blocks: Block[] = [];
+  for (const expected of blockChecksums) {
+    const block = PART_NAMES.map((_, part) => {
+      const key = getBlockKey(prefix, blocks.length, part);
+      const record = alignRecord(records[key] ?? NO_BYTES, part);
+      if (record?.length) records[key] = record;
+      return record && getChecksum(record) === expected[part] ? record : undefined;
+    });
+    if (!block.every((record) => record !== undefined)) break;
+    blocks.push(block);
+  }
+  return blocks;
+}
+
+function loadItems(records: Records): Cache {
+  const record = readRecord(records, "cursor", CursorRecord);
+  if (!record) return loadFormat1Cache(records);
+  const { references, scores, inlineBlockCount, dictionaryChecksum, blockChecksums, ...fields } = record;
+  const dictionary = records.dictionary ?? NO_BYTES;
+  if (getChecksum(dictionary, computeCrc32) !== dictionaryChecksum)
+    return limitBlocks({ ...EMPTY_CACHE, ...fields }, 0);
+  const inlineBlocks = loadBlocks(records, "inline", blockChecksums.slice(0, inlineBlockCount));
+  // A digest that no gateway has makes it send the promoted items again.
+  if (fields.cursor.rules && inlineBlocks.length < inlineBlockCount)
+    fields.cursor.rules.digest = Uint8Array.of(0);
+  const blocks = loadBlocks(records, "library", blockChecksums.slice(inlineBlockCount));
+  return limitBlocks(
+    { ...fields, dictionary, blocks, slate: { references, scores, blocks: inlineBlocks } },
+    Infinity,
+  );
+}
+
+/** Return what is intact in `records`. Either of two records preserves the highest version. */
+export function loadCache(records: Records): Cache {
+  const cache = loadItems(records);
+  const model = records.weights && readOrSkip(() => decodeMessage(Model, records.weights));
+  if (!model || model.version < cache.cursor.modelVersion) return cache;
+  const cursor = { ...cache.cursor, modelVersion: model.version };
+  const isCompatible = model.featureSpace.length > 0 && areBytesEqual(model.featureSpace, cache.featureSpace);
+  return isCompatible
+    ? { ...cache, cursor, model, weights: selectWeights(model, cursor.rules?.frozenModel) }
+    : { ...cache, cursor };
+}

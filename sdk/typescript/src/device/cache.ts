@@ -1,0 +1,147 @@
+/** The installed model, library and slate, and the rules by which a sync response replaces them. */
+
+import { type Block, EMPTY_BLOCK, VECTORS, applyUpdates } from "./library.js";
+import { BLOCK_SIZE, MAX_BLOCK_COUNT, type Model, SyncResponse } from "../protocol/messages.js";
+import { NO_BYTES, areBytesEqual, check, computeDigest } from "../protocol/framing.js";
+import type { SyncBody, Table } from "../protocol/tables.js";
+import type { Steps } from "./timing.js";
+import { getUsableWeights } from "../model/weights.js";
+
+/** In server order. */
+export interface Slate {
+  references: number[]; // A library slot, or the bitwise complement of a slot of `blocks`.
+  scores: number[];
+  blocks: Block[]; // The promoted items, then the inline items.
+}
+
+/** Immutable, so that one assignment switches the feed from one complete state to the next. */
+export interface Cache {
+  /** The last response, with the installed rules and without its bulk. Its version is the highest ever installed. */
+  cursor: SyncResponse;
+  featureSpace: Uint8Array; // The tag of `model`, and of every vector.
+  slateCounter: number;
+  clockOffset: number; // The server's Unix time minus the device's.
+  priceTime: number; // Unix time on the device's clock at which the catalog revision was current.
+  model?: Model;
+  weights?: number[]; // Present if this SDK can apply the model to the items.
+  dictionary: Uint8Array;
+  blocks: Block[];
+  slate?: Slate;
+}
+
+export const EMPTY_CACHE: Cache = {
+  cursor: { ...SyncResponse.defaultValue, isTrainingEnabled: true, isRerankingEnabled: true },
+  featureSpace: NO_BYTES,
+  slateCounter: 0,
+  clockOffset: 0,
+  priceTime: 0,
+  dictionary: NO_BYTES,
+  blocks: [],
+};
+
+/** Return the tag for a sync request. An empty one asks for both a model and a slate. */
+export const getReportedFeatureSpace = (cache: Cache) =>
+  cache.slate && cache.model ? cache.featureSpace : NO_BYTES;
+
+/** Return the weights that rank: those of a frozen arm, if the device is in one. */
+export const selectWeights = (model: Model, frozenModel = model) =>
+  areBytesEqual(frozenModel.featureSpace, model.featureSpace) ? getUsableWeights(frozenModel) : undefined;
+
+/** Return `cache` with at most `maxCount` blocks, and a cursor that says so. */
+export function limitBlocks(cache: Cache, maxCount: number): Cache {
+  const blocks = cache.blocks.slice(0, maxCount);
+  const vectorBlockCount = Math.min(cache.cursor.vectorBlockCount, blocks.length);
+  return { ...cache, blocks, cursor: { ...cache.cursor, blockCount: blocks.length, vectorBlockCount } };
+}
+
+const resizeBlocks = (blocks: Block[], slotCount: number) =>
+  Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
+
+export function* createSlate(
+  groups: Table[],
+  groupScores: ArrayLike<number>,
+  dictionary: Uint8Array,
+  promotedBlocks: Block[] = [],
+): Steps<Slate> {
+  const inlineTables: Table[] = [];
+  const referencesByScore: number[][] = [];
+  let inlineCount = promotedBlocks.length * BLOCK_SIZE;
+  groups.forEach((group, groupIndex) => {
+    const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
+    if (!group.slots) inlineTables.push({ ...group, slots });
+    for (let row = 0; row < group.rowCount; row++)
+      (referencesByScore[groupScores[groupIndex] + group.score![row]] ??= []).push(
+        group.slots ? slots[row] : ~slots[row],
+      );
+  });
+  return {
+    scores: referencesByScore.flatMap((references, score) => references.map(() => score)).reverse(),
+    references: referencesByScore.reverse().flat(),
+    blocks: yield* applyUpdates(resizeBlocks(promotedBlocks, inlineCount), inlineTables, dictionary),
+  };
+}
+
+/** Return the cache after a response, or throw ProtocolError if that would be older or inconsistent. */
+export function* applySyncResponse(
+  previous: Cache,
+  { response, updates, groups, promotedUpdates }: SyncBody,
+  unixTime: number,
+  maxBlockCount = MAX_BLOCK_COUNT,
+): Steps<Cache> {
+  const { modelVersion, catalogRevision, keptBlockCount, model = previous.model } = response;
+  check(modelVersion >= previous.cursor.modelVersion, `model_version ${modelVersion} is outdated`);
+  check(
+    catalogRevision >= previous.cursor.catalogRevision,
+    `catalog_revision ${catalogRevision} is outdated`,
+  );
+  check(
+    model?.version === modelVersion && model.featureSpace.length > 0,
+    `version ${modelVersion} has no model, or an empty feature_space`,
+  );
+  check(
+    [response.model, response.rules?.frozenModel].every(
+      (each) => !each || areBytesEqual(computeDigest(each.weights), each.weightsDigest),
+    ),
+    `the weights of version ${modelVersion} do not match their digest`,
+  );
+  const { featureSpace } = model;
+  check(
+    [...updates, ...groups, ...promotedUpdates].every(
+      (table) => !table.vector || areBytesEqual(table.featureSpace!, featureSpace),
+    ),
+    `a table's vectors lack the feature_space of version ${modelVersion}`,
+  );
+  check(
+    keptBlockCount <= previous.blocks.length,
+    `kept_block_count ${keptBlockCount} exceeds ${previous.blocks.length}`,
+  );
+  const isSameSpace = areBytesEqual(featureSpace, previous.featureSpace);
+  const dictionary = keptBlockCount > 0 ? previous.dictionary : response.displayDictionary;
+  const blocks = Array.from({ length: Math.min(response.blockCount, maxBlockCount) }, (_, index) => {
+    const block = index < keptBlockCount ? previous.blocks[index] : EMPTY_BLOCK;
+    return isSameSpace ? block : block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
+  });
+  const keepsRules =
+    !response.rules && keptBlockCount > 0 && areBytesEqual(featureSpace, getReportedFeatureSpace(previous));
+  const rules = keepsRules ? previous.cursor.rules : response.rules;
+  const promotedBlocks = yield* applyUpdates(
+    resizeBlocks(keepsRules ? previous.slate!.blocks : [], rules?.promotedItemCount ?? 0),
+    promotedUpdates,
+    dictionary,
+  );
+  const isTrainingEnabled = response.isTrainingEnabled && !rules?.frozenModel;
+  const omitted = { model: undefined, displayDictionary: NO_BYTES, promotedUpdates: NO_BYTES, outcomes: [] };
+  const cache = {
+    cursor: { ...response, ...omitted, rules, isTrainingEnabled },
+    featureSpace,
+    slateCounter: previous.slateCounter + 1,
+    clockOffset: (response.unixTime || unixTime) - unixTime,
+    priceTime: unixTime - response.catalogAgeSeconds,
+    model,
+    weights: selectWeights(model, rules?.frozenModel),
+    dictionary,
+    blocks: yield* applyUpdates(blocks, updates, dictionary),
+    slate: yield* createSlate(groups, response.groupScores, dictionary, promotedBlocks),
+  };
+  return limitBlocks(cache, maxBlockCount);
+}

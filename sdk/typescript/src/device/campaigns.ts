@@ -1,0 +1,101 @@
+/** Applying the shop's campaigns. They only narrow the rows from which the feed selects a tile. */
+
+import type { ImpressionCount } from "./behaviour.js";
+import { BOOST, BURY, type CampaignRule, MAX_RULE_COUNT, PIN } from "../protocol/messages.js";
+import { type Campaign, type Pool, isWithinPeriod } from "./candidates.js";
+import { type RowFilter, filterRows } from "../model/retrieval.js";
+
+const BOOST_CANDIDATE_COUNT = 192;
+const DAY_SECONDS = 86400;
+
+/** The rows of the campaigns `buriedBits`, and those of `pinnedBits` that wait for their positions. */
+export interface WithheldRows {
+  buriedBits: number;
+  pinnedBits: number;
+  waitingRows: Set<number>;
+}
+
+/** One tile from `rows` for `campaign`, or else up to `tileCount` tiles from the first filter that has any. */
+export type Placement =
+  { campaign: Campaign; rows: Int32Array } | { tileCount: number; filters: RowFilter[] };
+
+const getDay = (serverTime: number) => Math.floor(serverTime / DAY_SECONDS);
+
+/** Return the day's number of tiles by campaign. */
+function countImpressions(impressions: ImpressionCount[], serverTime: number): Map<number, number> {
+  const counts = new Map<number, number>();
+  const day = getDay(serverTime);
+  impressions.forEach((each) => each[1] === day && counts.set(each[0], each[2]));
+  return counts;
+}
+
+/** Return `impressions` with one more for `rule`. Counts of withdrawn campaigns are evicted first. */
+export function addImpression(
+  impressions: ImpressionCount[],
+  rule: CampaignRule,
+  campaigns: Campaign[],
+  serverTime: number,
+): ImpressionCount[] {
+  const currentIds = new Set(campaigns.map((each) => each.campaignId));
+  const isCurrent = (impression: ImpressionCount) => currentIds.has(impression[0]);
+  const others = impressions.filter((each) => each[0] !== rule.campaignId);
+  const count = (countImpressions(impressions, serverTime).get(rule.campaignId) ?? 0) + 1;
+  const added: ImpressionCount = [rule.campaignId, getDay(serverTime), count];
+  return [...others.filter((each) => !isCurrent(each)), ...others.filter(isCurrent), added].slice(
+    -MAX_RULE_COUNT,
+  );
+}
+
+export function listActiveCampaigns(
+  pool: Pool,
+  impressions: ImpressionCount[],
+  serverTime: number,
+): Campaign[] {
+  const counts = countImpressions(impressions, serverTime);
+  return pool.campaigns.filter(
+    (each) =>
+      isWithinPeriod(serverTime, each.startTime, each.endTime) &&
+      (counts.get(each.campaignId) ?? 0) < (each.dailyCap || Infinity),
+  );
+}
+
+/**
+ * Return the placement at `position`, from 1. `lastPositions` has each campaign's latest in this session.
+ * `createFilters` returns the filters for tiles in order of preference. The last accepts all that the others do.
+ */
+export function planPlacement(
+  campaigns: Campaign[],
+  position: number,
+  lastPositions: Map<number, number>,
+  isAvailable: RowFilter,
+  createFilters: (withheld: WithheldRows) => RowFilter[],
+): Placement {
+  const withheld = { buriedBits: 0, pinnedBits: 0, waitingRows: new Set<number>() };
+  let next: Campaign | undefined;
+  let nextPosition = Infinity;
+  for (const campaign of campaigns) {
+    if (campaign.action === BURY) withheld.buriedBits |= campaign.bit;
+    if (campaign.action !== PIN) continue;
+    const positions = campaign.positions.filter((each) => each >= position);
+    const rows = filterRows(campaign.rows, isAvailable, positions.length);
+    if (rows.length === 0) continue;
+    if (positions.includes(position)) return { campaign, rows: rows.subarray(0, 1) };
+    withheld.pinnedBits |= campaign.bit;
+    rows.forEach((row) => withheld.waitingRows.add(row));
+    nextPosition = Math.min(nextPosition, ...positions);
+  }
+  const filters = createFilters(withheld);
+  for (const campaign of campaigns) {
+    const duePosition = (lastPositions.get(campaign.campaignId) ?? 0) + campaign.interval;
+    if (
+      campaign.action === BOOST &&
+      duePosition < nextPosition &&
+      campaign.rows.some(filters[filters.length - 1])
+    )
+      [next, nextPosition] = [campaign, duePosition];
+  }
+  if (!next || nextPosition > position) return { tileCount: nextPosition - position, filters };
+  const { rows } = next;
+  const filter = filters.find((each) => rows.some(each))!;
+  return { campaign: next, rows: filterRows(rows, filter, BOOST_CANDIDATE_COUNT) };
+}

@@ -1,0 +1,254 @@
+/** All that a device can show, by column and with indexes. Nothing here depends on behaviour. */
+
+import {
+  type Block,
+  COLUMNS,
+  ITEMS,
+  type IntegerArray,
+  PRIORS,
+  RELATED,
+  SALES,
+  TEXT_COLUMNS,
+  joinColumn,
+  readText,
+  readValues,
+  viewColumn,
+} from "./library.js";
+import type { Cache } from "./cache.js";
+import { type Item, type ItemColumns, computeIdentifierCode } from "../protocol/items.js";
+import { BLOCK_SIZE, type CampaignRule } from "../protocol/messages.js";
+import { type KeyName, type SlotOrders, createOrders } from "./sort-indexes.js";
+import type { Neighbours } from "../model/retrieval.js";
+import { createView, decodeText, hashText } from "../protocol/framing.js";
+import { decodeDisplay } from "../protocol/displays.js";
+import type { Steps } from "./timing.js";
+
+const JOINED_NAMES = [
+  "itemNumber",
+  "identifierCode",
+  "itemIdHash",
+  "imageHash",
+  "category",
+  "department",
+  "brand",
+  "popularity",
+  "typicalPriceBucket",
+  "vector",
+  "priceBucket",
+  "availability",
+] as const;
+type JoinedName = (typeof JOINED_NAMES)[number];
+const ROWS_PER_STEP = 8192;
+const TABLE_BIT_COUNT = 19;
+
+export interface Relatives {
+  relatedSlots: number[];
+  relatedNumbers: Set<number>;
+  neighbours?: Neighbours;
+}
+
+export interface Campaign extends CampaignRule {
+  rows: number[]; // The listed rows of its items, in the shop's order, without repetitions.
+  bit: number; // In `campaignBits`.
+}
+
+/** A row is a library slot, or `slotCount` plus the index of an inline item. */
+export interface Pool {
+  cache: Cache;
+  blocks: Block[];
+  slotCount: number;
+  columns: Record<JoinedName | keyof Item, IntegerArray> & Pick<ItemColumns, "vector" | "vectorScale">;
+  /** 0 for a row that is empty, unavailable or just ordered, or repeats an item that precedes it in server order. */
+  isListed: Uint8Array;
+  slateRows: number[]; // The listed ones, in server order.
+  slateRowsByCategory: Map<number, number[]>;
+  campaigns: Campaign[];
+  campaignBits: Int32Array; // By row: the campaigns that have its item.
+  orders: SlotOrders;
+  relatives: Map<Item, Relatives>; // A cache for retrieval.ts. Pools that differ only in offers share it.
+}
+
+/** Return the first index in the order `name` whose slot has a value of at least `key`. */
+export function findStart({ orders, columns }: Pool, name: KeyName, key: number): number {
+  const slots = orders[name];
+  const keys = columns[name];
+  let low = 0;
+  for (let high = slots.length; low < high;) {
+    const middle = (low + high) >> 1;
+    if (keys[slots[middle]] < key) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+export const findSlots = (pool: Pool, name: KeyName, key: number) =>
+  pool.orders[name].subarray(findStart(pool, name, key), findStart(pool, name, key + 1));
+
+/** Return the row that holds `itemId`, listed or not. */
+export function findRow(pool: Pool, itemId: string): number | undefined {
+  const { identifierCode, itemIdHash } = pool.columns;
+  const [code, hash] = [computeIdentifierCode(itemId), hashText(itemId)];
+  const isMatch = (row: number) => itemIdHash[row] === hash && identifierCode[row] === code;
+  return pool.slateRows.find(isMatch) ?? findSlots(pool, "identifierCode", code).find(isMatch);
+}
+
+export const getDisplay = ({ blocks, cache }: Pool, row: number) =>
+  decodeDisplay(readText(blocks, TEXT_COLUMNS.display, row), cache.dictionary);
+
+export const isWithinPeriod = (time: number, start: number, end: number) =>
+  start <= time && (end === 0 || time < end);
+
+export interface Offer {
+  price: string; // `salePrice` if there is one, and otherwise `regularPrice`.
+  regularPrice: string;
+  salePrice: string; // Empty unless a sale is running.
+  saleEndTime: number | null; // In Unix seconds.
+  currency: string;
+  priceTime: number; // When the price was last known to be current, in Unix seconds on the device's clock.
+}
+
+export function getOffer({ blocks, cache }: Pool, row: number, unixTime: number): Offer {
+  const regularPrice = decodeText(readText(blocks, TEXT_COLUMNS.price, row));
+  const end = readValues(blocks, COLUMNS.saleEnd, row)[0];
+  const isOnSale =
+    readValues(blocks, COLUMNS.salePriceBucket, row)[0] > 0 &&
+    isWithinPeriod(unixTime + cache.clockOffset, readValues(blocks, COLUMNS.saleStart, row)[0], end);
+  const salePrice = isOnSale ? decodeText(readText(blocks, TEXT_COLUMNS.salePrice, row)) : "";
+  const currency = readValues(blocks, COLUMNS.currency, row) as Uint8Array;
+  return {
+    price: salePrice || regularPrice,
+    regularPrice,
+    salePrice,
+    saleEndTime: (isOnSale && end) || null,
+    currency: currency[0] ? decodeText(currency) : "",
+    priceTime: cache.priceTime,
+  };
+}
+
+function applySales(priceBuckets: IntegerArray, block: Block, time: number): void {
+  const [buckets, starts, ends] = [COLUMNS.salePriceBucket, COLUMNS.saleStart, COLUMNS.saleEnd].map(
+    (column) => viewColumn(block, column),
+  );
+  for (let row = 0; row < BLOCK_SIZE; row++)
+    if (buckets[row] && isWithinPeriod(time, starts[row], ends[row])) priceBuckets[row] = buckets[row];
+}
+
+/**
+ * Return a function that lists each available row of a range, unless its item is excluded or already listed.
+ * A `Set` is slow in Hermes, so it holds only the numbers whose entry in a direct-mapped table is taken.
+ */
+function createRowLister(columns: Pool["columns"], isListed: Uint8Array, excludedNumbers: DataView) {
+  const table = new Uint16Array(1 << TABLE_BIT_COUNT); // By the low bits of an item number: its other bits, plus 1.
+  const overflow = new Set<number>();
+  for (let offset = 0; offset + 4 <= excludedNumbers.byteLength; offset += 4) {
+    const number = excludedNumbers.getUint32(offset, true);
+    table[number % table.length] = 0xffff; // No item number has this value.
+    overflow.add(number);
+  }
+  return (start: number, end: number) => {
+    const { itemNumber, availability, popularity, serverScore } = columns;
+    for (let row = start, mask = table.length - 1; row < end; row++) {
+      if (availability[row] !== 1) continue;
+      const number = itemNumber[row];
+      const entry = table[number & mask];
+      const value = (number >>> TABLE_BIT_COUNT) + 1;
+      if (entry === 0) table[number & mask] = value;
+      else if (entry === value || overflow.has(number)) continue;
+      else overflow.add(number);
+      isListed[row] = 1;
+      serverScore[row] = popularity[row];
+    }
+  };
+}
+
+function* findCampaignRows(
+  rules: CampaignRule[],
+  itemNumbers: IntegerArray,
+  isListed: Uint8Array,
+): Steps<Campaign[]> {
+  if (rules.length === 0) return [];
+  const lists = rules.map((rule) => Array.from(new Uint32Array(new Uint8Array(rule.itemNumbers).buffer)));
+  const mayMatch = new Uint8Array(65536); // Spares most rows a slow operation on the map.
+  lists.flat().forEach((number) => (mayMatch[number & 65535] = 1));
+  const rowsByNumber = new Map<number, number>();
+  const findRows = (start: number, end: number) => {
+    for (let row = start; row < end; row++)
+      if (mayMatch[itemNumbers[row] & 65535] && isListed[row]) rowsByNumber.set(itemNumbers[row], row);
+  };
+  for (let start = 0; start < isListed.length; start += ROWS_PER_STEP)
+    yield findRows(start, Math.min(start + ROWS_PER_STEP, isListed.length));
+  return rules.map((rule, index) => ({
+    ...rule,
+    rows: [...new Set(lists[index])].flatMap((number) => rowsByNumber.get(number) ?? []),
+    bit: 1 << index,
+  }));
+}
+
+export function* createPool(
+  cache: Cache,
+  unixTime: number,
+  previous?: Pool,
+  storedOrders?: SlotOrders,
+): Steps<Pool> {
+  const { slate, cursor } = cache;
+  const blocks = [...cache.blocks, ...(slate?.blocks ?? [])];
+  const [slotCount, rowCount] = [cache.blocks.length * BLOCK_SIZE, blocks.length * BLOCK_SIZE];
+  const columns = {
+    serverScore: new Uint16Array(rowCount),
+    vectorScale: new Float32Array(rowCount),
+  } as unknown as Pool["columns"];
+  for (const name of JOINED_NAMES)
+    yield void Object.assign(columns, { [name]: joinColumn(blocks, COLUMNS[name]) });
+  for (let index = 0; index < blocks.length; index++) {
+    if (blocks[index][SALES].length > 0)
+      yield applySales(
+        columns.priceBucket.subarray(index * BLOCK_SIZE),
+        blocks[index],
+        unixTime + cache.clockOffset,
+      );
+  }
+  const isListed = new Uint8Array(rowCount);
+  const listRows = createRowLister(columns, isListed, createView(cursor.orderedItemNumbers));
+  const slateRows: number[] = [];
+  const slateRowsByCategory = new Map<number, number[]>();
+  const addSlateRow = (row: number, score: number) => {
+    if (isListed[row]) return;
+    listRows(row, row + 1);
+    if (!isListed[row]) return;
+    const category = columns.category[row];
+    columns.serverScore[row] = score;
+    slateRows.push(row);
+    if (!slateRowsByCategory.get(category)?.push(row)) slateRowsByCategory.set(category, [row]);
+  };
+  slate?.references.forEach((reference, index) => {
+    if (reference < slotCount)
+      addSlateRow(reference < 0 ? slotCount + ~reference : reference, slate.scores[index]);
+  });
+  for (let start = 0; start < slotCount; start += ROWS_PER_STEP)
+    yield listRows(start, Math.min(start + ROWS_PER_STEP, slotCount));
+  // Promoted items that the device holds nowhere else end the slate.
+  const promotedEnd = slotCount + Math.ceil((cursor.rules?.promotedItemCount ?? 0) / BLOCK_SIZE) * BLOCK_SIZE;
+  for (let row = slotCount; row < promotedEnd; row++) addSlateRow(row, columns.popularity[row]);
+  const hasSameKeys =
+    previous?.slotCount === slotCount &&
+    cache.blocks.every((block, index) =>
+      [ITEMS, PRIORS, RELATED].every((part) => block[part] === previous.blocks[index][part]),
+    );
+  const orders = hasSameKeys ? previous.orders : (storedOrders ?? (yield* createOrders(columns, slotCount)));
+  const campaigns = yield* findCampaignRows(cursor.rules?.campaigns ?? [], columns.itemNumber, isListed);
+  const campaignBits = new Int32Array(rowCount);
+  for (const { rows, bit } of campaigns) for (const row of rows) campaignBits[row] |= bit;
+  return {
+    cache,
+    blocks,
+    slotCount,
+    columns,
+    isListed,
+    slateRows,
+    slateRowsByCategory,
+    campaigns,
+    campaignBits,
+    orders,
+    relatives: hasSameKeys ? previous.relatives : new Map(),
+  };
+}

@@ -1,0 +1,180 @@
+/** The app's interface. docs/app/typescript-sdk.md is the guide. */
+
+import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
+import { type DeviceStatus, ProtocolClient } from "./client.js";
+import type { Tile } from "./feed.js";
+import { computeDwellStrength } from "../model/history.js";
+import { createExternalItem } from "../protocol/items.js";
+import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
+
+/** What the app knows of an item, for the case that the device does not hold it. */
+export interface ItemDescription {
+  category?: string;
+  brand?: string;
+  price?: string | number;
+}
+
+function normalizeItemId(itemId: string): string {
+  if (typeof itemId === "string" && itemId.trim()) return itemId.trim().replace(/\s+/g, " ");
+  throw new TypeError(`itemId must be a non-empty string, got ${JSON.stringify(itemId)}`);
+}
+
+/** One app installation. Recording an event and getting tiles are synchronous and never wait for I/O. */
+export class Device {
+  private constructor(private readonly client: ProtocolClient) {}
+
+  /** Load the stored model, pool and queue. It needs no network. */
+  static async open(options: DeviceOptions): Promise<Device> {
+    return new Device(await ProtocolClient.open(options));
+  }
+
+  /** The active version; 0 before the first sync. */
+  get modelVersion(): number {
+    return this.client.state.cache.cursor.modelVersion;
+  }
+
+  /** This device's arm in each running experiment, as of the last sync. */
+  get experimentArms(): Record<string, string> {
+    const arms = this.client.state.cache.cursor.rules?.arms ?? [];
+    return Object.fromEntries(arms.map(({ experiment, arm }) => [experiment, arm]));
+  }
+
+  /** The share of its region's library that the device holds, from 0 to 1. */
+  get libraryFraction(): number {
+    const { blockCount, totalBlockCount } = this.client.state.cache.cursor;
+    return blockCount / Math.max(totalBlockCount, blockCount, 1);
+  }
+
+  /** The state of syncs and uploads. Read it again after each event and each call that changes it. */
+  getStatus(): DeviceStatus {
+    return this.client.getStatus();
+  }
+
+  /** Call it when the feed becomes visible. The device syncs on a timer until `endSession`. */
+  startSession(): void {
+    if (!this.client.isInSession) this.client.startSession();
+  }
+
+  /** Call it when the feed is hidden. With consent, the device trains and queues one upload. */
+  async endSession(): Promise<void> {
+    if (this.client.isInSession) await this.client.endSession();
+  }
+
+  /** Return the best `count` tiles not yet returned in this session; fewer if the pool is exhausted. */
+  getNextTiles(count: number): Tile[] {
+    checkCount("count", count);
+    return this.client.feed.getNextTiles(count);
+  }
+
+  recordTap(tile: Tile): void {
+    this.client.feed.recordEvent(tile, "tap", 1);
+  }
+
+  recordSkip(tile: Tile): void {
+    this.client.feed.recordEvent(tile, "skip", 0);
+  }
+
+  /** Record how long `tile` held the shopper's attention. A short dwell counts as a skip. */
+  recordDwell(tile: Tile, dwellMs: number): void {
+    if (!(dwellMs >= 0 && dwellMs < Infinity))
+      throw new RangeError(`dwellMs must be finite and not negative, got ${dwellMs}`);
+    this.client.feed.recordEvent(tile, "dwell", computeDwellStrength(dwellMs));
+  }
+
+  /** Record a view outside the feed, such as on a product page. */
+  recordView(itemId: string, { category, brand, price }: ItemDescription = {}): void {
+    const normalizedId = normalizeItemId(itemId);
+    if (!(Number(price ?? 0) >= 0))
+      throw new RangeError(`price must be a decimal number such as "129.99", got ${JSON.stringify(price)}`);
+    const item = createExternalItem(
+      normalizedId,
+      category?.trim() ?? "",
+      brand?.trim() ?? "",
+      `${price ?? ""}`,
+    );
+    this.client.feed.recordView(normalizedId, item);
+  }
+
+  /** The model gives it the weight of a view. */
+  recordSearchClick(itemId: string, description?: ItemDescription): void {
+    this.recordView(itemId, description);
+  }
+
+  /** The model gives it the weight of a view. */
+  recordCartAddition(itemId: string, description?: ItemDescription): void {
+    this.recordView(itemId, description);
+  }
+
+  /** Leave the item out of the feed, until 16 other items have been ordered. */
+  recordOrder(itemId: string): void {
+    this.client.feed.changeExclusion("orderedItems", normalizeItemId(itemId), MAX_ORDERED_COUNT);
+  }
+
+  /** Leave the item out of the feed, until 256 other items have been hidden. */
+  hideItem(itemId: string): void {
+    this.client.feed.changeExclusion("hiddenItems", normalizeItemId(itemId), MAX_HIDDEN_COUNT);
+  }
+
+  unhideItem(itemId: string): void {
+    this.client.feed.changeExclusion("hiddenItems", normalizeItemId(itemId));
+  }
+
+  /** At each start, pass the size of every prefetched image that the app still has, by URL. */
+  setCachedImages(byteCounts: Record<string, number> | Map<string, number>): void {
+    const { images } = this.client.state;
+    if (byteCounts instanceof Map) images.setCachedImages([...byteCounts.keys()], [...byteCounts.values()]);
+    else images.setCachedImages(Object.keys(byteCounts), Object.values(byteCounts));
+  }
+
+  /** Return the next images to fetch, in order. Report each, and call again until the list is empty. */
+  getPrefetchUrls(options: { isMetered?: boolean } = {}): string[] {
+    if (typeof options !== "object") throw new TypeError(`options must be { isMetered }, got ${options}`);
+    const { isMetered = true } = options;
+    checkBoolean("isMetered", isMetered);
+    return this.client.listImageUrls(isMetered);
+  }
+
+  /** Return the URLs whose images the app must now delete. */
+  recordCachedImage(url: string, byteCount: number): string[] {
+    return this.client.state.images.recordImage(url, byteCount, true);
+  }
+
+  recordFailedImage(url: string, byteCount = 0): void {
+    this.client.state.images.recordImage(url, byteCount, false);
+  }
+
+  /** Withdrawal deletes queued uploads. Events from before a grant are never trained on. */
+  async setConsent(hasConsent: boolean): Promise<void> {
+    await this.client.setConsent(hasConsent);
+  }
+
+  /** Call it at logout. It erases behaviour and queued uploads, and keeps the budget, the cache and consent. */
+  async reset(): Promise<void> {
+    await this.client.reset();
+  }
+
+  /** A token of another identity also has the effect of `reset`, and deletes receipts. */
+  async setToken(token: string): Promise<void> {
+    await this.client.setToken(token);
+  }
+
+  /** Send queued uploads without a sync, for example whenever the app enters the background. */
+  allowBackgroundUpload(): void {
+    this.client.allowBackgroundUpload();
+  }
+
+  /** Sync once outside a session, for example from a periodic job. Never call it because of an event. */
+  requestSync(): void {
+    this.client.requestSync();
+  }
+
+  /** Call it when the platform reports that the network is back. */
+  notifyOnline(): void {
+    this.client.notifyOnline();
+  }
+
+  /** End the session, finish pending writes and stop all timers. Queued uploads stay in storage. */
+  async close(): Promise<void> {
+    await Promise.all([this.endSession(), this.client.close()]);
+  }
+}

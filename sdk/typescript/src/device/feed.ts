@@ -1,0 +1,351 @@
+/** The event path: behaviour in, tiles out. It touches neither storage nor the network. */
+
+import { type Behaviour, NO_BEHAVIOUR, TILE_BITMAP_LENGTH, hashFeatureSpace } from "./behaviour.js";
+import { EMPTY_CACHE } from "./cache.js";
+import { type WithheldRows, addImpression, listActiveCampaigns, planPlacement } from "./campaigns.js";
+import {
+  type BehaviourEvent,
+  EMPTY_HISTORY,
+  addEvents,
+  createEvent,
+  dropVector,
+  listEvents,
+} from "../model/history.js";
+import type { ImagePlanner } from "./images.js";
+import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem } from "../protocol/items.js";
+import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./candidates.js";
+import { type RowFilter, listServerOrder, retrieveRows } from "../model/retrieval.js";
+import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
+import { Scorer } from "../model/scoring.js";
+import { CACHED_IMAGE_BONUS, TileSelector } from "../model/ranking.js";
+import type { DisplayFields } from "../protocol/displays.js";
+import { getUnixTime, runSteps } from "./timing.js";
+import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
+import { type PersonalWeights, personalizeWeights } from "../model/weights.js";
+
+const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
+const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
+const MAX_REPEAT_COUNT = 4;
+const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
+const MAX_TILES_PER_RANKING = 128;
+const MAX_UNSAVED_COUNT = 1024;
+
+/** Plain data: a JSON copy of a tile is as good as the tile. */
+export interface Tile extends DisplayFields, Offer {
+  canShowImage: boolean; // False if loading `image` would reveal that this tile appeared.
+  label: string; // Of the campaign that placed this tile, such as "Sponsored". The app must display it.
+  isReranked: boolean; // False for server order.
+  modelVersion: number;
+  position: number; // Index in the result of `getNextTiles`.
+  item: Item;
+  featureSpace: string;
+  historyId: number;
+}
+
+export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
+
+/** Return a private copy of the item of `tile`, or throw TypeError. */
+function parseTile(tile: Tile): Item {
+  const item = readOrSkip(() => {
+    [tile?.position, tile?.historyId].forEach(uint32.parse);
+    text.parse(tile.featureSpace);
+    return Item.parse([...SCALAR_NAMES.map((name) => tile.item?.[name]), tile.item?.vector]);
+  });
+  if (item?.vector.length === VECTOR_SIZE) return item;
+  throw new TypeError("tile must be a result of getNextTiles, or a copy with all of its fields");
+}
+
+export class Feed {
+  pool = runSteps(createPool(EMPTY_CACHE, 0));
+  behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
+  private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
+  private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
+  private personalized?: { shared: number[]; personal: PersonalWeights; weights: number[] };
+  private selector = new TileSelector();
+  private readonly displayed = new Set<number>();
+  private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
+  private readonly repeatableNumbers = new Set<number>();
+  private readonly lastPositions = new Map<number, number>(); // In this session, by campaign.
+
+  constructor(private readonly images: ImagePlanner) {}
+
+  /** Return what to store, and a function to call once it is stored. */
+  exportBehaviour(isInSession: boolean): [Behaviour, () => void] {
+    const saved = new Set(this.unsavedChanges);
+    const markSaved = () =>
+      void (this.unsavedChanges = this.unsavedChanges.filter((each) => !saved.has(each)));
+    return [
+      isInSession ? { ...this.behaviour, previousTiles: this.mergeTiles() } : this.behaviour,
+      markSaved,
+    ];
+  }
+
+  /** Continue from what an earlier run or another tab stored. */
+  importBehaviour(stored: Behaviour): void {
+    const { historyId, featureSpace } = this.behaviour;
+    if (stored.historyId !== historyId) return;
+    this.behaviour = stored;
+    this.setFeatureSpace(featureSpace);
+    for (const change of this.unsavedChanges.splice(0)) this.changeBehaviour(change);
+  }
+
+  changeBehaviour(change: BehaviourChange): void {
+    this.behaviour = { ...this.behaviour, ...change(this.behaviour) };
+    if (this.unsavedChanges.push(change) > MAX_UNSAVED_COUNT) this.unsavedChanges.shift();
+  }
+
+  reset(historyId: number): void {
+    this.behaviour = { ...NO_BEHAVIOUR, historyId, featureSpace: this.behaviour.featureSpace };
+    this.unsavedChanges = [];
+    this.selector = new TileSelector();
+    this.pool.relatives.clear();
+    this.startSession();
+  }
+
+  installPool(pool: Pool): void {
+    this.pool = pool;
+    if (this.setFeatureSpace(hashFeatureSpace(pool.cache.featureSpace))) this.takeSession();
+  }
+
+  startSession(): void {
+    this.displayed.clear();
+    this.lastPositions.clear();
+    this.repeatableNumbers.clear();
+    this.displayedBitmap.fill(0);
+    this.takeSession();
+  }
+
+  endSession(): Session {
+    const previousTiles = this.mergeTiles();
+    this.changeBehaviour(() => ({ previousTiles }));
+    this.selector.clearTiles();
+    return this.takeSession();
+  }
+
+  /** Return the examples since the last call. */
+  takeSession(): Session {
+    const session = { ...this.session, pool: this.pool };
+    this.session = { history: this.behaviour.history, events: [] };
+    return session;
+  }
+
+  recordEvent(tile: Tile, kind: BehaviourEvent["kind"], strength: number): void {
+    const event = createEvent(parseTile(tile), kind, strength, tile.position);
+    if (tile.historyId === this.behaviour.historyId) this.addEvent(event, tile.featureSpace);
+  }
+
+  /** `externalItem` stands for `itemId` if the device does not hold it. */
+  recordView(itemId: string, externalItem: Item): void {
+    const row = findRow(this.pool, itemId);
+    const item = row === undefined ? externalItem : getItem(this.pool.columns, row);
+    this.addEvent(createEvent(item, "view", 1), this.behaviour.featureSpace);
+  }
+
+  /** Add `itemId` to the list `name`, which keeps its latest `maxCount` items, or remove it without `maxCount`. */
+  changeExclusion(name: "hiddenItems" | "orderedItems", itemId: string, maxCount?: number): void {
+    const hash = hashText(itemId);
+    this.changeBehaviour((behaviour) => {
+      const others = [...behaviour[name]].filter((each) => each !== hash);
+      return { [name]: new Set(maxCount ? [...others, hash].slice(-maxCount) : others) };
+    });
+  }
+
+  getNextTiles(count: number): Tile[] {
+    const rows: number[] = [];
+    const labels: string[] = [];
+    const scorer = this.createScorer();
+    try {
+      while (rows.length < count) {
+        const [nextRows, label] = this.selectNextRows(count - rows.length, scorer);
+        if (nextRows.length === 0) break;
+        labels[rows.length] = label;
+        rows.push(...nextRows);
+      }
+    } finally {
+      scorer?.release();
+    }
+    const { pool } = this;
+    const { featureSpace, historyId } = this.behaviour;
+    const shared = {
+      isReranked: this.weights !== undefined,
+      modelVersion: pool.cache.cursor.modelVersion,
+      featureSpace,
+      historyId,
+    };
+    return rows.map((row, position) => {
+      const display = getDisplay(pool, row);
+      const own = {
+        canShowImage: this.images.canShowImage(display.image),
+        label: labels[position] ?? "",
+        position,
+        item: getItem(pool.columns, row),
+      };
+      return Object.assign(display, getOffer(pool, row, getUnixTime()), own, shared);
+    });
+  }
+
+  private get weights(): number[] | undefined {
+    const { cursor, weights } = this.pool.cache;
+    return cursor.isRerankingEnabled ? weights : undefined;
+  }
+
+  /** Return the tiles that the next session avoids. A short session adds to those of the one before. */
+  private mergeTiles(): Int32Array {
+    const { previousTiles } = this.behaviour;
+    let previousCount = 0;
+    for (let word of previousTiles) for (; word !== 0; word &= word - 1) previousCount++;
+    const maxCount = previousCount > MAX_CARRIED_TILE_COUNT ? 1 : UNREPEATED_TILE_COUNT;
+    const mask = this.displayed.size < maxCount ? -1 : 0;
+    return this.displayedBitmap.map((word, index) => word | (previousTiles[index] & mask));
+  }
+
+  private setFeatureSpace(featureSpace: string): boolean {
+    if (featureSpace === this.behaviour.featureSpace) return false;
+    const history = addEvents(EMPTY_HISTORY, listEvents(this.behaviour.history).map(dropVector));
+    this.behaviour = { ...this.behaviour, featureSpace, history, log: [] };
+    return true;
+  }
+
+  private addEvent(event: BehaviourEvent, eventSpace: string): void {
+    if (eventSpace === this.behaviour.featureSpace && this.session.events.length < MAX_SESSION_EVENT_COUNT)
+      this.session.events.push(event);
+    this.selector.addEvent(event);
+    this.changeBehaviour(({ history, featureSpace }) => ({
+      history: addEvents(history, [eventSpace === featureSpace ? event : dropVector(event)]),
+    }));
+  }
+
+  /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
+  private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
+    const { displayed, displayedBitmap, repeatableNumbers } = this;
+    const {
+      isListed,
+      campaignBits,
+      columns: { itemNumber, itemIdHash },
+    } = this.pool;
+    const { hiddenItems, orderedItems } = this.behaviour;
+    const [hasHidden, hasOrdered] = [hiddenItems.size > 0, orderedItems.size > 0];
+    const withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
+    return (row) => {
+      if (!isListed[row]) return false;
+      if (
+        withheldBits !== 0 &&
+        campaignBits[row] & withheldBits &&
+        (campaignBits[row] & withheld!.buriedBits || withheld!.waitingRows.has(row))
+      )
+        return false;
+      const number = itemNumber[row];
+      const word = (number & 65535) >> 5;
+      if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
+      if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
+        return false;
+      return (
+        !(hasHidden && hiddenItems.has(itemIdHash[row])) && !(hasOrdered && orderedItems.has(itemIdHash[row]))
+      );
+    };
+  }
+
+  /** Allow a few of the previous session's tiles if the reserved category has too few other items. */
+  private allowReservedRepeats(): void {
+    const { pool, repeatableNumbers, selector } = this;
+    const [isAvailable, isUnrepeated] = [
+      this.createFilter(),
+      this.createFilter(undefined, this.behaviour.previousTiles),
+    ];
+    const slots = findSlots(pool, "category", selector.reservedCategory);
+    let missingCount = selector.reservedCount;
+    for (let index = 0; missingCount > 0 && index < slots.length; index++)
+      if (isUnrepeated(slots[index])) missingCount--;
+    if (missingCount > 0) {
+      const repeats = slots.filter((slot) => isAvailable(slot) && !isUnrepeated(slot));
+      const allowedCount = Math.min(missingCount, MAX_REPEAT_COUNT - repeatableNumbers.size);
+      for (const slot of repeats.subarray(0, allowedCount))
+        repeatableNumbers.add(pool.columns.itemNumber[slot]);
+    }
+  }
+
+  /** Return up to `count` rows from one ranking, and the label of the first. */
+  private selectNextRows(count: number, scorer?: Scorer): [number[], string] {
+    const { pool, lastPositions } = this;
+    const position = this.displayed.size + 1;
+    const serverTime = getUnixTime() + pool.cache.clockOffset;
+    const unrepeatedCount = Math.max(UNREPEATED_TILE_COUNT - this.displayed.size, 0);
+    const isAvailable = this.createFilter();
+    if (unrepeatedCount) this.allowReservedRepeats();
+    const bitmaps = unrepeatedCount ? [this.behaviour.previousTiles, undefined] : [undefined];
+    const active = listActiveCampaigns(pool, this.behaviour.impressions, serverTime);
+    const placement = planPlacement(active, position, lastPositions, isAvailable, (withheld) =>
+      bitmaps.map((bitmap) => this.createFilter(withheld, bitmap)),
+    );
+    if ("campaign" in placement) {
+      const [{ campaign, rows }, { campaigns }] = [placement, pool];
+      lastPositions.set(campaign.campaignId, position);
+      this.changeBehaviour(({ impressions }) => ({
+        impressions: addImpression(impressions, campaign, campaigns, serverTime),
+      }));
+      const rowSet = new Set(scorer ? [] : rows); // Only server order needs the filter.
+      return [this.selectRows(1, (row) => rowSet.has(row), scorer, rows), campaign.label];
+    }
+    const maxCount = Math.min(count, placement.tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
+    for (const filter of [...placement.filters, isAvailable]) {
+      const rows = this.selectRows(maxCount, filter, scorer);
+      if (rows.length > 0) return [rows, ""];
+    }
+    return [[], ""];
+  }
+
+  /** `knownRows` lists the available rows if they are too few to need retrieval. */
+  private selectRows(
+    count: number,
+    isAvailable: RowFilter,
+    scorer?: Scorer,
+    knownRows?: Int32Array,
+  ): number[] {
+    const { pool, displayed } = this;
+    const rows = scorer
+      ? this.rankRows(
+          scorer,
+          knownRows ?? retrieveRows(pool, this.behaviour.history.interests, isAvailable),
+          count,
+        )
+      : [...listServerOrder(pool, isAvailable, count)];
+    for (const row of rows) {
+      const number = pool.columns.itemNumber[row];
+      if (!scorer) this.selector.addTile(pool.columns.category[row]);
+      this.displayedBitmap[(number & 65535) >> 5] |= 1 << number;
+      if (displayed.add(number).size > MAX_DISPLAYED_COUNT) displayed.delete(displayed.keys().next().value!);
+    }
+    return rows;
+  }
+
+  private getPersonalWeights(shared: number[]): number[] {
+    if (this.pool.cache.cursor.rules?.frozenModel) return shared;
+    const personal = this.behaviour.personalWeights;
+    if (this.personalized?.shared !== shared || this.personalized.personal !== personal) {
+      const weights = personalizeWeights(shared, personal, this.pool.cache.model?.resetVersion ?? 0);
+      this.personalized = { shared, personal, weights };
+    }
+    return this.personalized.weights;
+  }
+
+  /** Return undefined if the tiles must be in server order. */
+  private createScorer(): Scorer | undefined {
+    const { pool, weights } = this;
+    const dimensions = (pool.cache.cursor.rules?.frozenModel ?? pool.cache.model)?.dimensions ?? [];
+    return weights && new Scorer(this.getPersonalWeights(weights), dimensions, this.behaviour.history, pool);
+  }
+
+  private rankRows(scorer: Scorer, rows: Int32Array, count: number): number[] {
+    const { columns } = this.pool;
+    const scores = scorer.scoreRows(rows);
+    const { preferredHashes } = this.images;
+    const hasImages = preferredHashes.size > 0;
+    const categories = new Uint16Array(rows.length);
+    for (let index = rows.length - 1; index >= 0; index--) {
+      categories[index] = columns.category[rows[index]];
+      if (hasImages && preferredHashes.has(columns.imageHash[rows[index]]))
+        scores[index] += CACHED_IMAGE_BONUS;
+    }
+    return this.selector.selectTiles(scores, categories, count).map((index) => rows[index]);
+  }
+}

@@ -1,0 +1,168 @@
+/** Which images to prefetch. No input of this module depends on behaviour, so no image request does. */
+
+import { type ImagePolicy, checkCount } from "./options.js";
+import { BURY } from "../protocol/messages.js";
+import { type Pool, getDisplay } from "./candidates.js";
+import { DAY_SECONDS } from "../privacy/randomizer.js";
+import { type Parsed, defineRecord, float, hashText, uint32 } from "../protocol/framing.js";
+import { getUnixTime } from "./timing.js";
+
+const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
+const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
+const RETRY_INSTALL_COUNT = 10; // A failed image is listed again after this many installs.
+
+/** The bytes of one day since the Unix epoch, by network. */
+export const ImageSpending = defineRecord({ day: uint32, metered: float, unmetered: float });
+export type ImageSpending = Parsed<typeof ImageSpending>;
+type Network = "metered" | "unmetered";
+
+const createSpending = (day: number): ImageSpending => ({ day, metered: 0, unmetered: 0 });
+
+/** The app owns the image files, and reports which it has. */
+export class ImagePlanner {
+  /** Hashes of the images whose tiles are preferred. They can collide, so they decide nothing else. */
+  preferredHashes: ReadonlySet<number>;
+  storedSpending = createSpending(0); // Of all tabs.
+  private unsavedSpending = createSpending(0);
+  private readonly cachedHashes = new Set<number>();
+  private readonly cached = new Map<string, { hash: number; byteCount: number }>(); // Oldest first.
+  private cachedBytes = 0;
+  private retainedHashes = new Set<number>();
+  private readonly reservations = new Map<string, { network: Network; byteCount: number }>();
+  private readonly retryCounters = new Map<number, number>(); // By hash: the slate counter of its next attempt.
+  private slateCounter = 0;
+
+  constructor(private readonly policy: ImagePolicy) {
+    this.preferredHashes = policy.hasAnonymousPath ? new Set() : this.cachedHashes;
+  }
+
+  canShowImage(url: string): boolean {
+    return url !== "" && (this.policy.hasAnonymousPath || this.cached.has(url));
+  }
+
+  /** Return the spending to store and a function to call once it is stored, or undefined if nothing changed. */
+  exportSpending(): [ImageSpending, () => void] | undefined {
+    const unsaved = this.unsavedSpending;
+    const { day, metered, unmetered } = unsaved;
+    if (!metered && !unmetered) return undefined;
+    const spending = {
+      day,
+      metered: this.getSpentBytes("metered"),
+      unmetered: this.getSpentBytes("unmetered"),
+    };
+    const markSaved = () => {
+      this.storedSpending = spending;
+      unsaved.metered -= metered;
+      unsaved.unmetered -= unmetered;
+    };
+    return [spending, markSaved];
+  }
+
+  setCachedImages(urls: string[], byteCounts: number[]): void {
+    byteCounts.forEach((byteCount) => checkCount("byteCount", byteCount));
+    this.cached.clear();
+    this.cachedHashes.clear();
+    this.cachedBytes = 0;
+    // This delays the first tile, so the common prefix is hashed only once.
+    let prefix = urls[0]?.match(/^[ -~]*/)![0] ?? "";
+    for (const url of urls) while (!url.startsWith(prefix)) prefix = prefix.slice(0, -1);
+    const prefixHash = hashText(prefix);
+    urls.forEach((url, index) =>
+      this.addImage(url, byteCounts[index], hashText(url.slice(prefix.length), prefixHash)),
+    );
+  }
+
+  listUrls(pool: Pool, network: Network): string[] {
+    const day = Math.floor(getUnixTime() / DAY_SECONDS);
+    if (day !== this.unsavedSpending.day) {
+      this.unsavedSpending = createSpending(day);
+      this.reservations.clear();
+    }
+    this.slateCounter = pool.cache.slateCounter;
+    this.retryCounters.forEach(
+      (counter, hash) => counter <= this.slateCounter && this.retryCounters.delete(hash),
+    );
+    const { policy, cached } = this;
+    const meanBytes = cached.size > 0 ? Math.ceil(this.cachedBytes / cached.size) || 1 : policy.maxImageBytes;
+    const byteCount = Math.max(policy.maxImageBytes, meanBytes);
+    const urls = [...this.reservations].filter(([, each]) => each.network === network).map(([url]) => url);
+    const canList = () =>
+      urls.length < MAX_PREFETCH_COUNT &&
+      this.getSpentBytes(network) + byteCount <= policy[`${network}DailyBytes`];
+    for (const row of canList()
+      ? this.findMissingRows(pool, Math.floor(policy.cacheBytes / meanBytes))
+      : []) {
+      const url = getDisplay(pool, row).image;
+      if (urls.includes(url)) continue;
+      urls.push(url);
+      this.reservations.set(url, { network, byteCount });
+      this.unsavedSpending[network] += byteCount;
+      if (!canList()) break;
+    }
+    return urls;
+  }
+
+  /** Replace the reservation of `url` by `byteCount`, and return the URLs to evict. */
+  recordImage(url: string, byteCount: number, isCached: boolean): string[] {
+    checkCount("byteCount", byteCount);
+    const reservation = this.reservations.get(url);
+    // An image that the app fetched for its own reasons, such as a tap, must not change the list.
+    if (!reservation) return isCached && !this.cached.has(url) ? [url] : [];
+    this.reservations.delete(url);
+    this.unsavedSpending[reservation.network] += byteCount - reservation.byteCount;
+    if (isCached) this.addImage(url, byteCount);
+    else this.postponeImage(hashText(url));
+    return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
+  }
+
+  private getSpentBytes(network: Network): number {
+    const { storedSpending, unsavedSpending } = this;
+    return (
+      unsavedSpending[network] + (storedSpending.day === unsavedSpending.day ? storedSpending[network] : 0)
+    );
+  }
+
+  private addImage(url: string, byteCount: number, hash = hashText(url)): void {
+    this.cachedBytes += byteCount - (this.cached.get(url)?.byteCount ?? 0);
+    this.cached.set(url, { hash, byteCount });
+    this.cachedHashes.add(hash);
+  }
+
+  private postponeImage(hash: number): void {
+    this.retryCounters.set(hash, this.slateCounter + RETRY_INSTALL_COUNT);
+  }
+
+  /** Return the rows whose image should be fetched, among those with the best `maxImageCount` images. */
+  private findMissingRows(
+    { slateRows, campaigns, isListed, columns: { imageHash } }: Pool,
+    maxImageCount: number,
+  ): number[] {
+    const retained = (this.retainedHashes = new Set());
+    const rows = [];
+    const lists = [slateRows, ...campaigns.map((each) => (each.action === BURY ? [] : each.rows))];
+    const firstRows = lists.flatMap((list) => list.slice(0, SLATE_PREFETCH_COUNT));
+    for (let index = -firstRows.length; index < isListed.length && retained.size < maxImageCount; index++) {
+      const row = index < 0 ? firstRows[firstRows.length + index] : index;
+      const hash = imageHash[row];
+      if (!hash || !isListed[row] || retained.has(hash)) continue;
+      retained.add(hash);
+      if (!this.cachedHashes.has(hash) && !this.retryCounters.has(hash)) rows.push(row);
+    }
+    return rows;
+  }
+
+  private evictImages(): string[] {
+    const filterEntries = (isRetained: boolean) =>
+      [...this.cached].filter(([, { hash }]) => this.retainedHashes.has(hash) === isRetained);
+    const evicted = [];
+    for (const [url, { hash, byteCount }] of [...filterEntries(false), ...filterEntries(true).reverse()]) {
+      if (this.cachedBytes <= this.policy.cacheBytes) break;
+      evicted.push(url);
+      this.cached.delete(url);
+      this.cachedHashes.delete(hash);
+      this.cachedBytes -= byteCount;
+      this.postponeImage(hash);
+    }
+    return evicted;
+  }
+}

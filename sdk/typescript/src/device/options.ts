@@ -1,0 +1,76 @@
+/** What an app passes to the SDK, and the events that it receives. */
+
+import { BLOCK_SIZE, MIN_BLOCK_COUNT, type OUTCOME_STATUSES } from "../protocol/messages.js";
+import { type PrivacyLimits, type RandomSource, resolveLimits } from "../privacy/randomizer.js";
+import type { DeviceStorage } from "./storage.js";
+import { MAX_SLOT_COUNT } from "../protocol/tables.js";
+import type { GatewayAddress } from "./transport.js";
+
+const MIN_LIBRARY_BYTES = 250_000;
+const DEFAULT_LIBRARY_BYTES = 4_800_000;
+const DEFAULT_IMAGE_POLICY = {
+  meteredDailyBytes: 2_000_000,
+  unmeteredDailyBytes: 50_000_000,
+  cacheBytes: 100_000_000,
+  maxImageBytes: 64_000, // Reserved for each listed image until the app reports its size.
+  // Lets every tile show its image. It is off because a request on display reveals what the device chose.
+  // Turn it on if images load through a relay such as Oblivious HTTP. See journal/device-library.md.
+  hasAnonymousPath: false,
+};
+export type ImagePolicy = typeof DEFAULT_IMAGE_POLICY;
+
+export type DeviceEvent =
+  | { type: "install"; modelVersion: number }
+  | { type: "queued" | "acknowledged"; uploadId: Uint8Array }
+  | { type: "refused"; uploadId: Uint8Array; code: string }
+  | { type: "outcome"; uploadId: Uint8Array; status: (typeof OUTCOME_STATUSES)[number]; version: number }
+  | { type: "consent"; hasConsent: boolean }
+  | { type: "tokenRefused" }
+  | { type: "error"; error: unknown };
+
+export interface DeviceOptions {
+  gateways: (GatewayAddress | string)[];
+  token: string;
+  storage: DeviceStorage;
+  minSessionMs?: number; // A shorter session spends no budget. Default: 10 s with IndexedDbStorage, else 0.
+  /** The app owns this setting and passes it at every start; without it, queued uploads are deleted. */
+  hasConsent?: boolean;
+  privacyLimits?: Partial<PrivacyLimits>;
+  imagePolicy?: Partial<ImagePolicy>;
+  maxLibraryItemCount?: number;
+  maxLibraryBytes?: number;
+  /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */
+  getRandomValues?: RandomSource;
+  fetch?: typeof fetch;
+  onEvent?: (event: DeviceEvent) => void;
+}
+
+export function checkBoolean(name: string, value: unknown): void {
+  if (typeof value !== "boolean")
+    throw new TypeError(`${name} must be true or false, got ${JSON.stringify(value)}`);
+}
+
+export function checkCount(name: string, value: number, minimum = 0): void {
+  if (!Number.isInteger(value) || value < minimum)
+    throw new RangeError(`${name} must be an integer of at least ${minimum}, got ${value}`);
+}
+
+/** Return the limits of `options` with their defaults, or throw an error that names the invalid one. */
+export function resolveSettings(options: DeviceOptions) {
+  const { maxLibraryItemCount = MAX_SLOT_COUNT, maxLibraryBytes = DEFAULT_LIBRARY_BYTES } = options;
+  const imagePolicy = { ...DEFAULT_IMAGE_POLICY, ...options.imagePolicy };
+  checkCount("maxLibraryItemCount", maxLibraryItemCount, MIN_BLOCK_COUNT * BLOCK_SIZE);
+  checkCount("maxLibraryBytes", maxLibraryBytes, MIN_LIBRARY_BYTES);
+  for (const [name, value] of Object.entries(imagePolicy)) {
+    if (!(name in DEFAULT_IMAGE_POLICY)) throw new RangeError(`imagePolicy has no field ${name}`);
+    if (name === "hasAnonymousPath") checkBoolean(`imagePolicy.${name}`, value);
+    else checkCount(`imagePolicy.${name}`, value as number, Number(name === "maxImageBytes"));
+  }
+  return {
+    maxLibraryItemCount,
+    maxLibraryBytes,
+    imagePolicy,
+    privacyLimits: resolveLimits(options.privacyLimits),
+  };
+}
+export type Settings = ReturnType<typeof resolveSettings>;

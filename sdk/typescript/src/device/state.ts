@@ -1,0 +1,174 @@
+/** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
+
+import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
+import { loadCache } from "./cache-records.js";
+import { type Cache, EMPTY_CACHE } from "./cache.js";
+import { Feed } from "./feed.js";
+import { ImagePlanner, ImageSpending } from "./images.js";
+import { getDeviceId } from "../protocol/messages.js";
+import type { Settings } from "./options.js";
+import { decodeOrders } from "./sort-indexes.js";
+import { type Pool, createPool } from "./candidates.js";
+import { Budget } from "../privacy/randomizer.js";
+import {
+  type Parsed,
+  areBytesEqual,
+  boolean,
+  bytes,
+  check,
+  defineRecord,
+  encodeFrame,
+  uint32,
+} from "../protocol/framing.js";
+import { BUDGET_KEY, HISTORY_KEY, type RecordStore, type Records, readRecord } from "./storage.js";
+import { getUnixTime, runSteps } from "./timing.js";
+import { UploadQueue } from "./uploads.js";
+
+const STORAGE_FORMAT = 2;
+
+const Account = defineRecord({
+  deviceId: bytes,
+  hasConsent: boolean,
+  historyId: uint32, // A history or tile with another value is from before a reset.
+  trainingId: uint32, // Changes with any other field. Examples and queued uploads do not survive that.
+});
+export type Account = Parsed<typeof Account>;
+
+export interface StateUpdate {
+  pool?: Pool;
+  queue?: UploadQueue;
+  budget?: Budget;
+  changes?: Records; // Further records, such as those of the pool's cache.
+}
+
+export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
+
+export class DeviceState {
+  readonly images: ImagePlanner;
+  readonly feed: Feed;
+  queue: UploadQueue;
+  budget: Budget;
+  /** Called after another device's commit to the same storage has been adopted. */
+  onChange?: (changes: Records, isReset: boolean) => void;
+  private storedAccount: Account;
+  private unsavedAccount?: Partial<Account>;
+
+  constructor(
+    readonly store: RecordStore,
+    public token: Uint8Array,
+    { privacyLimits, imagePolicy }: Settings,
+  ) {
+    const { records } = store;
+    const deviceId = getDeviceId(token);
+    const format = readRecord(records, "format", uint32) ?? 1;
+    check(
+      format <= STORAGE_FORMAT,
+      `device storage has format ${format}, not ${STORAGE_FORMAT}; upgrade the app`,
+    );
+    this.images = new ImagePlanner(imagePolicy);
+    this.feed = new Feed(this.images);
+    const isNew = Object.keys(records).length === 0;
+    this.budget = isNew
+      ? []
+      : [{ epsilon: privacyLimits.dailyEpsilon, deviceTime: getUnixTime(), serverTime: null }];
+    this.queue = readRecord(records, "uploads", UploadQueue) ?? { deviceId, queued: [], receipts: [] };
+    this.storedAccount = { deviceId: this.queue.deviceId, hasConsent: true, historyId: 0, trainingId: 0 };
+    if (format < STORAGE_FORMAT) this.unsavedAccount = {};
+    this.adoptChanges(records);
+    // After a restore from a backup, the logged events may have been uploaded since.
+    if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
+    store.subscribers.add(this.adoptChanges);
+  }
+
+  get cache(): Cache {
+    return this.feed.pool.cache;
+  }
+
+  get account(): Account {
+    return { ...this.storedAccount, ...this.unsavedAccount };
+  }
+
+  /** False while another tab has switched the storage to another identity. This device then sends nothing. */
+  get hasCurrentIdentity(): boolean {
+    return areBytesEqual(getDeviceId(this.token), this.account.deviceId);
+  }
+
+  get isAccountSaved(): boolean {
+    return this.unsavedAccount === undefined;
+  }
+
+  /** Take effect in memory now. Every later commit stores the change, until one succeeds. */
+  changeAccount(change: Partial<Account>): void {
+    this.unsavedAccount = { ...this.unsavedAccount, ...change, trainingId: drawIdentifier() };
+    this.feed.takeSession();
+    this.feed.changeBehaviour(() => ({ log: [] }));
+    this.applyAccount();
+  }
+
+  /** Commit and apply the result of `prepare`, which may be called repeatedly. Return it, or undefined. */
+  async update<T extends StateUpdate>(prepare: () => T | undefined): Promise<T | undefined> {
+    const result = await this.store.update(this.adoptChanges, () => {
+      const update = prepare();
+      if (!update) return undefined;
+      const { account, unsavedAccount } = this;
+      const changes = {
+        ...update.changes,
+        format: encodeFrame(uint32, STORAGE_FORMAT),
+        account: encodeFrame(Account, account),
+        uploads: encodeFrame(UploadQueue, update.queue ?? this.queue),
+        [BUDGET_KEY]: encodeFrame(Budget, update.budget ?? this.budget),
+      };
+      return { update, changes, account, unsavedAccount };
+    });
+    if (!result) return undefined;
+    const { pool, queue = this.queue, budget = this.budget } = result.update;
+    [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
+    if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
+    this.applyAccount();
+    if (pool) this.feed.installPool(pool);
+    return result.update;
+  }
+
+  async saveHistory(isInSession: boolean): Promise<void> {
+    const [behaviour, markSaved] = this.feed.exportBehaviour(isInSession);
+    await this.store.overwrite(this.adoptChanges, { [HISTORY_KEY]: encodeBehaviour(behaviour) });
+    markSaved();
+  }
+
+  async saveImageSpending(): Promise<void> {
+    const update = await this.update(() => {
+      const [spending, markSaved] = this.images.exportSpending() ?? [];
+      return spending && { markSaved, changes: { images: encodeFrame(ImageSpending, spending) } };
+    });
+    update?.markSaved!();
+  }
+
+  close(): void {
+    this.store.subscribers.delete(this.adoptChanges);
+  }
+
+  private applyAccount(): void {
+    const { deviceId, historyId, trainingId } = this.account;
+    if (!areBytesEqual(deviceId, this.queue.deviceId)) this.queue = { deviceId, queued: [], receipts: [] };
+    if (trainingId !== this.storedAccount.trainingId) this.queue = { ...this.queue, queued: [] };
+    if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
+  }
+
+  private readonly adoptChanges = (changes: Records): void => {
+    const { historyId, trainingId } = this.storedAccount;
+    this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
+    this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
+    this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
+    this.applyAccount();
+    this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
+    if (this.cache === EMPTY_CACHE || changes.cursor) {
+      const cache = loadCache(this.store.records);
+      const orders = decodeOrders(this.store.records.orders, cache.blocks);
+      this.feed.installPool(runSteps(createPool(cache, getUnixTime(), this.feed.pool, orders)));
+    }
+    const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
+    if (stored) this.feed.importBehaviour(stored);
+    if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
+    this.onChange?.(changes, historyId !== this.storedAccount.historyId);
+  };
+}

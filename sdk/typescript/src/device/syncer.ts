@@ -1,0 +1,123 @@
+/** One sync: its request, and installing its response. Every change is committed before it takes effect. */
+
+import { encodeCacheChanges } from "./cache-records.js";
+import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.js";
+import { Installer } from "./installer.js";
+import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "../protocol/messages.js";
+import type { Settings } from "./options.js";
+import { encodeOrders } from "./sort-indexes.js";
+import { createPool } from "./candidates.js";
+import { expireDebits } from "../privacy/randomizer.js";
+import { encodeMessage } from "../protocol/wire.js";
+import type { RetryPolicy } from "./retry.js";
+import { QUIET_PERIOD_MS, type Runner } from "./runner.js";
+import { areBytesEqual, check } from "../protocol/framing.js";
+import type { DeviceState } from "./state.js";
+import { decodeSyncBody } from "../protocol/tables.js";
+import { type Steps, getUnixTime, runInSlices } from "./timing.js";
+import type { UploadQueue } from "./uploads.js";
+import { FEATURE_SCHEMA } from "../model/weights.js";
+
+// The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
+const INSTALL_QUIET_FACTOR = 8;
+
+const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
+  entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
+
+export class Syncer {
+  /** Ends the pause between two slices of an install. */
+  resumeInstall?: () => void;
+  private readonly installer: Installer;
+
+  constructor(
+    private readonly state: DeviceState,
+    private readonly retry: RetryPolicy,
+    private readonly runner: Runner,
+    settings: Settings,
+  ) {
+    this.installer = new Installer(settings);
+  }
+
+  sendSync(): Promise<void> {
+    const { state } = this;
+    const { cache, account } = state;
+    const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
+    const featureSpace = getReportedFeatureSpace(cache);
+    const receipts = pending.map(({ receipt }) => receipt);
+    const maxBlockCount = this.installer.getMaxBlockCount(cache);
+    const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
+    const body = encodeMessage(SyncRequest, {
+      ...cache.cursor,
+      ...capabilities,
+      rulesDigest: cache.cursor.rules?.digest,
+      rulesRevision: cache.cursor.rules?.revision,
+      slateCounter: cache.slateCounter,
+      token: this.state.token,
+      featureSpace,
+      receipts,
+    });
+    // False if another tab has installed a response since this request, or the identity has changed.
+    const isCurrent = () => state.cache === cache && areBytesEqual(state.account.deviceId, account.deviceId);
+    return this.runner.sendRequest(
+      featureSpace.length === 0 ? "firstSlate" : "sync",
+      body,
+      async (answer) => {
+        // A response that arrives during training is handled after it, so the quiet periods add up.
+        const startTime = Math.max(performance.now(), this.runner.quietUntil);
+        const update =
+          isCurrent() && (await this.installResponse(answer.body, maxBlockCount, pending, isCurrent));
+        this.retry.isSyncRequested = false;
+        if (!update) return;
+        const { cursor } = state.cache;
+        this.retry.recordInstall(cursor, startTime, answer.gateway);
+        if (!this.retry.mayUpload)
+          this.retry.uploads.dueTime = Math.max(this.retry.uploads.dueTime, startTime + QUIET_PERIOD_MS);
+        this.retry.mayUpload = state.queue.queued.length > 0;
+        this.runner.emit({ type: "install", modelVersion: cursor.modelVersion });
+        for (const outcome of update.outcomes) this.runner.emit({ type: "outcome", ...outcome });
+        await this.runner.saveHistory();
+      },
+    );
+  }
+
+  /** During a session, the work runs in slices, so that it delays no event. */
+  private async installResponse(
+    body: Uint8Array,
+    maxBlockCount: number,
+    pending: UploadQueue["receipts"],
+    isCurrent: () => boolean,
+  ) {
+    const { state } = this;
+    let quietUntil = performance.now();
+    const run = <T>(steps: Steps<T>) =>
+      runInSlices(steps, (sliceMs) => {
+        if (!this.runner.isInSession) return;
+        this.runner.extendQuietPeriod((quietUntil += INSTALL_QUIET_FACTOR * sliceMs));
+        return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
+      });
+    const decoded = await run(decodeSyncBody(body));
+    const { response } = decoded;
+    check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
+    const outcomes = response.outcomes
+      .map(({ status, version }, index) => ({
+        uploadId: pending[index].uploadId,
+        status: OUTCOME_STATUSES[status] ?? "pending",
+        version,
+      }))
+      .filter(({ status }) => status !== "pending");
+    const commit = async (cache: Cache) => {
+      const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
+      const changes = await run(encodeCacheChanges(state.store.records, cache));
+      if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
+      return state.update(() => {
+        const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
+        const budget = expireDebits(state.budget, getUnixTime(), response.serverTime);
+        return isCurrent()
+          ? { outcomes, pool, changes, budget, queue: { ...state.queue, receipts } }
+          : undefined;
+      });
+    };
+    const cache = await run(applySyncResponse(state.cache, decoded, getUnixTime(), maxBlockCount));
+    return this.installer.installCache(cache, state.cache.blocks.length, commit);
+  }
+}

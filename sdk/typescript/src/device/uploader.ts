@@ -1,0 +1,182 @@
+/** From the end of a session to an acknowledged upload: consent, the budget, the queue and the request. */
+
+import { hashFeatureSpace } from "./behaviour.js";
+import { UploadRequest, UploadResponse } from "../protocol/messages.js";
+import type { DeviceEvent, DeviceOptions, Settings } from "./options.js";
+import { canSpend } from "../privacy/randomizer.js";
+import { decodeMessage, encodeMessage } from "../protocol/wire.js";
+import type { RetryPolicy } from "./retry.js";
+import type { Runner } from "./runner.js";
+import { areBytesEqual, check } from "../protocol/framing.js";
+import type { DeviceState } from "./state.js";
+import { getUnixTime } from "./timing.js";
+import { type TrainingLog, countUpload, extendLog } from "../model/training-log.js";
+import type { Session } from "../model/training.js";
+import type { GatewayResponse } from "./transport.js";
+import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
+import { addPersonalDelta } from "../model/weights.js";
+
+const MIN_TAB_SESSION_MS = 10_000; // Each reload of a page is a session.
+const MAX_RECEIPT_BYTES = 128;
+
+/** Why a session would create no upload. */
+export type UploadBlocker =
+  | "noConsent"
+  | "noModel"
+  | "trainingDisabled"
+  | "privacyLimits"
+  | "budgetSpent"
+  | "queueFull"
+  | "sessionTooShort";
+
+export class Uploader {
+  private sessionStartTime = 0;
+
+  constructor(
+    private readonly state: DeviceState,
+    private readonly retry: RetryPolicy,
+    private readonly runner: Runner,
+    private readonly options: DeviceOptions,
+    private readonly settings: Settings,
+  ) {}
+
+  get canUpload(): boolean {
+    const { account, cache } = this.state;
+    return this.state.hasCurrentIdentity && account.hasConsent && cache.cursor.isTrainingEnabled;
+  }
+
+  /** It depends on presence alone, which the server sees anyway. */
+  private get isSessionTooShort(): boolean {
+    const minSessionMs = this.options.minSessionMs ?? (this.state.store.shared ? MIN_TAB_SESSION_MS : 0);
+    return this.runner.isInSession && performance.now() - this.sessionStartTime < minSessionMs;
+  }
+
+  findSessionBlocker(): UploadBlocker | undefined {
+    return this.findUploadBlocker() ?? (this.isSessionTooShort ? "sessionTooShort" : undefined);
+  }
+
+  startSession(): void {
+    this.sessionStartTime = performance.now();
+  }
+
+  /** Log `session`, and queue its upload if one is allowed. Call it before the session is marked as ended. */
+  endSession(session: Session): Promise<void> {
+    const { trainingId } = this.state.account;
+    const { isSessionTooShort } = this;
+    return this.runner.enqueue(async () => {
+      const mayTrain = !isSessionTooShort && this.canTrain(trainingId);
+      const logs = this.logSession(session, trainingId, mayTrain);
+      // The log is stored before the upload, so that no crash leads to training on its events again.
+      const saving = this.runner.saveHistory();
+      // A closing tab runs no callback, so there the second commit cannot wait for the first.
+      if (!this.state.store.shared || !mayTrain) await saving;
+      if (mayTrain)
+        await this.queueUpload(session, logs, trainingId).finally(() =>
+          saving.then(() => this.runner.saveHistory()),
+        );
+    });
+  }
+
+  private findUploadBlocker(): UploadBlocker | undefined {
+    const { account, budget, cache, queue } = this.state;
+    const privacy = cache.model?.privacy;
+    if (!this.state.hasCurrentIdentity || !account.hasConsent) return "noConsent";
+    if (!privacy || !cache.weights) return "noModel";
+    if (!cache.cursor.isTrainingEnabled) return "trainingDisabled";
+    if (!canSpend([], privacy, this.settings.privacyLimits)) return "privacyLimits";
+    if (!canSpend(budget, privacy, this.settings.privacyLimits)) return "budgetSpent";
+    return queue.queued.length + queue.receipts.length < MAX_UNRESOLVED_COUNT ? undefined : "queueFull";
+  }
+
+  private canTrain(trainingId: number): boolean {
+    return this.state.account.trainingId === trainingId && !this.findUploadBlocker();
+  }
+
+  /** Return the log before and after `session`. Without an upload, its events wait there for the next one. */
+  private logSession(
+    { events, pool }: Session,
+    trainingId: number,
+    hasUpload: boolean,
+  ): [TrainingLog, TrainingLog] {
+    const { account } = this.state;
+    if (!account.hasConsent || account.trainingId !== trainingId) return [[], []];
+    const featureSpace = hashFeatureSpace(pool.cache.featureSpace);
+    let logs: [TrainingLog, TrainingLog] = [[], []];
+    this.state.feed.changeBehaviour((behaviour) => {
+      const previous = behaviour.trainingId === trainingId ? behaviour.log : [];
+      logs = [previous, extendLog(previous, behaviour.featureSpace === featureSpace ? events : [])];
+      return { trainingId, log: hasUpload ? countUpload(logs[1]) : logs[1] };
+    });
+    return logs;
+  }
+
+  private async queueUpload(
+    session: Session,
+    logs: [TrainingLog, TrainingLog],
+    trainingId: number,
+  ): Promise<void> {
+    const { state } = this;
+    const { privacy, resetVersion = 0 } = state.cache.model ?? {};
+    const isAllowed = () => this.canTrain(trainingId);
+    if (!privacy || !isAllowed()) return;
+    const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
+    if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
+    const upload = createUpload(state.cache, session, logs, state.queue.deviceId, random, (delta) =>
+      this.state.feed.changeBehaviour(({ personalWeights }) => ({
+        personalWeights: addPersonalDelta(personalWeights, delta, resetVersion),
+      })),
+    );
+    if (!upload) return;
+    const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
+    const update = await state.update(() =>
+      isAllowed()
+        ? {
+            queue: { ...state.queue, queued: [...state.queue.queued, upload] },
+            budget: [...state.budget, debit],
+          }
+        : undefined,
+    );
+    if (update) this.runner.emit({ type: "queued", uploadId: upload.uploadId });
+  }
+
+  /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */
+  startUpload(): Promise<void> {
+    return this.runner.enqueue(async () => {
+      this.retry.mayUpload = false;
+      await this.state.update(() => ({}));
+      const [upload] = this.state.queue.queued;
+      this.retry.mayUpload = upload !== undefined;
+      if (upload && this.canUpload && !this.runner.isClosed) void this.sendUpload(upload);
+    });
+  }
+
+  private sendUpload(upload: QueuedUpload): Promise<void> {
+    const { state } = this;
+    const { uploadId } = upload;
+    const { deviceId } = state.queue;
+    const finish = async (newReceipts: UploadQueue["receipts"], event: DeviceEvent) => {
+      await state.update(() => {
+        if (!areBytesEqual(state.queue.deviceId, deviceId)) return undefined;
+        const isOther = (entry: { uploadId: Uint8Array }) => !areBytesEqual(entry.uploadId, uploadId);
+        const receipts = [...state.queue.receipts.filter(isOther), ...newReceipts];
+        return { queue: { deviceId, queued: state.queue.queued.filter(isOther), receipts } };
+      });
+      this.retry.uploads.recordSuccess();
+      this.retry.mayUpload = state.queue.queued.length > 0;
+      this.runner.emit(event);
+    };
+    const acknowledge = ({ body }: GatewayResponse) => {
+      const acknowledgment = decodeMessage(UploadResponse, body);
+      check(
+        areBytesEqual(acknowledgment.uploadId, uploadId) &&
+          acknowledgment.receipt.length <= MAX_RECEIPT_BYTES,
+        "the acknowledgment is for another upload, or its receipt is too long",
+      );
+      return finish([acknowledgment], { type: "acknowledged", uploadId });
+    };
+    const body = encodeMessage(UploadRequest, { token: this.state.token, ...upload });
+    return this.runner.sendRequest("upload", body, acknowledge, (code) =>
+      finish([], { type: "refused", uploadId, code }),
+    );
+  }
+}

@@ -1,0 +1,116 @@
+/** The events that a device keeps for its next uploads, and the item report that follows from them. */
+
+import { type BehaviourEvent, EMPTY_HISTORY, addEvents, createEvent } from "./history.js";
+import {
+  type Item,
+  NO_ITEM_NUMBER,
+  SCALAR_NAMES,
+  VECTOR_SIZE,
+  createExternalItem,
+} from "../protocol/items.js";
+import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
+
+export const MAX_LOG_LENGTH = 256;
+/** In 32-bit words: the strength, the item's scalars, and then bytes for the vector, the kind, the position and the age. */
+export const EVENT_LENGTH = 2 + SCALAR_NAMES.length + VECTOR_SIZE / 4;
+
+const MAX_PENDING_COUNT = 192;
+const MAX_AGE = 255;
+const MAX_REUSE_AGE = 4;
+const MAX_BASELINE = 0.5;
+const STRENGTH_SCALE = 2 ** 31;
+const AGE_SHIFT = 24;
+const KINDS = ["skip", "tap", "dwell", "view"] as const;
+const PADDING_EVENT = createEvent(createExternalItem("", "", "", ""), "skip", 0);
+
+/** The latest encoded events that were recorded with consent, oldest first. Only training decodes them. */
+export type TrainingLog = Uint32Array[];
+export type ItemReport = Map<number, number>;
+
+/** Return the number of uploads since the event. */
+const getAge = (words: Uint32Array) => words[EVENT_LENGTH - 1] >>> AGE_SHIFT;
+const getVectorBytes = ({ buffer, byteOffset }: Uint32Array) =>
+  new Uint8Array(buffer, byteOffset + 4 * (1 + SCALAR_NAMES.length), VECTOR_SIZE);
+
+export function encodeEvent({ item, strength, kind, position }: BehaviourEvent): Uint32Array {
+  const words = new Uint32Array(EVENT_LENGTH);
+  words[0] = strength * STRENGTH_SCALE;
+  SCALAR_NAMES.forEach((name, index) => (words[1 + index] = item[name]));
+  getVectorBytes(words).set(item.vector);
+  words[EVENT_LENGTH - 1] = KINDS.indexOf(kind) | (position << 8);
+  return words;
+}
+
+export function decodeEvent(words: Uint32Array): BehaviourEvent {
+  const item = { vector: Array.from(getVectorBytes(words)) } as Item;
+  SCALAR_NAMES.forEach((name, index) => (item[name] = words[1 + index]));
+  const last = words[EVENT_LENGTH - 1];
+  return createEvent(item, KINDS[last & 3], words[0] / STRENGTH_SCALE, (last >> 8) & 255);
+}
+
+/** It always encodes MAX_LOG_LENGTH events, so that its duration does not reveal their number. */
+export function extendLog(log: TrainingLog, events: BehaviourEvent[]): TrainingLog {
+  const latest = events.slice(-MAX_LOG_LENGTH);
+  const encoded = Array.from({ length: MAX_LOG_LENGTH }, (_, index) =>
+    encodeEvent(latest[index] ?? PADDING_EVENT),
+  );
+  return log.concat(encoded.slice(0, latest.length)).slice(-MAX_LOG_LENGTH);
+}
+
+export const countUpload = (log: TrainingLog): TrainingLog =>
+  log
+    .filter((words) => getAge(words) < MAX_AGE)
+    .map((words) => {
+      const aged = words.slice();
+      aged[EVENT_LENGTH - 1] += 1 << AGE_SHIFT;
+      return aged;
+    });
+
+/** Prepend the sessions that ended without an upload, and fill a short result with earlier events. */
+export function extendSession(log: TrainingLog, session: Session): Session {
+  const countEvents = (maxAge: number) => log.filter((words) => getAge(words) <= maxAge).length;
+  const pendingCount = Math.min(countEvents(0), MAX_PENDING_COUNT);
+  const count = Math.max(
+    pendingCount,
+    Math.min(countEvents(MAX_REUSE_AGE), MAX_PENDING_COUNT - session.events.length),
+  );
+  if (count === 0) return session;
+  const events = log.map(decodeEvent);
+  return {
+    history: addEvents(EMPTY_HISTORY, events.slice(0, -count)),
+    events: events.slice(-count).concat(session.events).slice(0, MAX_SESSION_EVENT_COUNT),
+    pool: session.pool,
+    reusedCount: count - pendingCount,
+  };
+}
+
+/** Return the item's number, or a hash of its identifier code if it has none. */
+const computeReportKey = ({ 1: itemNumber, 2: identifierCode }: Uint32Array) =>
+  itemNumber === NO_ITEM_NUMBER
+    ? 2 ** 23 + (Math.imul(identifierCode, 2654435761) >>> 9)
+    : itemNumber % 2 ** 23;
+
+/** Return, by report key, how much more interest the item drew than the average one. */
+export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport {
+  const strongest = new Map<number, Uint32Array>();
+  for (const words of log)
+    if (words[0] >= (strongest.get(computeReportKey(words))?.[0] ?? 0))
+      strongest.set(computeReportKey(words), words);
+  const events = [...strongest.values()];
+  const strengths = events.map((words) => words[0] / STRENGTH_SCALE);
+  const baseline = Math.min(
+    strengths.reduce((sum, strength) => sum + strength, 0) / events.length,
+    MAX_BASELINE,
+  );
+  const scale =
+    maxNorm / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
+  return new Map(
+    events.map((words, index) => {
+      const limit = 2 / (2 + getAge(words));
+      return [
+        computeReportKey(words),
+        Math.min(Math.max(scale * (strengths[index] - baseline), -limit), limit),
+      ];
+    }),
+  );
+}

@@ -1,0 +1,213 @@
+/** Local training on one session, and the comparison of two versions. splitrank/model/training.py specifies it. */
+
+import { type BehaviourEvent, type History, addEvents } from "./history.js";
+import { NO_ITEM_NUMBER, createColumns } from "../protocol/items.js";
+import {
+  CATEGORY_BIAS_SCALE,
+  type Candidates,
+  POSITION_FEATURE_INDEX,
+  computeDotProduct,
+  computeFeatures,
+  getBiasIndex,
+} from "./features.js";
+import { Network } from "./attention.js";
+import type { Pool } from "../device/candidates.js";
+import { retrieveRows } from "./retrieval.js";
+import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
+
+export const MAX_SESSION_EVENT_COUNT = 512;
+
+const TILES_PER_LIST = 8;
+const MAX_RETRIEVAL_LIST_COUNT = 8;
+const LABEL_EXPONENT = 3;
+const DAMPING = 4;
+const DELTA_SCALE = 8;
+const POSITION_SCALE = 0.25;
+
+/** The training examples of one session, all from one feature space. */
+export interface Session {
+  history: History; // Before the first event.
+  events: BehaviourEvent[];
+  pool: Pool; // As at the end of the session.
+  reusedCount?: number; // The number of leading `events` that an earlier upload has trained on.
+}
+
+/** Every innermost array is indexed by candidate. */
+interface List {
+  features: Float64Array[];
+  biasIndexes: number[];
+  labels: number[];
+  candidates: Candidates;
+  history: History;
+}
+
+const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
+  features: computeFeatures(candidates, history, pool),
+  biasIndexes: Array.from(candidates.rows, (row) => getBiasIndex(candidates.columns.category[row])),
+  labels,
+  candidates,
+  history,
+});
+
+function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
+  const seen = new Set([NO_ITEM_NUMBER]);
+  return events.filter(({ item }) => !seen.has(item.itemNumber) && seen.add(item.itemNumber));
+}
+
+/** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
+function* generateLists(
+  { history, events, pool, reusedCount = 0 }: Session,
+  isExpired: () => boolean,
+): Generator<List> {
+  const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
+  const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
+  const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
+  const strengths = new Map<number, number>();
+  for (const { item, strength } of events)
+    strengths.set(item.itemNumber, Math.max(strengths.get(item.itemNumber) ?? 0, strength));
+  for (let start = 0; start < impressions.length && !isExpired(); start += TILES_PER_LIST) {
+    const tiles = impressions.slice(start, start + TILES_PER_LIST);
+    const candidates = {
+      columns: createColumns(tiles.map(({ item }) => item)),
+      rows: Int32Array.from(tiles, (_, index) => index),
+    };
+    const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)! ** LABEL_EXPONENT);
+    if (!labels.some(Boolean)) continue;
+    const list = createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
+    list.features[POSITION_FEATURE_INDEX] = Float64Array.from(
+      tiles,
+      ({ position }) => -POSITION_SCALE * Math.log1p(position),
+    );
+    yield list;
+  }
+  const firstInterest = history.interests[0] ?? events.find(({ strength }) => strength > 0);
+  const targets = findFirstEvents(events.slice(reusedCount)).filter(
+    (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
+  );
+  for (const target of targets.slice(0, MAX_RETRIEVAL_LIST_COUNT)) {
+    if (isExpired()) return;
+    const { columns, isListed } = pool;
+    const earlierHistory = addEvents(history, listEarlier(target));
+    const earlierNumbers = new Set(
+      listEarlier(target)
+        .slice(reusedCount)
+        .map(({ item }) => item.itemNumber),
+    );
+    const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
+    const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
+    const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
+    if (labels.includes(1)) yield createList({ columns, rows }, earlierHistory, pool, labels);
+  }
+}
+
+const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
+
+function computeLinearScores(weights: number[], { features, biasIndexes }: List): number[] {
+  const scores = biasIndexes.map((biasIndex) => CATEGORY_BIAS_SCALE * weights[biasIndex]);
+  features.forEach((values, feature) => {
+    for (let index = scores.length - 1; index >= 0; index--)
+      scores[index] += weights[feature] * values[index];
+  });
+  return scores;
+}
+
+/** Add the adjustments of the model's network, if it has one, to `scores`. Return its `addSteps` for this pass. */
+function runNetwork(weights: number[], dimensions: number[], scores: number[], list: List) {
+  if (!dimensions[0]) return undefined;
+  const network = new Network(weights, dimensions, list.history);
+  const pass = network.runPass(new Float64Array(scores), list.candidates);
+  pass.shortlist.forEach((index, position) => (scores[index] += pass.adjustments[position]));
+  return (steps: number[], scoreGradients: number[]) => network.addSteps(steps, pass, scoreGradients);
+}
+
+function computeLogProbabilities(scores: number[]): number[] {
+  const maxScore = Math.max(...scores);
+  const logOddsSum = maxScore + Math.log(computeSum(scores.map((score) => Math.exp(score - maxScore))));
+  return scores.map((score) => score - logOddsSum);
+}
+
+/** Gauss-Jordan elimination, in place. A positive definite `matrix` needs no pivoting. */
+function solveLinearSystem(matrix: number[][], values: number[]): number[] {
+  matrix.forEach((pivotRow, pivot) => {
+    matrix.forEach((row, index) => {
+      if (index === pivot) return;
+      const factor = row[pivot] / pivotRow[pivot];
+      for (let column = pivot; column < row.length; column++) row[column] -= factor * pivotRow[column];
+      values[index] -= factor * values[pivot];
+    });
+  });
+  return values.map((value, index) => value / matrix[index][index]);
+}
+
+/** Return the unclipped weight delta. It is zero without an example. */
+export function trainSession(
+  weights: number[],
+  dimensions: number[],
+  session: Session,
+  isExpired = () => false,
+): number[] {
+  const gradient: number[] = Array(weights.length).fill(0);
+  let networkCurvature = DAMPING;
+  const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
+  const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
+    Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
+  );
+  for (const list of generateLists(session, isExpired)) {
+    const { features, biasIndexes, labels } = list;
+    const scores = computeLinearScores(weights, list);
+    const probabilities = computeLogProbabilities(scores).map(Math.exp);
+    const labelSum = computeSum(labels);
+    const expectedLabels = probabilities.map((probability) => labelSum * probability);
+    const residuals = labels.map((label, index) => label - expectedLabels[index]);
+    networkCurvature += labelSum;
+    runNetwork(
+      weights,
+      dimensions,
+      scores,
+      list,
+    )?.(
+      gradient,
+      computeLogProbabilities(scores).map((value, index) => labels[index] - labelSum * Math.exp(value)),
+    );
+    biasIndexes.forEach((biasIndex, index) => {
+      gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
+      biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
+    });
+    // The residuals sum to zero, and so does each `weighted`, so the other factor needs no centring.
+    features.forEach((values, row) => {
+      const mean = computeDotProduct(probabilities, values);
+      const weighted = values.map((value, index) => expectedLabels[index] * (value - mean));
+      gradient[row] += computeDotProduct(residuals, values);
+      for (let column = 0; column <= row; column++)
+        curvature[column][row] = curvature[row][column] += computeDotProduct(weighted, features[column]);
+    });
+  }
+  const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
+  return gradient.map(
+    (value, index) =>
+      DELTA_SCALE * (featureDelta[index] ?? value / (biasCurvature[index] ?? networkCurvature)),
+  );
+}
+
+function computeLogLikelihood(weights: number[], dimensions: number[], list: List): number {
+  const scores = computeLinearScores(weights, list);
+  runNetwork(weights, dimensions, scores, list);
+  return computeDotProduct(list.labels, computeLogProbabilities(scores));
+}
+
+/** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
+export const compareModels = (
+  weights: number[],
+  referenceWeights: number[],
+  dimensions: number[],
+  session: Session,
+  isExpired = () => false,
+) =>
+  computeSum(
+    Array.from(
+      generateLists(session, isExpired),
+      (list) =>
+        computeLogLikelihood(weights, dimensions, list) -
+        computeLogLikelihood(referenceWeights, dimensions, list),
+    ),
+  );

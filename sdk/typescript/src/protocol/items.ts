@@ -1,0 +1,97 @@
+/** The features of an item, and how they follow from its catalog fields. */
+
+import { type Parsed, defineInteger, defineList, defineRecord, hashText, uint32, uint8 } from "./framing.js";
+
+export const VECTOR_DIMENSION = 24;
+export const VECTOR_SIZE = VECTOR_DIMENSION / 2;
+export const LEVEL_OFFSET = 7.5;
+export const NO_VECTOR: number[] = Array(VECTOR_SIZE).fill(0);
+export const NO_ITEM_NUMBER = 2 ** 32 - 1; // Of an item that the device does not hold.
+export const UNRANKED_POPULARITY = 128;
+
+const CATEGORY_SEPARATOR = " > ";
+
+// A value of 0 in `category`, `department`, `brand` or a price bucket means unknown.
+const SCALAR_FIELDS = {
+  itemNumber: uint32,
+  identifierCode: uint32,
+  category: defineInteger(65535),
+  department: uint8,
+  brand: defineInteger(65535),
+  priceBucket: uint8,
+  popularity: uint8,
+  typicalPriceBucket: uint8,
+  serverScore: uint32,
+};
+export const SCALAR_NAMES = Object.keys(SCALAR_FIELDS) as (keyof typeof SCALAR_FIELDS)[];
+
+/** `vector` holds two 4-bit levels in each byte, or only zeros if the item has no vector. */
+export const Item = defineRecord({ ...SCALAR_FIELDS, vector: defineList(uint8) });
+export type Item = Parsed<typeof Item>;
+
+/** Items by column, indexed by row. `vector` has VECTOR_SIZE bytes a row. */
+export interface ItemColumns extends Record<keyof Item, ArrayLike<number>> {
+  vector: Uint8Array;
+  vectorScale: Float32Array; // The inverse of each vector's length, or 0 until the model has needed it.
+}
+
+export function getItem(columns: ItemColumns, row: number): Item {
+  const item = { vector: NO_VECTOR.map((_, index) => columns.vector[row * VECTOR_SIZE + index]) } as Item;
+  for (const name of SCALAR_NAMES) item[name] = columns[name][row];
+  return item;
+}
+
+export function createColumns(items: Item[]): ItemColumns {
+  const vector = new Uint8Array(items.flatMap((item) => item.vector));
+  const columns: Partial<ItemColumns> = { vector, vectorScale: new Float32Array(items.length) };
+  for (const name of SCALAR_NAMES) columns[name] = items.map((item) => item[name]);
+  return columns as ItemColumns;
+}
+
+export const getLevel = (vector: number[], axis: number) =>
+  ((vector[axis >> 1] >> (4 * (axis & 1))) & 15) - LEVEL_OFFSET;
+
+/** Return the unit vector of `item`, or undefined if it has none. */
+export function unpackVector({ vector }: Item): Float64Array | undefined {
+  if (!vector.some(Boolean)) return undefined;
+  const levels = new Float64Array(VECTOR_DIMENSION);
+  let squaredNorm = 0;
+  for (let axis = 0; axis < VECTOR_DIMENSION; axis++) {
+    const level = (levels[axis] = getLevel(vector, axis));
+    squaredNorm += level * level;
+  }
+  for (let axis = 0, norm = Math.sqrt(squaredNorm); axis < VECTOR_DIMENSION; axis++) levels[axis] /= norm;
+  return levels;
+}
+
+export const computePriceBucket = (price: string) =>
+  price ? Math.min(Math.max(56 + Math.round(8 * Math.log2(Number(price))), 1), 255) : 0;
+
+export function computeIdentifierCode(itemId: string): number {
+  const parts = itemId.split(/(\d+)/).slice(0, -1);
+  const digits = parts.pop();
+  return digits ? (hashText(parts.join("")) + Number(digits.slice(-9))) >>> 0 : hashText(itemId);
+}
+
+/** The first replacement separates out the dotless i, which case folding keeps. */
+const foldCase = (name: string) =>
+  name.replace(/[^ı]+/g, (part) => part.toLowerCase().toUpperCase().toLowerCase()).replace(/ς/g, "σ");
+
+const computeBucket = (name: string) => (name ? 1 + (hashText(foldCase(name)) % 65535) : 0);
+
+/** Return an item that the device does not hold, from the fields that the app knows. */
+export function createExternalItem(itemId: string, category: string, brand: string, price: string): Item {
+  const parent = category.split(CATEGORY_SEPARATOR).slice(0, -1).join(CATEGORY_SEPARATOR);
+  return {
+    vector: NO_VECTOR,
+    itemNumber: NO_ITEM_NUMBER,
+    identifierCode: computeIdentifierCode(itemId),
+    category: computeBucket(category),
+    department: parent ? 1 + (computeBucket(parent) % 255) : 0,
+    brand: computeBucket(brand),
+    priceBucket: computePriceBucket(price),
+    popularity: UNRANKED_POPULARITY,
+    typicalPriceBucket: 0,
+    serverScore: 0,
+  };
+}

@@ -1,0 +1,212 @@
+/** The messages of splitrank.proto. docs/contributor/protocol.md is the specification. */
+
+import {
+  BOOL,
+  BYTES,
+  DOUBLE,
+  type Decoded,
+  STRING,
+  UINT32,
+  UINT64,
+  decodeMessage,
+  defineMessage,
+  defineNested,
+  defineRepeated,
+} from "./wire.js";
+import { check, decodeText, text, uint32 } from "./framing.js";
+
+export const SYNC_PATH = "/v2/sync";
+export const UPLOADS_PATH = "/v2/uploads";
+export const MAX_RECEIPTS_PER_SYNC = 16;
+export const MAX_RESPONSE_BYTES = 4 << 20;
+export const BLOCK_SIZE = 256;
+export const MIN_BLOCK_COUNT = 4;
+export const MAX_BLOCK_COUNT = 255;
+export const MAX_RULE_COUNT = 32;
+export const [BOOST, BURY, PIN] = [1, 2, 3];
+export const OUTCOME_STATUSES = ["pending", "counted", "stale", "lost", "invalid_receipt"] as const;
+export const MECHANISMS = ["codebook", "gaussian"] as const;
+export const DELTA_UPLOAD = 0;
+export const COMPARISON_UPLOAD = 1;
+
+const MAX_REFUSAL_BYTES = 8192;
+const TOKEN_SIZE = 126;
+const BASE64_DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+const PERMANENT_REFUSAL_STATUSES = new Map([
+  ["malformed", 400],
+  ["too_large", 413],
+  ["unknown_version", 422],
+  ["conflict", 409],
+  ["stale", 410],
+  ["expired", 410],
+]);
+
+export const PrivacyParameters = defineMessage("PrivacyParameters", {
+  mechanism: [1, UINT32],
+  epsilon: [2, DOUBLE],
+  clipNorm: [3, DOUBLE],
+});
+export type PrivacyParameters = Decoded<typeof PrivacyParameters>;
+
+export const Model = defineMessage("Model", {
+  version: [1, UINT32],
+  featureSpace: [2, BYTES],
+  featureSchema: [3, UINT32],
+  weights: [4, BYTES],
+  weightsDigest: [5, BYTES],
+  privacy: [6, defineNested(PrivacyParameters)],
+  referenceVersion: [7, UINT32],
+  referenceWeights: [8, BYTES],
+  comparisonFraction: [9, DOUBLE],
+  dimensions: [10, defineRepeated(UINT32)],
+  resetVersion: [11, UINT32],
+});
+export type Model = Decoded<typeof Model>;
+
+export const Outcome = defineMessage("Outcome", { status: [1, UINT32], version: [2, UINT32] });
+
+export const GatewayAddress = defineMessage("GatewayAddress", {
+  url: [1, STRING],
+  firstSlatePort: [2, UINT32],
+  backgroundPort: [3, UINT32],
+});
+
+export const RetryParameters = defineMessage("RetryParameters", {
+  initialBackoffMs: [1, UINT32],
+  maxBackoffMs: [2, UINT32],
+  hedgeDelayMs: [3, UINT32],
+  hedgeBudgetPercent: [4, UINT32],
+});
+export type RetryParameters = Decoded<typeof RetryParameters>;
+
+export const ArmAssignment = defineMessage("ArmAssignment", { experiment: [1, STRING], arm: [2, STRING] });
+
+export const CampaignRule = defineMessage("CampaignRule", {
+  campaignId: [1, UINT32],
+  action: [2, UINT32],
+  itemNumbers: [3, BYTES],
+  interval: [4, UINT32],
+  positions: [5, defineRepeated(UINT32)],
+  label: [6, STRING],
+  dailyCap: [7, UINT32],
+  startTime: [8, UINT32],
+  endTime: [9, UINT32],
+});
+export type CampaignRule = Decoded<typeof CampaignRule>;
+
+export const FeedRules = defineMessage("FeedRules", {
+  digest: [1, BYTES],
+  revision: [2, UINT32],
+  arms: [3, defineRepeated(defineNested(ArmAssignment))],
+  frozenModel: [4, defineNested(Model)],
+  campaigns: [5, defineRepeated(defineNested(CampaignRule))],
+  promotedItemCount: [6, UINT32],
+});
+
+export const SyncRequest = defineMessage("SyncRequest", {
+  token: [1, BYTES],
+  modelVersion: [2, UINT32],
+  featureSpace: [3, BYTES],
+  slateCounter: [4, UINT32],
+  receipts: [5, defineRepeated(BYTES)],
+  libraryId: [6, BYTES],
+  catalogRevision: [7, UINT64],
+  blockCount: [8, UINT32],
+  vectorBlockCount: [9, UINT32],
+  maxBlockCount: [10, UINT32],
+  maxFeatureSchema: [11, UINT32],
+  rulesDigest: [12, BYTES],
+  rulesRevision: [13, UINT32],
+});
+
+export const SyncResponse = defineMessage("SyncResponse", {
+  modelVersion: [1, UINT32],
+  model: [2, defineNested(Model)],
+  libraryId: [3, BYTES],
+  catalogRevision: [4, UINT64],
+  keptBlockCount: [5, UINT32],
+  blockCount: [6, UINT32],
+  vectorBlockCount: [7, UINT32],
+  totalBlockCount: [8, UINT32],
+  updateCount: [9, UINT32],
+  groupScores: [10, BYTES],
+  outcomes: [11, defineRepeated(defineNested(Outcome))],
+  gateways: [12, defineRepeated(defineNested(GatewayAddress))],
+  nextSyncMs: [13, UINT32],
+  serverTime: [14, UINT64],
+  unixTime: [15, UINT64],
+  displayDictionary: [16, BYTES],
+  retry: [17, defineNested(RetryParameters)],
+  isTrainingEnabled: [18, BOOL],
+  isRerankingEnabled: [19, BOOL],
+  catalogAgeSeconds: [20, UINT32],
+  orderedItemNumbers: [21, BYTES],
+  rules: [22, defineNested(FeedRules)],
+  promotedUpdates: [23, BYTES],
+});
+export type SyncResponse = Decoded<typeof SyncResponse>;
+
+export const ItemTable = defineMessage("ItemTable", {
+  rowCount: [1, UINT32],
+  slots: [2, BYTES],
+  attributes: [3, BYTES],
+  priors: [4, BYTES],
+  featureSpace: [5, BYTES],
+  vectors: [6, BYTES],
+  displayLengths: [7, BYTES],
+  displays: [8, BYTES],
+  availabilities: [9, BYTES],
+  prices: [10, BYTES],
+  currencies: [11, BYTES],
+  salePrices: [12, BYTES],
+  salePeriods: [13, BYTES],
+  relatedSlots: [14, BYTES],
+  scores: [15, BYTES],
+});
+
+export const UploadRequest = defineMessage("UploadRequest", {
+  token: [1, BYTES],
+  uploadId: [2, BYTES],
+  baseVersion: [3, UINT32],
+  kind: [4, UINT32],
+  payload: [5, BYTES],
+});
+
+export const UploadResponse = defineMessage("UploadResponse", { uploadId: [1, BYTES], receipt: [2, BYTES] });
+
+export interface Refusal {
+  code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
+  retryAfterMs: number;
+  isPermanent: boolean; // For an upload: delete it.
+}
+
+export function parseRefusal(status: number, body: Uint8Array): Refusal {
+  try {
+    const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
+    const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
+    return { code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
+  } catch {
+    return { code: "", retryAfterMs: 0, isPermanent: false };
+  }
+}
+
+/** Return the wire form of a token as the shop's backend issues it. */
+export function parseToken(token: string): Uint8Array {
+  const expectedLength = (TOKEN_SIZE / 3) * 4;
+  const trimmed = token.trim();
+  check(
+    trimmed.length === expectedLength && /^[\w-]+$/.test(trimmed),
+    `token must be ${expectedLength} characters of URL-safe Base64, got ${trimmed.length} characters`,
+  );
+  const digits = Array.from(trimmed, (digit) => BASE64_DIGITS.indexOf(digit));
+  return Uint8Array.from({ length: TOKEN_SIZE }, (_, index) => {
+    const digitIndex = Math.floor((4 * index) / 3);
+    return ((digits[digitIndex] << 6) | digits[digitIndex + 1]) >> (4 - 2 * (index % 3));
+  });
+}
+
+export const getDeviceId = (token: Uint8Array) => token.subarray(2, 18);
+
+/** Return the fields of a request body, for showing a user what the device sends. */
+export const decodeRequest = (url: string, body: Uint8Array) =>
+  url.endsWith(SYNC_PATH) ? decodeMessage(SyncRequest, body) : decodeMessage(UploadRequest, body);

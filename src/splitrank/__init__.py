@@ -1,1 +1,0 @@
-"""SplitRank: server-side candidate slates, on-device re-ranking and private federated learning."""
