@@ -35,7 +35,12 @@ def encrypt_response(exchange, message, response_id=b"AAAA"):
 
 @pytest.mark.parametrize(
     ("kind", "length", "expected_size"),
-    [(RequestKind.UPLOAD, 150, 258), (RequestKind.OPENING_SYNC, 150, 400), (RequestKind.UPLOAD, 1092, 1200)],
+    [
+        (RequestKind.UPLOAD, 150, 258),
+        (RequestKind.REFRESH_SYNC, 150, 400),
+        (RequestKind.OPENING_SYNC, 150, 1200),
+        (RequestKind.UPLOAD, 1092, 1200),
+    ],
 )
 def test_request_decrypts_only_with_the_key_of_its_direction(kind, length, expected_size):
     message = draw_bytes(length)

@@ -14,6 +14,7 @@ from splitrank.protocol.framing import ProtocolError
 
 DATAGRAM_VERSION = 1
 TICKETS_QUERY = f"datagrams={DATAGRAM_VERSION}"  # Of an HTTPS request that asks for tickets.
+PROBE_QUERY = "probe=1"  # Of an HTTPS request that is sent because datagrams got no answer.
 TICKETS_HEADER = "SplitRank-Tickets"
 
 MAX_DATAGRAM_BYTES = 1200
@@ -40,7 +41,6 @@ _PART_HEADER = struct.Struct(f"<{2 + REQUEST_ID_SIZE}s{RESPONSE_ID_SIZE}sBB{NONC
 
 MIN_REQUEST_BYTES = REQUEST_HEADER.size + _REQUEST_FIELDS.size + _TAG_SIZE
 MAX_REQUEST_MESSAGE_BYTES = MAX_DATAGRAM_BYTES - MIN_REQUEST_BYTES
-_PADDED_SYNC_BYTES = MAX_DATAGRAM_BYTES // AMPLIFICATION_FACTOR - MIN_REQUEST_BYTES
 _PART_BYTES = MAX_DATAGRAM_BYTES - _PART_HEADER.size - _TAG_SIZE
 
 DrawBytes = Callable[[int], bytes]  # Like `os.urandom`.
@@ -50,9 +50,14 @@ class RequestKind(IntEnum):
     """An overloaded gateway sheds the lowest first."""
 
     UPLOAD = 0
-    OPENING_SYNC = 1  # No sync of this session has succeeded yet, or there is no session.
-    REFRESH_SYNC = 2
-    FIRST_SLATE_SYNC = 3
+    DELAYED_SYNC = 1  # After a backoff, or outside a session.
+    OPENING_SYNC = 2  # No sync of this session has succeeded yet.
+    REFRESH_SYNC = 3
+    FIRST_SLATE_SYNC = 4
+
+
+# Padding entitles an address that is not validated to one part in mid-session, and otherwise to three.
+_PADDED_SIZES = {RequestKind.UPLOAD: 0, RequestKind.REFRESH_SYNC: MAX_DATAGRAM_BYTES // AMPLIFICATION_FACTOR}
 
 
 class ResponseStatus(IntEnum):
@@ -135,7 +140,9 @@ class DatagramExchange:
         age = min(max(int(ticket_age_seconds), 0), 2**32 - 1)
         received_mask = sum(1 << index for index in parts)
         fields = _REQUEST_FIELDS.pack(age, self._ticket_count, response_id, received_mask, len(self._message))
-        padded = self._message.ljust(0 if self._kind is RequestKind.UPLOAD else _PADDED_SYNC_BYTES, b"\0")
+        padded = self._message.ljust(
+            _PADDED_SIZES.get(self._kind, MAX_DATAGRAM_BYTES) - MIN_REQUEST_BYTES, b"\0"
+        )
         nonce = self._draw_bytes(NONCE_SIZE)
         header = REQUEST_HEADER.pack(
             DATAGRAM_VERSION, self._kind, self.request_id, self._sealed_ticket, nonce
