@@ -103,7 +103,7 @@ def test_order_files_give_the_same_revenues(tmp_path, text):
         ("device,revenue\n1,2 EUR\n2,$3\n", "one currency"),
         ("device,revenue,currency\n1,2,EUR\n2,3,USD\n", "one currency"),
         ("device,revenue,date\n1,2,01/02/2028\n", "day or the month"),
-        ("device,revenue,date\n1,2,46400\n", "Unix seconds"),
+        ("device,revenue,date\n1,2,464\n", "cannot read timestamp"),
         ("device,revenue,order_id\n1,2,a\n1,2,a\n", "line 3.*several rows"),
     ],
 )

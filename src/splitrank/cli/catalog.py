@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
     ColumnsOption,
@@ -29,6 +28,7 @@ from splitrank.cli.common import (
     run_operator,
     show_progress,
 )
+from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
     from splitrank.catalog.differences import ChangeResult

@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.errors import SplitRankError
+from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
     from splitrank.catalog.readers.files import CatalogFile

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
 from splitrank.cli.catalog_options import EncodingOption, parse_columns
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
@@ -19,6 +18,7 @@ from splitrank.cli.common import (
     print_table,
     run_operator,
 )
+from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
     from splitrank.feed_settings.experiment_report import Estimate, ExperimentReport

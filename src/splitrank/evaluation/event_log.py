@@ -12,16 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.delimited import (
+from splitrank.catalog.readers.values import parse_item_id
+from splitrank.errors import SplitRankError
+from splitrank.tables.delimited import (
     DEFAULT_ENCODING,
     Table,
     TableError,
     normalize_name,
     open_table,
 )
-from splitrank.catalog.readers.values import parse_item_id
-from splitrank.errors import SplitRankError
-from splitrank.evaluation.timestamps import convert_to_seconds, parse_timestamps
+from splitrank.tables.timestamps import TimeParser
 
 COLUMN_NAMES = {
     "session_id": ("session_id", "session", "visit_id", "user_session"),
@@ -178,7 +178,9 @@ def _read_rows(
             user = first_user_lines.setdefault(user_id, line_number) if user_id else -session
             values.extend((kind, user, session, index_by_item[item_id], dwell_ms))
             timestamps.append(timestamp)
-    times = parse_timestamps(first_timestamp_lines, options.timestamp_format)
+    parser = TimeParser(timestamp_format=options.timestamp_format)
+    ordinals = parser.parse_ordinals(first_timestamp_lines)
+    times = ordinals or parser.parse_column(first_timestamp_lines)
     row_times = np.array([times.get(text, -np.inf) for text in timestamps])
     order = row_times.argsort(kind="stable")
     kinds, users, sessions, items, dwells = np.array(values).reshape(-1, 5)[order].T
@@ -193,7 +195,7 @@ def _read_rows(
         items,
         dwells,
         is_tap,
-        convert_to_seconds(row_times[order]),
+        np.where(np.isfinite(row_times) & (not ordinals), row_times, np.nan)[order],
         is_event.cumsum() - is_event,
     ]
     return EventLog(

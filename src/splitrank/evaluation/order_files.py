@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.columns import ColumnNames, find_columns, select_columns
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
-from splitrank.catalog.readers.prices import parse_prices
 from splitrank.errors import SplitRankError
 from splitrank.evaluation.event_log import parse_identifier
-from splitrank.evaluation.timestamps import parse_timestamps
 from splitrank.feed_settings.experiment_report import Orders
+from splitrank.tables.columns import ColumnNames, find_columns, select_columns
+from splitrank.tables.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
+from splitrank.tables.prices import parse_prices
+from splitrank.tables.timestamps import TimeParser
 
 _DEVICE_NAMES = ("experiment_unit", "device_id", "installation_id", "customer_id", "user_id", "customer")
 _DEVICE_COLUMNS: ColumnNames = {"device": _DEVICE_NAMES, "arm": ("experiment_arm",)}
@@ -103,7 +103,7 @@ def _sum_orders(
         raise TableError(
             f"the orders include {sorted(examples.values())[:5]}; convert revenue to one currency"
         )
-    times = parse_timestamps(find_first_lines("timestamp"), options.timestamp_format)
+    times = TimeParser(None, options.timestamp_format).parse_column(find_first_lines("timestamp"))
     if len(currencies := {normalize_name(code).upper() for code in find_first_lines("currency")}) > 1:
         raise TableError(f"the orders are in {sorted(currencies)[:5]}; convert revenue to one currency")
     revenues: dict[str, float] = defaultdict(float)

@@ -52,7 +52,7 @@ def test_sale_end_spellings(read_items, text, expected):
 
 
 @pytest.mark.parametrize(
-    "text", ["01/02/2030", "March 2030", "5 March", "2030-01-02 09:00 CST", "47484", "soon"]
+    "text", ["01/02/2030", "March 2030", "5 March", "2030-01-02 09:00 CST", "4748", "soon"]
 )
 def test_ambiguous_date_is_refused(read_text, text):
     with pytest.raises(CatalogError, match=r"line 2: sale_end .* ISO 8601"):

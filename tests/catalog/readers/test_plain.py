@@ -9,9 +9,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.readers.delimited import MAX_LINE_CHARACTERS
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.catalog.validation import validate_item
+from splitrank.tables.delimited import MAX_LINE_CHARACTERS
 
 PLAIN = 'item_id,title,category,brand,price\n007,"Rain jacket, blue",Apparel > Jackets,Nörd,129.99\nNA,,,,\n'
 PLAIN_ITEMS = [

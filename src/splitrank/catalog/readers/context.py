@@ -7,13 +7,13 @@ from urllib.parse import quote
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, Offer
-from splitrank.catalog.readers.columns import ColumnNames, Row
-from splitrank.catalog.readers.delimited import normalize_name
 from splitrank.catalog.readers.listings import Listing, RegionalListing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
-from splitrank.catalog.readers.times import TimeParser
 from splitrank.catalog.readers.values import check_currency, parse_flag
 from splitrank.catalog.validation import MAX_ATTRIBUTE_COUNT, clean_regions, clean_text, clean_url
+from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.delimited import TableError, normalize_name
+from splitrank.tables.timestamps import TimeParser
 
 # Devices receive every attribute, so any other column, such as a cost or a custom label, must be named.
 _PUBLIC_ATTRIBUTES: ColumnNames = {
@@ -93,7 +93,7 @@ class ReadContext:
                     yield from listings
                 else:
                     yield from convert_row(line_number, row)
-            except CatalogError as error:
+            except (CatalogError, TableError) as error:
                 raise CatalogError(f"line {line_number}: {error}") from None
 
     def _add_shared_fields(self, listings: Sequence[Listing], row: Row) -> None:

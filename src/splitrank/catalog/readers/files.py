@@ -9,10 +9,7 @@ from pathlib import Path
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, create_patch
 from splitrank.catalog.readers import flat, merchant_xml
-from splitrank.catalog.readers.columns import select_columns
 from splitrank.catalog.readers.context import ReadContext, list_path_columns, normalize_path
-from splitrank.catalog.readers.currencies import CURRENCY_CODES
-from splitrank.catalog.readers.delimited import TableError, normalize_name, open_table
 from splitrank.catalog.readers.folding import PRICE_FIELDS, Products, fold_listings
 from splitrank.catalog.readers.formats import (
     ITEM_ID_NAMES,
@@ -24,6 +21,9 @@ from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.options import CatalogFormat, CatalogOptions
 from splitrank.catalog.readers.pricing import PriceTable
 from splitrank.catalog.readers.woocommerce_columns import check_unknown_columns
+from splitrank.tables.columns import select_columns
+from splitrank.tables.currencies import CURRENCY_CODES
+from splitrank.tables.delimited import TableError, normalize_name, open_table
 
 _SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
 _OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available"})
@@ -178,7 +178,8 @@ def _create_catalog(
         row_regions=products.row_regions,
         columns=dict(context.columns),
         ignored_columns=[name for name in ignored_names if name.strip()],
-        has_assumed_utc=context.times.has_assumed_utc,
+        # An earlier time has passed in every time zone.
+        has_assumed_utc=context.times.latest_assumed_time > context.times.current_time - 12 * 3600,
     )
 
 

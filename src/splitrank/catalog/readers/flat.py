@@ -8,7 +8,6 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.readers.columns import ColumnNames, Row
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, RegionalListing
 from splitrank.catalog.readers.options import CatalogFormat
@@ -27,6 +26,7 @@ from splitrank.catalog.readers.values import (
 from splitrank.catalog.validation import clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
+from splitrank.tables.columns import ColumnNames, Row
 
 # fmt: off
 COLUMN_NAMES: ColumnNames = {

@@ -5,9 +5,9 @@ from collections.abc import Mapping
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat, shopify, wix, woocommerce, woocommerce_columns
-from splitrank.catalog.readers.columns import ColumnNames, find_columns
-from splitrank.catalog.readers.delimited import Table, normalize_name
 from splitrank.catalog.readers.options import CatalogFormat
+from splitrank.tables.columns import ColumnNames, find_columns
+from splitrank.tables.delimited import Table, normalize_name
 
 # The column names, the reader, and the values of absent columns.
 TABLE_READERS = {

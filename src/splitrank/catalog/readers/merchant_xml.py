@@ -5,8 +5,8 @@ from pathlib import Path
 from xml.parsers import expat
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.columns import ColumnNames, Row
-from splitrank.catalog.readers.delimited import MAX_COLUMN_COUNT, MAX_LINE_CHARACTERS, open_bytes
+from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.delimited import MAX_COLUMN_COUNT, MAX_LINE_CHARACTERS, open_bytes
 
 MAX_DEPTH = 32
 

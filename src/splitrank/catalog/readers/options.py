@@ -6,8 +6,8 @@ from datetime import tzinfo
 from enum import StrEnum
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.currencies import CURRENCY_CODES
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING
+from splitrank.tables.currencies import CURRENCY_CODES
+from splitrank.tables.delimited import DEFAULT_ENCODING
 
 
 class CatalogFormat(StrEnum):

@@ -8,10 +8,10 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.readers.currencies import Currencies, find_currencies, get_currency_code
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment
-from splitrank.catalog.readers.prices import Price, parse_prices
 from splitrank.catalog.validation import MAX_SALE_TIME, clean_price
+from splitrank.tables.currencies import Currencies, find_currencies, get_currency_code
+from splitrank.tables.prices import Price, parse_prices
 
 _Priced = TypeVar("_Priced", CatalogItem, Offer)
 

@@ -8,10 +8,10 @@ from typing import TypeVar
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers import flat
-from splitrank.catalog.readers.columns import ColumnNames, Row, find_columns, select_columns
-from splitrank.catalog.readers.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT
 from splitrank.catalog.readers.values import parse_flag, parse_item_id
+from splitrank.tables.columns import ColumnNames, Row, find_columns, select_columns
+from splitrank.tables.delimited import DEFAULT_ENCODING, TableError, normalize_name, open_table
 
 # In these files, a column named "id" identifies the row.
 _ITEM_ID_NAMES = tuple(name for name in flat.COLUMN_NAMES["item_id"] if name not in ("id", "g:id"))

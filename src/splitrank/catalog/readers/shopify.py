@@ -7,11 +7,11 @@ variant, an image or both.
 from collections.abc import Iterable, Iterator
 
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.readers.columns import ColumnNames, Row
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
 from splitrank.catalog.validation import clean_text
+from splitrank.tables.columns import ColumnNames, Row
 
 COLUMN_NAMES: ColumnNames = {
     "item_id": ("Handle", "URL handle"),

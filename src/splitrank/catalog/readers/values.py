@@ -6,8 +6,6 @@ from functools import lru_cache
 import numpy as np
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.currencies import find_currencies
-from splitrank.catalog.readers.delimited import normalize_name
 from splitrank.catalog.validation import (
     check_sales_rank,
     check_vector,
@@ -15,6 +13,8 @@ from splitrank.catalog.validation import (
     clean_regions,
     clean_text,
 )
+from splitrank.tables.currencies import find_currencies
+from splitrank.tables.delimited import normalize_name
 
 _TRUE_WORDS = (
     "true yes y t x on wahr vrai verdadero ja active enabled published publish visible live continue"

@@ -7,12 +7,12 @@ from collections.abc import Iterable, Iterator, Mapping
 from msgspec.structs import replace
 
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.readers.columns import Row
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
 from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
 from splitrank.catalog.validation import clean_text, clean_url
+from splitrank.tables.columns import Row
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
 _LIST_SEPARATOR = re.compile(r"(?<!\\),")

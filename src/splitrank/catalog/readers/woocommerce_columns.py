@@ -4,8 +4,8 @@ import re
 from collections.abc import Collection, Iterator, Mapping
 
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.columns import ColumnNames
-from splitrank.catalog.readers.delimited import Table
+from splitrank.tables.columns import ColumnNames
+from splitrank.tables.delimited import Table
 
 _ATTRIBUTE_COUNT = 8  # A brand is looked for among this many product attributes.
 

@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.prices import parse_prices
+from splitrank.tables.delimited import TableError
+from splitrank.tables.prices import parse_prices
 
 
 def parse_file_prices(*texts, decimal_separator=None):
@@ -47,14 +47,14 @@ def test_price_is_read(text, expected):
     ids=lambda text: text[:16],
 )  # fmt: skip
 def test_price_is_refused(text):
-    with pytest.raises(CatalogError, match="line 2: price"):
+    with pytest.raises(TableError, match="line 2: price"):
         parse_file_prices(text)
 
 
 @pytest.mark.parametrize("others", [(), ("15",), ("1.50", "1,50")])
 @pytest.mark.parametrize("text", ["1.299", "1,299 €"])
 def test_ambiguous_price_is_refused_with_the_remedy(text, others):
-    with pytest.raises(CatalogError, match=r"line 2: price .* is ambiguous.*--decimal-separator"):
+    with pytest.raises(TableError, match=r"line 2: price .* is ambiguous.*--decimal-separator"):
         parse_file_prices(text, *others)
 
 
@@ -66,7 +66,7 @@ def test_ambiguous_price_follows_the_option_or_the_other_prices():
 
 
 def test_price_that_contradicts_the_option_is_refused():
-    with pytest.raises(CatalogError, match="decimal separator ','"):
+    with pytest.raises(TableError, match="decimal separator ','"):
         parse_file_prices("19.99", decimal_separator=",")
 
 

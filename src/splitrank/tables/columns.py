@@ -3,8 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
-from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.delimited import Table
+from splitrank.tables.delimited import Table, TableError
 
 Row = Sequence[str]  # One cell for each field of the format, in the order of its ColumnNames.
 ColumnNames = Mapping[str, tuple[str, ...]]  # The recognized column names of each field, preferred first.
@@ -20,12 +19,10 @@ def find_columns(
     indexes = {field: index for field, index in known_indexes.items() if field not in overrides}
     for field, name in overrides.items():
         if field not in column_names:
-            raise CatalogError(
-                f"--column names the field {field!r}; the fields are {', '.join(column_names)}"
-            )
+            raise TableError(f"--column names the field {field!r}; the fields are {', '.join(column_names)}")
         if name:
             if (index := table.find_column(name)) is None:
-                raise CatalogError(f"--column {field}={name}: the header has no such column")
+                raise TableError(f"--column {field}={name}: the header has no such column")
             indexes[field] = index
     for field, names in column_names.items():
         for name in () if field in overrides or field in indexes else (field, *names):

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 from decimal import Decimal
 from typing import NamedTuple
 
-from splitrank.catalog.item import CatalogError
-from splitrank.catalog.readers.currencies import Currencies, find_currencies
+from splitrank.tables.currencies import Currencies, find_currencies
+from splitrank.tables.delimited import TableError
 
 _MAX_PRICE_CHARACTERS = 48
 _MAX_WHOLE_DIGITS = 12
@@ -46,17 +46,17 @@ def parse_prices(
                 continue
             separator = decimal_separator or _infer_decimal_separator(number)
             prices[text] = Price(_format_number(number, separator), currencies)
-        except CatalogError as error:
+        except TableError as error:
             if text not in first_lines:
                 continue
-            raise CatalogError(f"line {line_number}: price {text[:60]!r} {error}") from None
+            raise TableError(f"line {line_number}: price {text[:60]!r} {error}") from None
         if text in first_lines and ("." in number or "," in number):
             observed_separators.add(separator)
     for text, (number, currencies) in ambiguous_numbers.items():
         if len(observed_separators) == 1:
             prices[text] = Price(_format_number(number, *observed_separators), currencies)
         elif text in first_lines:
-            raise CatalogError(
+            raise TableError(
                 f"line {first_lines[text]}: price {text!r} is ambiguous: it has a thousands separator or"
                 " three decimals; pass --decimal-separator . or --decimal-separator ,"
             )
@@ -71,7 +71,7 @@ def _split_currency(text: str) -> tuple[str, Currencies]:
     candidates = [find_currencies(word) for word in f"{match[1]} {match[3]}".split()] if match else []
     currencies = frozenset.intersection(*candidates) if candidates else frozenset()
     if not match or (candidates and not currencies):
-        raise CatalogError("is not one non-negative number with an optional currency")
+        raise TableError("is not one non-negative number with an optional currency")
     return match[2], currencies
 
 
@@ -84,10 +84,10 @@ def _format_number(number: str, decimal_separator: str) -> str:
     whole, _, fraction = number.partition(decimal_separator)
     is_whole_valid = not whole or whole.isdigit() or _GROUPED_DIGITS.fullmatch(whole)
     if not is_whole_valid or (fraction and not fraction.isdigit()):
-        raise CatalogError(f"is not a number with the decimal separator {decimal_separator!r}")
+        raise TableError(f"is not a number with the decimal separator {decimal_separator!r}")
     whole = re.sub(r"[^0-9]", "", whole).lstrip("0") or "0"
     if len(whole) > _MAX_WHOLE_DIGITS:
-        raise CatalogError(f"has more than {_MAX_WHOLE_DIGITS} digits before the decimal separator")
+        raise TableError(f"has more than {_MAX_WHOLE_DIGITS} digits before the decimal separator")
     if len(fraction) > _MAX_FRACTION_DIGITS:  # Binary floating-point residue, as in 19.989999999999998.
         return f"{float(f'{whole}.{fraction}'):.{_MAX_FRACTION_DIGITS}f}".rstrip("0").rstrip(".")
     return f"{whole}.{fraction}" if fraction else whole

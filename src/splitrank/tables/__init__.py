@@ -1,0 +1,1 @@
+"""Delimited files and their cells, as every command reads them."""
