@@ -11,7 +11,7 @@ pytestmark = pytest.mark.slow
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk/python/splitrank"
 SOURCE_DIRECTORIES = (SDK_DIRECTORY, Path(__file__).parents[1] / "src/splitrank")
 PURE = {"errors", "protocol", "model", "privacy"}
-SERVER_BASE = PURE | {"config", "runtime", "store", "tables"}
+SERVER_BASE = PURE | {"environment", "config", "runtime", "store", "tables"}
 SERVICES = SERVER_BASE | {"access", "membership", "catalog", "candidates", "aggregation", "versions"}
 SERVICES |= {"feed_settings"}
 SERVER = SERVICES | {"gateway", "admin", "cluster"}
@@ -21,9 +21,10 @@ ALLOWED_IMPORTS = {
     "privacy": {"errors", "protocol"},
     "device": PURE,
     "config": PURE,
-    "runtime": PURE | {"config"},
-    "store": {"errors", "protocol", "config", "runtime"},
-    "tables": {"errors", "protocol"},
+    "environment": set(),
+    "runtime": PURE | {"environment", "config"},
+    "store": {"errors", "protocol", "environment", "config", "runtime"},
+    "tables": {"errors", "protocol"} | {"environment"},
     "access": SERVER_BASE,
     "membership": SERVER_BASE,
     "catalog": SERVER_BASE | {"aggregation", "versions"},

@@ -4,6 +4,7 @@ import time
 import aiohttp
 import pytest
 
+from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
 from splitrank.access.records import AccessRecords
@@ -28,11 +29,11 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         await follower.poll_store()
         assert follower.device_ids == {permanent, temporary}
         later_time = time.time() + 86402
-        monkeypatch.setattr("time.time", lambda: later_time)
-        follower.drop_expired_devices()
-        assert follower.device_ids == {permanent}
-        await revoke_devices(records, [excess], 1)
-        await follower.poll_store()
+        with override_clock(get_unix_time=lambda: later_time):
+            follower.drop_expired_devices()
+            assert follower.device_ids == {permanent}
+            await revoke_devices(records, [excess], 1)
+            await follower.poll_store()
         assert follower.device_ids == {permanent, excess}
 
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fixtures.clocks import override_clock
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.config.node import ConfigError, NodeAddress, StoreConfig
@@ -17,12 +18,11 @@ def test_error_for_an_unknown_node_lists_only_existing_nodes():
 
 
 @pytest.mark.slow
-async def test_status_reports_a_lost_node_but_not_a_replaced_one(tmp_path, monkeypatch):
+async def test_status_reports_a_lost_node_but_not_a_replaced_one(tmp_path):
     config = LocalCluster.create(tmp_path).config
     save_topology(config, replace(get_topology(config), removed_names=("replaced",), revision=1))
     async with open_operator(config) as operator:
-        with monkeypatch.context() as patch:
-            patch.setattr(heartbeats.time, "time", lambda: 0.0)
+        with override_clock(get_unix_time=lambda: 0.0):
             for name in ("replaced", "lost"):
                 await heartbeats.send_heartbeat(
                     operator.stores.control, name, is_ready=True, address=NodeAddress(name=name)

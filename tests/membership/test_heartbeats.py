@@ -1,5 +1,6 @@
 import time
 
+from fixtures.clocks import override_clock
 from splitrank.cluster.deployment import create_node_configs
 from splitrank.config.node import NodeAddress
 from splitrank.membership.heartbeats import (
@@ -12,7 +13,7 @@ from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 
 
-async def test_liveness_follows_heartbeats_and_not_clocks(tmp_path, monkeypatch):
+async def test_liveness_follows_heartbeats_and_not_clocks(tmp_path):
     config = create_node_configs([NodeAddress(name, host=name) for name in "abc"], {})[0]
     store = SqliteStore(tmp_path / "store.sqlite3")
     follower = MembershipFollower(config, store)
@@ -22,8 +23,7 @@ async def test_liveness_follows_heartbeats_and_not_clocks(tmp_path, monkeypatch)
         return [node.name for node in follower.live_nodes]
 
     async def send_with_wrong_clock(name):
-        with monkeypatch.context() as patch:
-            patch.setattr(time, "time", time.monotonic)
+        with override_clock(get_unix_time=time.monotonic):
             await send_heartbeat(store, name, is_ready=True)
 
     await send_heartbeat(store, "a", is_ready=True)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from unittest import mock
 
+from fixtures.clocks import override_clock
 from fixtures.recorded_run import InMemoryCluster
 from fixtures.scripted_gateway import CATEGORY_COUNT, FIRST_INLINE_NUMBER, GROUP_SIZE, create_refusal
 from splitrank.catalog.item import CatalogItem
@@ -184,6 +185,7 @@ def run_virtual_fleet(workload, is_overloaded=lambda offset_seconds: False):
             history_directory=Path(directory),
         )
         with (
+            override_clock(get_unix_time=lambda: run.clock.now, get_monotonic_time=lambda: run.clock.now),
             mock.patch.multiple(time, time=lambda: run.clock.now, monotonic=lambda: run.clock.now),
             mock.patch.object(shoppers, "_CALIBRATION_SESSION_COUNT", 5),
             asyncio.Runner(loop_factory=lambda: _VirtualLoop(run)) as runner,

@@ -5,7 +5,6 @@ import contextlib
 import getpass
 import logging
 import os
-import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
@@ -14,6 +13,7 @@ from typing import Literal
 
 import msgspec
 
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
@@ -99,7 +99,7 @@ class ChangeLog:
         self._request_counts: Counter[tuple[Store, str]] = Counter()
 
     def _create_entry(self, actor: str, action: str, detail: str) -> LogEntry:
-        return LogEntry(time.time(), actor, self._node_name, action, _truncate_detail(detail))
+        return LogEntry(get_unix_time(), actor, self._node_name, action, _truncate_detail(detail))
 
     async def _write_entry(self, store: Store, stream: Stream, entry: LogEntry, key: str = "") -> str:
         try:

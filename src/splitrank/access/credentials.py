@@ -2,14 +2,13 @@
 
 import hashlib
 import re
-import secrets
-import time
 from collections.abc import Collection
 from enum import StrEnum
 
 import msgspec
 
 from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords
+from splitrank.environment import generate_secret, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import Store
@@ -67,8 +66,8 @@ async def create_credential(records: AccessRecords, name: str, scopes: Collectio
         raise SplitRankError(f"name must match {_NAME_PATTERN.pattern}, got {name[:100]!r}")
     if not scopes:
         raise SplitRankError(f"scopes must have at least one of {', '.join(Scope)}")
-    credential = Credential(name, tuple(scope for scope in Scope if scope in scopes), int(time.time()))
-    secret = f"splitrank_{secrets.token_urlsafe(32)}"
+    credential = Credential(name, tuple(scope for scope in Scope if scope in scopes), int(get_unix_time()))
+    secret = f"splitrank_{generate_secret()}"
 
     def add_entry(content: bytes) -> bytes:
         if name in (entries := _decode_entries(content)):

@@ -6,12 +6,12 @@ restore on these records, because the higher revision of a record always wins. S
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
+from splitrank.environment import get_unix_time
 from splitrank.runtime.files import write_atomically
 from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreUnavailableError
 from splitrank.store.records import decode_record, encode_record
@@ -82,7 +82,7 @@ class AccessRecords:
         while True:
             revisions_value = await self._store.get_value(_REVISIONS_KEY)
             record = await self.read_record(name)
-            revision = max(record.revision + 1, time.time_ns() // 1000)
+            revision = max(record.revision + 1, int(get_unix_time() * 1e6))
             record = AccessRecord(revision=revision, content=update_content(record.content))
             if await _commit_record(self._store, name, record, revisions_value):
                 return

@@ -3,12 +3,12 @@
 import functools
 import math
 import struct
-import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
 from splitrank.store.interface import Store
@@ -35,7 +35,7 @@ def compute_device_ids(devices: Collection[str]) -> set[bytes]:
 
 
 def _decode_bucket(content: bytes) -> dict[bytes, Revocation]:
-    now = time.time()
+    now = get_unix_time()
     return {entry[0]: Revocation(*entry[1:]) for entry in _ENTRY.iter_unpack(content) if entry[1] > now}
 
 
@@ -66,7 +66,7 @@ async def revoke_devices(
     """Revoke for `days`, or with None until further notice. An existing revocation is never shortened."""
     if days is not None and not days > 0:
         raise SplitRankError(f"days must be positive, got {days}")
-    expires_at = math.ceil(min(time.time() + 86400 * (days or math.inf), _NO_EXPIRY))
+    expires_at = math.ceil(min(get_unix_time() + 86400 * (days or math.inf), _NO_EXPIRY))
     await _update_devices(
         records,
         device_ids,
@@ -103,5 +103,5 @@ class RevocationFollower(AccessFollower):
 
     def drop_expired_devices(self) -> None:
         for name, (record, expiry_time) in list(self._buckets.items()):
-            if expiry_time <= time.time():
+            if expiry_time <= get_unix_time():
                 self._load_bucket(name, record)

@@ -2,13 +2,13 @@
 
 import math
 import statistics
-import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
 
 import msgspec
 from prometheus_client import Metric
 
+from splitrank.environment import get_monotonic_time
 from splitrank.store.interface import Store, get_prefix_range
 
 _PREFIX = "reports/"
@@ -50,7 +50,7 @@ def _compute_p99_ms(bucket_rates: dict[str, float]) -> float | None:
 class ReportBuilder:
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
-        self._all_exporting_time = time.monotonic()  # Of the last report with an export from each worker.
+        self._all_exporting_time = get_monotonic_time()  # Of the last report with an export from each worker.
         self._window: deque[tuple[float, _Samples]] = deque(maxlen=_WINDOW_SAMPLE_COUNT)
 
     def build_report(self, metrics: Iterable[Metric]) -> NodeReport:
@@ -59,7 +59,7 @@ class ReportBuilder:
             for sample in metric.samples:
                 name = sample.name.removeprefix("splitrank_gateway_")
                 samples[name]["".join(sample.labels.values())] = sample.value
-        self._window.append((time.monotonic(), samples))
+        self._window.append((get_monotonic_time(), samples))
         return NodeReport(
             model_version=int(samples["model_version"].get("", 0)),
             connection_count=int(samples["connections"].get("", 0)),
@@ -83,7 +83,7 @@ class ReportBuilder:
 
     def _detect_stalled_worker(self, export_time_by_process: dict[str, float]) -> bool:
         """A worker that hangs before its first export has a time of 0, or none."""
-        now, export_times = time.monotonic(), list(filter(None, export_time_by_process.values()))
+        now, export_times = get_monotonic_time(), list(filter(None, export_time_by_process.values()))
         if len(export_times) >= self._worker_count:
             self._all_exporting_time = now
         return now - min([self._all_exporting_time, *export_times]) > _STALL_SECONDS

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -17,6 +16,7 @@ from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
 from splitrank.aggregation.verdicts import Verdict
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import MAX_REQUEST_BYTES, UploadRequest
 from splitrank.protocol.receipts import LogPosition, sign_receipt
@@ -100,7 +100,7 @@ class _ShardSender:
                 RefusalCode.UNAVAILABLE, "the upload log is unavailable", self._get_retry_after_ms()
             )
         receipt: asyncio.Future[bytes] = self._loop.create_future()
-        self._queue.append(_QueuedUpload(device_id, request, receipt, time.monotonic()))
+        self._queue.append(_QueuedUpload(device_id, request, receipt, get_monotonic_time()))
         self._queued_bytes += ROW_OVERHEAD_BYTES + len(request.payload)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._send_queue())
@@ -111,11 +111,11 @@ class _ShardSender:
         return min(delay_ms, _MAX_RETRY_AFTER_MS) if self._is_in_outage() else _RETRY_AFTER_MS
 
     def _is_in_outage(self) -> bool:
-        return self._failure_seconds > _OUTAGE_SECONDS > time.monotonic() - self._last_failure_time
+        return self._failure_seconds > _OUTAGE_SECONDS > get_monotonic_time() - self._last_failure_time
 
     def _record_failure(self) -> None:
         metrics.FAILOVERS.inc()
-        now = time.monotonic()
+        now = get_monotonic_time()
         gap_seconds, self._last_failure_time = now - self._last_failure_time, now
         self._failure_seconds = self._failure_seconds + gap_seconds if gap_seconds < _OUTAGE_SECONDS else 0.0
 
@@ -152,7 +152,7 @@ class _ShardSender:
                 self._resolve_batch(reply, resent_count)
 
     def _expire_uploads(self, retry_after_ms: int) -> None:
-        oldest_time = time.monotonic() - _UPLOAD_TIMEOUT_SECONDS
+        oldest_time = get_monotonic_time() - _UPLOAD_TIMEOUT_SECONDS
         for upload in self._batch:
             if upload.queued_at < oldest_time:
                 _refuse_upload(

@@ -5,7 +5,6 @@ The node's follower process holds the only route to each shard. Workers reach it
 
 import asyncio
 import contextlib
-import time
 from collections import deque
 from pathlib import Path
 
@@ -25,6 +24,7 @@ from splitrank.aggregation.transport import (
 )
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_unix_time
 from splitrank.membership.heartbeats import MembershipFollower
 
 _MERGE_WINDOW_FRACTION = 0.2  # Of the commit interval, after the time at which workers send.
@@ -69,7 +69,7 @@ class _ShardForwarder:
     async def run(self) -> None:
         while await self._has_requests.wait():
             if sum(request.byte_count for request in self._requests) < MAX_TABLE_BYTES / 2:
-                window_start_time = time.time() - self._window_seconds
+                window_start_time = get_unix_time() - self._window_seconds
                 send_time = next(self._schedule.generate_send_times(window_start_time))
                 await asyncio.sleep(send_time - window_start_time)
             requests = take_requests(self._requests, MAX_TABLE_BYTES)

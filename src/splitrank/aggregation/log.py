@@ -4,13 +4,13 @@ Every change to a log is one commit that compares and sets the head. A new batch
 sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low.
 """
 
-import os
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
+from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
 from splitrank.store.fencing import FencedStore, fence_store
@@ -174,7 +174,7 @@ class ShardLog:
 
     async def replace_barrier(self) -> None:
         """Make every append fail whose `barrier` was read before this call."""
-        await self.store.commit(expected={}, puts={self._barrier_key: os.urandom(16)})
+        await self.store.commit(expected={}, puts={self._barrier_key: get_random().randbytes(16)})
 
     async def read_erasures(self) -> Erasures:
         value = await self.store.get_value(self._erasures_key)

@@ -11,7 +11,6 @@ import asyncio
 import logging
 import math
 import ssl
-import time
 
 from splitrank.aggregation.transport import (
     CONNECTION_ERRORS,
@@ -25,6 +24,7 @@ from splitrank.aggregation.transport import (
 )
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
@@ -72,7 +72,7 @@ class _Connection:
         return reply
 
     def set_reachable(self, is_reachable: bool, *, is_timeout: bool = False) -> None:
-        self.is_reachable, self.checked_at = is_reachable, time.monotonic()
+        self.is_reachable, self.checked_at = is_reachable, get_monotonic_time()
         self.silent_since = (self.silent_since or self.checked_at) if is_timeout else None
 
     def close(self) -> None:
@@ -147,7 +147,7 @@ class ShardRoute:
         """
         return connection.is_reachable or (
             connection.silent_since is not None
-            and time.monotonic() - connection.silent_since < _MIN_COLD_FAILOVER_SECONDS
+            and get_monotonic_time() - connection.silent_since < _MIN_COLD_FAILOVER_SECONDS
             and self._membership.is_alive(connection.node.name)
         )
 

@@ -6,10 +6,10 @@ them all. A wrong clock only causes extra appends. See journal/upload-batching.m
 
 import asyncio
 import math
-import time
 from collections.abc import Callable, Iterator, Sized
 
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 
 _SMALL_BATCH_SIZE = 16
 _BUSY_SMALL_BATCH_SIZE = 128
@@ -39,9 +39,9 @@ class SendSchedule:
         After the loss of a node, its devices' uploads arrive as hedges that have already waited longer than a
         small batch does, so none is held, unless the gateway is busy. See journal/machine-loss.md.
         """
-        clock_offset = time.time() - time.monotonic()
+        clock_offset = get_unix_time() - get_monotonic_time()
         for send_time in self.generate_send_times(oldest_queued_at + clock_offset):
-            await asyncio.sleep(send_time - clock_offset - time.monotonic())
+            await asyncio.sleep(send_time - clock_offset - get_monotonic_time())
             is_due = len(queue) >= _SMALL_BATCH_SIZE or has_recent_loss()
             if is_due and (len(queue) >= _BUSY_SMALL_BATCH_SIZE or not self._is_busy()):
                 return

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.log import ShardLog
@@ -16,6 +15,7 @@ from splitrank.aggregation.transport import (
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.aggregation.version_records import VersionSource
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.stores import Stores
@@ -55,7 +55,7 @@ class _AggregatorService:
             self._start_warm_shards()
 
     def _request_shard(self, shard: int) -> None:
-        self._requested_at[shard] = time.monotonic()
+        self._requested_at[shard] = get_monotonic_time()
         if shard not in self._shards:
             self._tasks.create_task(self._unload_when_idle(shard, self._start_shard(shard)))
 
@@ -65,7 +65,7 @@ class _AggregatorService:
         return self._tasks.create_task(self._shards[shard].run())
 
     async def _unload_when_idle(self, shard: int, task: asyncio.Task[None]) -> None:
-        while (delay := self._requested_at[shard] + _COLD_SHARD_IDLE_SECONDS - time.monotonic()) > 0:
+        while (delay := self._requested_at[shard] + _COLD_SHARD_IDLE_SECONDS - get_monotonic_time()) > 0:
             await asyncio.sleep(delay)
         task.cancel()
         del self._shards[shard]

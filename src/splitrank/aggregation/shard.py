@@ -6,7 +6,6 @@ any number of aggregators of one shard, paused or not, keep the log free of dupl
 
 import asyncio
 import logging
-import time
 from collections import deque
 
 import numpy as np
@@ -43,6 +42,7 @@ from splitrank.aggregation.verdicts import (
 )
 from splitrank.aggregation.version_records import VersionError, VersionRecord, VersionSource
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.events import wait_for_event
 from splitrank.store.fencing import FencedError
@@ -81,7 +81,7 @@ class ShardAggregator:
         self._index = UploadIndex()
         self._indexed_sequence = 0
         self._erasure_count: int | None = None  # Of those that the index reflects.
-        self._erasures_read_at = time.monotonic()
+        self._erasures_read_at = get_monotonic_time()
         self._is_loaded = False
         self._unsealed: deque[tuple[Segment, int]] = deque()  # Each with its byte count.
         self._unsealed_bytes = 0
@@ -116,7 +116,7 @@ class ShardAggregator:
                 await self._serve_requests(requests)
                 if requests:
                     await self._seal_if_due()
-                if time.monotonic() - self._erasures_read_at > _ERASURE_INTERVAL_SECONDS:
+                if get_monotonic_time() - self._erasures_read_at > _ERASURE_INTERVAL_SECONDS:
                     await self._apply_erasures()
                 self._last_error = ""
             except SplitRankError as error:
@@ -134,7 +134,7 @@ class ShardAggregator:
         if sum(request.byte_count for request in self._requests) < _MAX_BATCH_BYTES:
             # Gateways send at the same instant. The second term bounds the rate of appends for late ones.
             interval = self._settings.commit_interval_seconds
-            await asyncio.sleep(max(interval / 10, self._appended_at + interval / 4 - time.monotonic()))
+            await asyncio.sleep(max(interval / 10, self._appended_at + interval / 4 - get_monotonic_time()))
 
     def _fail_requests(self, requests: list[QueuedRequest], error: str) -> None:
         self._is_current = False
@@ -193,7 +193,7 @@ class ShardAggregator:
             self._erasure_count = count = count + 1
             if self._requests and count % _ERASURES_PER_APPEND == 0:
                 return None
-        self._erasures_read_at = time.monotonic()
+        self._erasures_read_at = get_monotonic_time()
         return None
 
     def _apply_segment(self, segment: Segment, head: Head) -> None:
@@ -228,9 +228,9 @@ class ShardAggregator:
         )
 
     async def _create_policy(self, uploads: UploadTable) -> Policy:
-        if time.monotonic() - self._usage_read_at > _USAGE_INTERVAL_SECONDS:
+        if get_monotonic_time() - self._usage_read_at > _USAGE_INTERVAL_SECONDS:
             self._is_store_full = await self._log.store.get_usage_fraction() >= MAX_STORE_USAGE
-            self._usage_read_at = time.monotonic()
+            self._usage_read_at = get_monotonic_time()
         base_versions = np.unique(uploads.rows["base_version"]).tolist()
         if max(base_versions, default=0) > self._versions.latest_version:
             await self._versions.refresh()
@@ -267,14 +267,14 @@ class ShardAggregator:
         return None
 
     async def _append_batch(self, next_head: Head, uploads: UploadTable) -> bool:
-        started_at = time.monotonic()
+        started_at = get_monotonic_time()
         head = await self._log.append_batch(self._head, next_head, uploads, self._revoked_devices.barrier)
         if head is None:
             self._is_current = False
             return False
         self._appended_at = started_at
         if len(uploads):
-            metrics.APPEND_SECONDS.observe(time.monotonic() - started_at)
+            metrics.APPEND_SECONDS.observe(get_monotonic_time() - started_at)
             self._apply_segment(Segment(head.sequence, [len(uploads)], uploads), head)
         self._adopt_head(head)
         return True

@@ -1,10 +1,11 @@
 """Limits on the time that a gateway spends on cache misses."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
+
+from splitrank.environment import get_cpu_time, get_monotonic_time
 
 _TIME_FRACTION = 0.05
 _BURST_SECONDS = 0.25
@@ -32,7 +33,8 @@ class EncodingBudget:
     @property
     def is_exhausted(self) -> bool:
         return (
-            self.executor is not None and self._repaid_at - time.monotonic() > _BURST_SECONDS / _TIME_FRACTION
+            self.executor is not None
+            and self._repaid_at - get_monotonic_time() > _BURST_SECONDS / _TIME_FRACTION
         )
 
     def yield_to_event_loop(self) -> None:
@@ -40,9 +42,9 @@ class EncodingBudget:
             raise EncodingPendingError(asyncio.ensure_future(asyncio.sleep(0)))
 
     def run_encoding(self, encode: Callable[[], _Result]) -> _Result:
-        start_time = time.thread_time()
+        start_time = get_cpu_time()
         result = encode()
         self._repaid_at = (
-            max(self._repaid_at, time.monotonic()) + (time.thread_time() - start_time) / _TIME_FRACTION
+            max(self._repaid_at, get_monotonic_time()) + (get_cpu_time() - start_time) / _TIME_FRACTION
         )
         return result

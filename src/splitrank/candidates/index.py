@@ -1,7 +1,6 @@
 """The catalog's part of a sync response, assembled from cached bytes: the hot path of a gateway."""
 
 import struct
-import time
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
@@ -14,6 +13,7 @@ from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.slates import CatalogCounts, SlateBuilder
 from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
+from splitrank.environment import get_cpu_time, get_monotonic_time
 from splitrank.protocol.framing import create_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
@@ -86,7 +86,7 @@ class CandidateIndex:
     ) -> None:
         self._siblings = siblings
         self.feature_space = feature_space
-        self.confirmed_at = time.monotonic()  # When the revision was last known to be the latest.
+        self.confirmed_at = get_monotonic_time()  # When the revision was last known to be the latest.
         self._budget = budget
         self._regions: dict[str, _Region] = {}
         self._model: Model | None = None
@@ -97,9 +97,9 @@ class CandidateIndex:
 
     def warm_caches(self, max_cpu_seconds: float) -> None:
         """Encode what most syncs need, for as many regions as `max_cpu_seconds` allows."""
-        deadline = time.thread_time() + max_cpu_seconds
+        deadline = get_cpu_time() + max_cpu_seconds
         for name in (DEFAULT_REGION, *sorted(self.state.view.named_regions)):
-            if time.thread_time() < deadline:
+            if get_cpu_time() < deadline:
                 library, slates, *_ = self._follow_region(name.encode())
                 library.warm_caches()
                 slates.warm_caches()

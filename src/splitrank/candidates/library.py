@@ -6,7 +6,6 @@ journal/library-server.md has the costs.
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -21,6 +20,7 @@ from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPending
 from splitrank.candidates.frames import FrameEncoder, Frames, Plan, SlotRevisions, find_changed_slots
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
 from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView, ItemNumbers
+from splitrank.environment import get_monotonic_time
 from splitrank.model.arrays import MaskArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 from splitrank.protocol.tables import NO_SLOT
@@ -199,7 +199,7 @@ class RegionLibrary:
 
     def _get_fill_revision(self) -> int:
         """Return the oldest revision of the blocks for an empty device. It changes seldom, and so do they."""
-        now = time.monotonic()
+        now = get_monotonic_time()
         if (
             now > self._fill_revision_expiry
             or self._fill_revision < self._first_revision

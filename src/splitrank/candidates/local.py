@@ -1,6 +1,5 @@
 """A catalog in memory, without a store, that answers syncs with the same code as a gateway."""
 
-import time
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -30,6 +29,7 @@ from splitrank.catalog.revisions import find_merge_start
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
 from splitrank.catalog.source import apply_entries
 from splitrank.catalog.view import AVAILABILITIES, PLANS, CatalogView
+from splitrank.environment import get_unix_time
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import decode_weights
 from splitrank.protocol.items import ItemArray
@@ -107,7 +107,7 @@ class LocalCatalog:
         **response_fields: object,
     ) -> bytes:
         """Return the body. A slate's sampled groups depend on `unix_time`; fix it for repeatable runs."""
-        unix_time = int(time.time()) if unix_time is None else unix_time
+        unix_time = int(get_unix_time()) if unix_time is None else unix_time
         defaults = {
             "is_training_enabled": True,
             "is_reranking_enabled": True,

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from pathlib import Path
 
 from prometheus_client import Counter, Gauge
@@ -15,6 +14,7 @@ from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
@@ -60,7 +60,7 @@ class CatalogReplica:
         while True:
             try:
                 encoded = await self._store.wait_for_change(HEAD_KEY, encoded_head, _WATCH_TIMEOUT_SECONDS)
-                read_time = time.monotonic()
+                read_time = get_monotonic_time()
                 # A head without an index awaits its migration.
                 if encoded and encoded != encoded_head and (head := decode_head(encoded)).index:
                     await self._adopt_head(head)
@@ -74,7 +74,7 @@ class CatalogReplica:
             encoded_head = encoded
             for index in self._indexes.values() if encoded else ():
                 index.confirmed_at = read_time
-            await asyncio.sleep(next_adoption_time - time.monotonic())
+            await asyncio.sleep(next_adoption_time - get_monotonic_time())
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)

@@ -10,8 +10,6 @@ import hashlib
 import logging
 import math
 import mmap
-import os
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
@@ -22,6 +20,7 @@ from typing import IO, ClassVar, TypeVar
 import msgspec
 
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.resources import get_available_cores
 from splitrank.store.interface import (
@@ -104,8 +103,8 @@ def _compute_digest(content: bytes | mmap.mmap) -> str:
 
 async def _retry_call(call_store: Callable[[], Awaitable[_Result]]) -> _Result:
     """Outlast a leader election, which would otherwise discard minutes of work on a large catalog."""
-    deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
+    deadline = get_monotonic_time() + _RETRY_TIMEOUT_SECONDS
+    while get_monotonic_time() < deadline:
         with suppress(StoreUnavailableError):
             return await call_store()
         await asyncio.sleep(0.2)
@@ -140,9 +139,9 @@ class BlobStore:
     async def put_blob(self, content: bytes) -> BlobReference:
         """Upload `content` as a pending blob."""
         if len(content) <= _MAX_INLINE_BYTES:
-            return BlobReference("", os.urandom(4).hex(), len(content), content)
+            return BlobReference("", get_random().randbytes(4).hex(), len(content), content)
         digest = await asyncio.to_thread(_compute_digest, content)
-        reference = BlobReference(digest, os.urandom(4).hex(), len(content))
+        reference = BlobReference(digest, get_random().randbytes(4).hex(), len(content))
         marker = {reference.marker_key: PENDING}
         await _retry_call(partial(wait_for_space, self._store, len(content)))
         _uploads.get(set()).add(reference)
@@ -188,7 +187,7 @@ class BlobStore:
         digests = {reference.digest for reference in references}
         for path in self._cache_directory.glob("*.*"):
             with suppress(FileNotFoundError):
-                age_seconds = abs(time.time() - path.stat().st_mtime)
+                age_seconds = abs(get_unix_time() - path.stat().st_mtime)
                 if path.name.partition(".")[0] not in digests and age_seconds >= min_age_seconds:
                     path.unlink()
 
@@ -221,8 +220,8 @@ class BlobStore:
             lock_file = (self._cache_directory / f"{reference.digest}.lock").open("ab")
         except OSError:
             return None
-        deadline = time.monotonic() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
+        deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
+        while get_monotonic_time() < deadline:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
@@ -240,7 +239,7 @@ class BlobStore:
 
     def _write_cached_file(self, reference: BlobReference, content: bytes | mmap.mmap) -> None:
         """No fsync: every load verifies the file, and a large one would delay the store's own fsync."""
-        temporary_path = self._cache_directory / f"{reference.digest}.{os.urandom(4).hex()}"
+        temporary_path = self._cache_directory / f"{reference.digest}.{get_random().randbytes(4).hex()}"
         try:
             self._cache_directory.mkdir(parents=True, exist_ok=True)
             temporary_path.write_bytes(content)

@@ -1,6 +1,5 @@
 """The head record: the one key whose compare-and-set commits a change of the catalog."""
 
-import os
 from collections.abc import Mapping
 
 import msgspec
@@ -8,6 +7,7 @@ import msgspec
 from splitrank.aggregation.version_records import LATEST_KEY, read_latest_record
 from splitrank.catalog.blobs import COMMITTED, PENDING, BlobReference
 from splitrank.catalog.item import CatalogError
+from splitrank.environment import get_random
 from splitrank.store.interface import Store
 from splitrank.versions.manifests import require_manifest
 
@@ -94,7 +94,7 @@ async def commit_head(
     expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING), **conditions}
     puts = {HEAD_KEY: encode_head(new_head), **dict.fromkeys(marker_keys, COMMITTED)}
     if old_head and old_head.feature_spaces != new_head.feature_spaces:
-        puts[SPACES_KEY] = os.urandom(8)
+        puts[SPACES_KEY] = get_random().randbytes(8)
     if SPACES_KEY in puts or (old_head and old_head.served_feature_spaces != new_head.served_feature_spaces):
         expected[LATEST_KEY] = await store.get_value(LATEST_KEY)
         served_space = await read_served_space(store)

@@ -1,11 +1,10 @@
 """Advisory mutual exclusion between processes. It prevents starvation; safety never depends on it."""
 
 import asyncio
-import os
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.store.fencing import FencedError
 from splitrank.store.interface import Store, StoreUnavailableError
 
@@ -18,16 +17,16 @@ REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, 
 @asynccontextmanager
 async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]]:
     """Wait until `key` is released or stops being renewed. The yielded task ends if the lease is lost."""
-    holder = os.urandom(HOLDER_BYTES)
+    holder = get_random().randbytes(HOLDER_BYTES)
     value = await store.get_value(key)
-    deadline = time.monotonic() + LEASE_TIMEOUT_SECONDS
+    deadline = get_monotonic_time() + LEASE_TIMEOUT_SECONDS
     while True:
-        timeout = deadline - time.monotonic() if value else 0
+        timeout = deadline - get_monotonic_time() if value else 0
         if timeout <= 0 and await store.commit(expected={key: value}, puts={key: holder}):
             break
         new_value = await store.wait_for_change(key, value, max(timeout, 0.05))
         if new_value != value:
-            value, deadline = new_value, time.monotonic() + LEASE_TIMEOUT_SECONDS
+            value, deadline = new_value, get_monotonic_time() + LEASE_TIMEOUT_SECONDS
 
     async def replace_value(new_value: bytes) -> bool:
         value = await store.get_value(key)
@@ -40,7 +39,7 @@ async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]
         while True:
             await asyncio.sleep(LEASE_TIMEOUT_SECONDS / 4)
             with suppress(StoreUnavailableError):
-                if not await replace_value(holder + os.urandom(8)):
+                if not await replace_value(holder + get_random().randbytes(8)):
                     return
 
     renewal = asyncio.create_task(renew_lease())

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import time
 from collections.abc import Awaitable, Callable
 
 import numpy as np
@@ -15,6 +14,7 @@ from splitrank.catalog.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, REBUIL
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, POPULARITY_OFFSETS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, has_item_reports
 from splitrank.protocol.versions import Manifest
@@ -72,7 +72,7 @@ class GarbageCollector:
         referenced = (
             {blob.marker_key for blob in decode_head(encoded_head).list_blobs()} if encoded_head else set()
         )
-        now = time.monotonic()
+        now = get_monotonic_time()
         self._unreferenced_since = {
             marker: self._unreferenced_since.get(marker, now)
             for marker in markers
@@ -153,7 +153,7 @@ class ItemSignalUpdater:
         self._stores = stores
         self._writer = writer
         self._reader: ItemReportReader | None = None
-        self._updated_at = time.monotonic()
+        self._updated_at = get_monotonic_time()
 
     async def follow_model(self, manifest: Manifest | None) -> None:
         if manifest is None or (head := await read_head(self._stores.control)) is None:
@@ -164,10 +164,10 @@ class ItemSignalUpdater:
             await self._reader.read_reports(manifest)
         else:
             self._reader = None
-        elapsed_seconds = (time.monotonic() - self._updated_at) * self._config.time_scale
+        elapsed_seconds = (get_monotonic_time() - self._updated_at) * self._config.time_scale
         if elapsed_seconds < SIGNAL_INTERVAL_SECONDS:
             return
-        self._updated_at = time.monotonic()
+        self._updated_at = get_monotonic_time()
         if self._reader:
             decay = 0.5 ** (elapsed_seconds / SIGNAL_HALF_LIFE_SECONDS)
             z_scores = await asyncio.to_thread(self._reader.compute_z_scores, decay)
@@ -184,7 +184,7 @@ class _Indexer:
         self._time_scale = time_scale
         self._planned_revision = 0
         self._plans_due_at = self._pages_due_at = -math.inf
-        self._swaps_due_at = time.monotonic() + SWAP_INTERVAL_SECONDS / time_scale
+        self._swaps_due_at = get_monotonic_time() + SWAP_INTERVAL_SECONDS / time_scale
 
     async def follow_model(self, manifest: Manifest | None) -> None:
         if manifest is None or await read_head(self._store) is None:
@@ -192,22 +192,22 @@ class _Indexer:
         head, view = await self._writer.load_view()
         if head.served_feature_spaces[:1] != (manifest.model.feature_space,):
             await self._writer.record_served_space()
-        if abs(time.time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
+        if abs(get_unix_time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
             await self._writer.start_new_item_period()
         await self._plan_libraries(view.get_max_revision(AVAILABILITIES, ITEMS, PRIORS))
-        if time.monotonic() >= self._pages_due_at:
+        if get_monotonic_time() >= self._pages_due_at:
             weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, DEFAULT_SHAPE)
             await self._writer.apply_model(manifest.model.feature_space, weights)
             interval = max(PLANNING_INTERVAL_SECONDS / self._time_scale, MIN_PLANNING_INTERVAL_WALL_SECONDS)
-            self._pages_due_at = time.monotonic() + interval
+            self._pages_due_at = get_monotonic_time() + interval
 
     async def _plan_libraries(self, input_revision: int) -> None:
-        start_time = time.monotonic()
+        start_time = get_monotonic_time()
         has_swaps = start_time >= self._swaps_due_at
         if start_time >= self._plans_due_at and (has_swaps or input_revision != self._planned_revision):
             await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps)
             self._planned_revision = input_revision
-            self._plans_due_at = start_time + (time.monotonic() - start_time) / _MAX_PLANNING_DUTY_CYCLE
+            self._plans_due_at = start_time + (get_monotonic_time() - start_time) / _MAX_PLANNING_DUTY_CYCLE
             if has_swaps:
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
 

@@ -1,7 +1,6 @@
 """Committing what is derived from the items: libraries, pages, signals and the range of new items."""
 
 import asyncio
-import time
 from collections.abc import Callable
 
 import numpy as np
@@ -23,6 +22,7 @@ from splitrank.catalog.segments import (
     assign_revision,
 )
 from splitrank.catalog.view import PLANS, PRIORS, RELATED, CatalogView
+from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
 from splitrank.store.quota import allow_reserved_space
 
@@ -62,7 +62,7 @@ class Planner:
             if head.new_item_period_start != started_at:
                 return head
             numbers = head.new_item_numbers[1], head.next_item_number
-            return replace(head, new_item_numbers=numbers, new_item_period_start=time.time())
+            return replace(head, new_item_numbers=numbers, new_item_period_start=get_unix_time())
 
         await self._committer.update_head(advance_numbers)
 

@@ -5,8 +5,6 @@ meanwhile, and fails if another rebuild was committed first.
 """
 
 import asyncio
-import os
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
@@ -31,6 +29,7 @@ from splitrank.catalog.segments import (
 )
 from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, sample_entries
 from splitrank.catalog.view import PRIORS, CatalogView
+from splitrank.environment import get_random, get_unix_time
 from splitrank.store.interface import Store
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
@@ -56,7 +55,7 @@ def _count_rebuild(base_head: CatalogHead, head: CatalogHead) -> CatalogHead:
 
 
 def forget_new_items(head: CatalogHead) -> CatalogHead:
-    return replace(head, new_item_numbers=(head.next_item_number,) * 2, new_item_period_start=time.time())
+    return replace(head, new_item_numbers=(head.next_item_number,) * 2, new_item_period_start=get_unix_time())
 
 
 def exclude_priors(segment: Segment, later: Mapping[str, SourceEntry]) -> Segment:
@@ -141,7 +140,7 @@ class Rebuilder:
         """Fit an encoder with a random seed, so that the tag and the vectors differ from all earlier ones."""
         report_progress("Fitting the encoder", 0.0)
         encoder = await asyncio.to_thread(
-            fit_encoder, [each.item for each in entries if each.item], os.urandom(16)
+            fit_encoder, [each.item for each in entries if each.item], get_random().randbytes(16)
         )
         serialized = await asyncio.to_thread(serialize_encoder, encoder)
         blob = await self._blobs.put_blob(serialized)
@@ -163,7 +162,7 @@ class Rebuilder:
         await wait_for_space(self._store, len(source) + len(index))
         return replace(
             forget_new_items(head),
-            catalog_id=os.urandom(4),
+            catalog_id=get_random().randbytes(4),
             source=(await self._blobs.put_blob(source),),
             index=(await self._blobs.put_blob(index),),
             spaces=tuple(replace(space, segments=()) for space in head.spaces),

@@ -1,7 +1,6 @@
 """Every change of the catalog. Each is one atomic commit, and any number of processes may attempt them."""
 
 import asyncio
-import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -35,6 +34,7 @@ from splitrank.catalog.segments import (
 )
 from splitrank.catalog.source import SourceEntry, find_entries
 from splitrank.catalog.spaces import SpaceWriter
+from splitrank.environment import get_random
 from splitrank.store.interface import Store
 
 _MAX_OPTIMISTIC_ITEM_COUNT = 1000
@@ -104,7 +104,7 @@ class CatalogWriter:
             if head.epoch >= epoch:
                 return head
             revision = max(head.revision + 1, epoch << EPOCH_SHIFT)
-            return replace(head, revision=revision, epoch=epoch, catalog_id=os.urandom(4))
+            return replace(head, revision=revision, epoch=epoch, catalog_id=get_random().randbytes(4))
 
         await self.migrate()
         await self._committer.update_head(raise_revision)

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import time
 
 from msgspec.structs import replace
 
 from splitrank.admin.reports import NodeReport, get_report_key
 from splitrank.config.node import MAX_WEIGHT, MIN_WEIGHT, NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import (
     HEARTBEAT_INTERVAL_SECONDS,
     MembershipFollower,
@@ -30,7 +30,7 @@ class NodeAnnouncer:
         self._config = config
         self._store = store
         self.membership = MembershipFollower(config, store)
-        self._start_deadline = time.monotonic() + _START_TIMEOUT_SECONDS
+        self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
         self._has_stalled_worker = False
         self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
         self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
@@ -45,7 +45,7 @@ class NodeAnnouncer:
         if answer is not None and not self._has_stalled_worker:  # A probe reaches only one worker.
             self._start_deadline = 0.0
             return answer
-        if time.monotonic() < self._start_deadline:
+        if get_monotonic_time() < self._start_deadline:
             return GatewayHealth(NodeState.STARTING)
         return GatewayHealth(NodeState.UNRESPONSIVE, "a gateway worker does not answer")
 

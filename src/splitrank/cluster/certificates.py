@@ -3,7 +3,6 @@
 import contextlib
 import datetime
 import ipaddress
-import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from splitrank.config.node import NodeAddress
+from splitrank.environment import generate_secret, get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
@@ -146,7 +146,7 @@ class Authority:
 
 def generate_authority() -> Authority:
     """The name is unique, so that it can share a trust bundle with an earlier authority."""
-    content, name = _generate_key(), _create_name(f"SplitRank CA {secrets.token_hex(4)}")
+    content, name = _generate_key(), _create_name(f"SplitRank CA {get_random().randbytes(4).hex()}")
     key, extensions = (
         _parse_key(content),
         [x509.BasicConstraints(ca=True, path_length=0), _AUTHORITY_KEY_USAGE],
@@ -208,10 +208,10 @@ def generate_cluster_secrets() -> ClusterSecrets:
     return ClusterSecrets(
         authority=authority,
         trusted_certificates=authority.certificate.public_bytes(_PEM),
-        join_secret=secrets.token_urlsafe(32).encode(),
-        token_keys=msgspec.json.encode(TokenKeys(active_key_id=1, keys={1: secrets.token_bytes(32)})),
-        receipt_key=secrets.token_bytes(32),
-        admin_credential=secrets.token_urlsafe(32).encode(),
+        join_secret=generate_secret().encode(),
+        token_keys=msgspec.json.encode(TokenKeys(active_key_id=1, keys={1: get_random().randbytes(32)})),
+        receipt_key=get_random().randbytes(32),
+        admin_credential=generate_secret().encode(),
     )
 
 

@@ -6,7 +6,6 @@ import hmac
 import logging
 import random
 import ssl
-import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
@@ -39,6 +38,7 @@ from splitrank.config.node import (
     format_node_config,
     load_node_config,
 )
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.errors import SplitRankError
 from splitrank.gateway.certificate import find_identity_error, read_certificates
 from splitrank.membership.topology import Topology, get_topology, save_topology
@@ -212,13 +212,13 @@ async def join_cluster(
             (target := tls_directory.absolute() / link.name).stat()
             link.symlink_to(target)
     endpoints = [f"{node.host}:{node.store_report_port}" for node in store_nodes]
-    deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
+    deadline = get_monotonic_time() + JOIN_TIMEOUT_SECONDS
     while True:
         try:
-            response = await _fetch_secrets(files, address, random.sample(endpoints, len(endpoints)))
+            response = await _fetch_secrets(files, address, get_random().sample(endpoints, len(endpoints)))
             break
         except StoreUnavailableError:
-            if time.monotonic() > deadline:
+            if get_monotonic_time() > deadline:
                 raise
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
     weight = min(max(round(response.weight_per_core * core_count, 3), MIN_WEIGHT), MAX_WEIGHT)

@@ -1,12 +1,12 @@
 """Rotation of token keys in three steps, so that no gateway meets a token whose key it lacks."""
 
 import fcntl
-import secrets
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
+from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
@@ -23,7 +23,7 @@ def add_key(token_keys: TokenKeys) -> TokenKeys:
     """Add the next key, unless it exists, without issuing under it."""
     if len(token_keys.keys) >= _KEY_ID_COUNT - 1:
         raise SplitRankError(f"{len(token_keys.keys)} keys are in use; run `splitrank keys retire` first")
-    keys = {_get_next_key_id(token_keys): secrets.token_bytes(32), **token_keys.keys}
+    keys = {_get_next_key_id(token_keys): get_random().randbytes(32), **token_keys.keys}
     return TokenKeys(token_keys.active_key_id, keys)
 
 

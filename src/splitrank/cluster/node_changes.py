@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import time
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 from splitrank.cluster.certificates import load_cluster_secrets, write_node_secrets
 from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAME, get_node_name
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_topology_store
 from splitrank.membership.topology import (
@@ -88,9 +88,9 @@ async def remove_store_node(config: NodeConfig, name: str) -> None:
 
 async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:
     """Wait until the removed node `name` has left its groups, so that its machine is no longer needed."""
-    deadline = time.monotonic() + timeout
+    deadline = get_monotonic_time() + timeout
     async with open_topology_store(config) as store:
-        while time.monotonic() < deadline:
+        while get_monotonic_time() < deadline:
             with contextlib.suppress(StoreUnavailableError):
                 _, topology = await read_topology(config, store)
                 if all(node.name != name for node in topology.nodes):

@@ -1,9 +1,9 @@
 """Reservation of free port blocks."""
 
-import random
 import socket
 
 from splitrank.config.node import PORTS_PER_NODE
+from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 
 _RESERVABLE_BASE_PORTS = range(10000, 32000, PORTS_PER_NODE)  # Below Linux's ephemeral range.
@@ -11,7 +11,7 @@ _RESERVABLE_BASE_PORTS = range(10000, 32000, PORTS_PER_NODE)  # Below Linux's ep
 
 def reserve_port_block() -> tuple[int, socket.socket]:
     """Return a free `base_port`, and a socket that keeps other launchers off the block while it is open."""
-    for base_port in random.SystemRandom().sample(_RESERVABLE_BASE_PORTS, len(_RESERVABLE_BASE_PORTS)):
+    for base_port in get_random().sample(_RESERVABLE_BASE_PORTS, len(_RESERVABLE_BASE_PORTS)):
         reservation = socket.socket(type=socket.SOCK_DGRAM)  # The node needs every TCP port of the block.
         try:
             # Reserve first: probing the ports of another launcher's block could make its node fail to listen.

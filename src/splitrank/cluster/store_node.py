@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import random
 from typing import NoReturn
 
 import msgspec
@@ -15,6 +14,7 @@ from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import create_join_route
 from splitrank.cluster.peers import PeerClient, serve_peers
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_supervised_groups
@@ -50,7 +50,7 @@ async def _gossip_topology(config: NodeConfig, client: PeerClient) -> NoReturn:
     while True:
         topology = get_topology(config)
         if peers := [node for node in topology.nodes if node.name != config.name]:
-            peer = random.choice(peers)
+            peer = get_random().choice(peers)
             encoded = await client.send_request(peer, _TOPOLOGY_PATH, msgspec.json.encode(topology))
             _adopt_topology(config, encoded, peer.name)
         await asyncio.sleep(_GOSSIP_INTERVAL_SECONDS)

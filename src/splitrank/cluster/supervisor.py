@@ -6,7 +6,6 @@ import logging
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 
 from prometheus_client.multiprocess import mark_process_dead
@@ -17,6 +16,7 @@ from splitrank.cluster.joining import follow_store_nodes
 from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
 from splitrank.cluster.store_node import run_store_services
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import wait_for_event
@@ -56,7 +56,7 @@ async def _supervise_child(
 ) -> None:
     restart_delay = _MIN_RESTART_DELAY_SECONDS
     while True:
-        started_at = time.monotonic()
+        started_at = get_monotonic_time()
         _create_metrics_directory(metrics_directory)
         environment = {"PROMETHEUS_MULTIPROC_DIR": str(metrics_directory)}
         process = await start_child(role, config_path, environment=environment)
@@ -67,7 +67,7 @@ async def _supervise_child(
             notifier.cancel()
             await stop_process(process, CHILD_STOP_TIMEOUT_SECONDS)
         mark_process_dead(process.pid, str(metrics_directory))  # type: ignore[no-untyped-call]
-        if time.monotonic() - started_at > 2 * _MAX_RESTART_DELAY_SECONDS:
+        if get_monotonic_time() - started_at > 2 * _MAX_RESTART_DELAY_SECONDS:
             restart_delay = _MIN_RESTART_DELAY_SECONDS
         logger.error("%s process exited with code %d; restarting in %.1f s", role, exit_code, restart_delay)
         await asyncio.sleep(restart_delay)

@@ -1,6 +1,5 @@
 """The one record of the store that holds every experiment and campaign, and the commands that change it."""
 
-import time
 import zlib
 from collections.abc import Callable, Mapping
 from contextlib import AbstractAsyncContextManager
@@ -9,6 +8,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import Campaign, check_device_limits
 from splitrank.feed_settings.experiments import Arm, Experiment, Name
@@ -87,7 +87,7 @@ class SettingsEditor:
             experiment = settings.experiments.get(experiment_name, Experiment(name=experiment_name))
             fields = next((asdict(arm) for arm in experiment.arms if arm.name == arm_name), {})
             arm = _convert_value(fields | changes | {"name": arm_name}, Arm, "arm")
-            settings.experiments[experiment_name] = experiment.set_arm(arm, int(time.time()))
+            settings.experiments[experiment_name] = experiment.set_arm(arm, int(get_unix_time()))
             if len(settings.list_running_experiments()) > MAX_RUNNING_COUNT:
                 raise SplitRankError(f"at most {MAX_RUNNING_COUNT} experiments run at a time; stop one first")
 
@@ -101,7 +101,7 @@ class SettingsEditor:
             experiments = settings.experiments
             require_name(experiments, name, "experiment")
             if experiments[name].stopped_at is None:
-                experiments[name] = replace(experiments.pop(name), stopped_at=int(time.time()))
+                experiments[name] = replace(experiments.pop(name), stopped_at=int(get_unix_time()))
             for stopped in [each for each in experiments.values() if each.stopped_at][:-MAX_STOPPED_COUNT]:
                 del experiments[stopped.name]
 
@@ -111,7 +111,7 @@ class SettingsEditor:
         """Create or replace a campaign with the given fields of `Campaign`, and delete those that ended."""
         _check_name(name, "campaign")
         campaign: Campaign = _convert_value(fields, Campaign, "campaign")
-        if campaign.has_ended(time.time()):
+        if campaign.has_ended(get_unix_time()):
             raise SplitRankError(f"end must be in the future, got {campaign.end}")
 
         def add_campaign(settings: FeedSettings) -> None:
@@ -120,7 +120,7 @@ class SettingsEditor:
             for arm_path in campaign.arms:
                 require_name(arms, arm_path, "running arm")
             current = {
-                key: each for key, each in settings.campaigns.items() if not each.has_ended(time.time())
+                key: each for key, each in settings.campaigns.items() if not each.has_ended(get_unix_time())
             }
             settings.campaigns = dict(sorted((current | {name: campaign}).items()))
             if len(settings.campaigns) > MAX_CAMPAIGN_COUNT:

@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import re
-import time
 from http import HTTPStatus
 
 from splitrank.access.revocations import RevocationFollower
 from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.environment import get_unix_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.gateway.http import RequestHead, Response, format_head, format_refusal
@@ -102,7 +102,7 @@ class DeviceApi:
             return _refuse_request(error)
 
     def _authenticate_device(self, token: bytes) -> TokenClaims:
-        claims = self.token_verifier.verify_token(token, time.time())
+        claims = self.token_verifier.verify_token(token, get_unix_time())
         if claims.device_id in self._revocations.device_ids:
             raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)
         self._rate_limiter.admit_request(claims.device_id)

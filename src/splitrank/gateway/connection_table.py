@@ -1,12 +1,12 @@
 """The open connections of one worker, with their limits, timeouts and order of eviction."""
 
 import math
-import time
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
+from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.poller import Poller
 
@@ -63,7 +63,7 @@ class ConnectionTable:
         self.deferred_connections: deque[TableEntry] = deque()  # Not polled; served at a low priority.
         self.pools: defaultdict[Hashable, EvictionPool] = defaultdict(OrderedDict)
         self.evictable_count = 0
-        self.coarse_time = time.monotonic()  # Advances once per sweep.
+        self.coarse_time = get_monotonic_time()  # Advances once per sweep.
         self.is_draining = False
         # The remaining descriptors serve connections that are closed after one response.
         self._max_persistent_count = limits.max_connections - limits.max_connections // 16
@@ -111,7 +111,7 @@ class ConnectionTable:
         next(iter(largest_pool)).close()
 
     def close_overdue_connections(self) -> None:
-        now = self.coarse_time = time.monotonic()
+        now = self.coarse_time = get_monotonic_time()
         overdue = {each for pool in self.pools.values() for each, deadline in pool.items() if deadline < now}
         if now >= self._next_idle_sweep_time:
             self._next_idle_sweep_time = now + self.limits.idle_timeout_seconds / _IDLE_SWEEPS_PER_TIMEOUT

@@ -1,12 +1,12 @@
 """Gateway metrics. A request increments dictionary entries, which are exported once a second."""
 
 import functools
-import time
 from collections import defaultdict
 from collections.abc import Iterable
 
 from prometheus_client import Counter, Gauge, Histogram
 
+from splitrank.environment import get_monotonic_time
 from splitrank.protocol.refusals import RefusalCode
 
 
@@ -32,7 +32,7 @@ class BufferedCounter:
 def export_counters() -> None:
     for counter in _BUFFERED_COUNTERS:
         counter.export_counts()
-    EXPORT_TIME.set(time.monotonic())
+    EXPORT_TIME.set(get_monotonic_time())
 
 
 _BUFFERED_COUNTERS: list[BufferedCounter] = []

@@ -8,12 +8,12 @@ import asyncio
 import contextlib
 import math
 import select
-import time
 from collections import deque
 from enum import IntEnum
 from itertools import zip_longest
 from typing import NamedTuple
 
+from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import LoadMonitor, SourceReputation, has_peer_closed
 from splitrank.gateway.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
@@ -192,7 +192,7 @@ class HttpServer:
         if sample is None:
             run_in_stages(connections)
             return
-        queue_delay, started_at = sample.get_queue_delay(), time.perf_counter()
+        queue_delay, started_at = sample.get_queue_delay(), get_monotonic_time()
         if queue_delay > self._limits.request_expiry_seconds / 2:
             for connection in connections:
                 if (
@@ -205,11 +205,11 @@ class HttpServer:
             self._reads_until_sample = _READS_PER_SAMPLE
         run_in_stages([connection for connection in connections if connection.descriptor >= 0])
         self._load_monitor.record_delay(queue_delay)
-        metrics.REQUEST_SECONDS.observe(queue_delay + time.perf_counter() - started_at)
+        metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - started_at)
 
     def _admit_connections(self, ready_listeners: list[Listener | None], *, is_busy: bool) -> bool:
         """Accept, shed and start new connections, and return whether any remain."""
-        now = time.monotonic()
+        now = get_monotonic_time()
         self._update_spare_batch_size(now)
         if is_busy:  # A listener's event may be behind thousands of others.
             ready_listeners = [

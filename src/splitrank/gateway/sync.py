@@ -2,13 +2,13 @@
 
 import contextlib
 import functools
-import time
 from collections.abc import Callable
 from typing import NamedTuple
 
 from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import ShedLevel
 from splitrank.gateway.directory import GatewayDirectory
@@ -71,7 +71,7 @@ class SyncService:
                 f"this gateway has version {model.version} and catalog revision {revision}; "
                 f"the device has {request.model_version} and {request.catalog_revision}",
             )
-        now = time.time()
+        now = get_unix_time()
         server_time = int(now * self._time_scale)
         if (key := (server_time, shed_level)) != self._shared_fields_key:
             self._shared_fields_key, self._shared_fields = (
@@ -100,7 +100,7 @@ class SyncService:
             next_sync_ms=self._sync_interval_ms * interval_factor,
             server_time=int(unix_time * self._time_scale),
             unix_time=int(unix_time),
-            catalog_age_seconds=int(time.monotonic() - index.confirmed_at),
+            catalog_age_seconds=int(get_monotonic_time() - index.confirmed_at),
         )
 
     def _resolve_receipt(self, device_id: bytes, receipt: bytes) -> bytes:

@@ -1,8 +1,9 @@
 """How much of the node's serving capacity is in use, as one worker can tell."""
 
 import contextlib
-import time
 from pathlib import Path
+
+from splitrank.environment import get_cpu_time, get_monotonic_time
 
 
 def _read_clocks() -> tuple[float, float, float]:
@@ -10,7 +11,7 @@ def _read_clocks() -> tuple[float, float, float]:
     wait_nanoseconds = 0
     with contextlib.suppress(OSError):  # Only Linux reports it.
         wait_nanoseconds = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
-    return time.monotonic(), time.thread_time(), wait_nanoseconds / 1e9
+    return get_monotonic_time(), get_cpu_time(), wait_nanoseconds / 1e9
 
 
 class UtilizationMeter:

@@ -5,7 +5,6 @@ import contextlib
 import gc
 import logging
 import signal
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from splitrank.aggregation.client import UploadClient
 from splitrank.candidates.replica import CatalogReplica
 from splitrank.catalog.blobs import BlobStore, get_cache_directory
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import (
@@ -53,7 +53,7 @@ async def _call_periodically(function: Callable[[], None], interval_seconds: flo
     """Calls fall on multiples of the interval, so that one wake-up of the process serves several."""
     while True:
         await asyncio.sleep(
-            1.5 * interval_seconds - (time.monotonic() + interval_seconds / 2) % interval_seconds
+            1.5 * interval_seconds - (get_monotonic_time() + interval_seconds / 2) % interval_seconds
         )
         function()
 
@@ -183,7 +183,7 @@ class GatewayWorker:
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
-        settings = self._settings.get_settings(time.time())
+        settings = self._settings.get_settings(get_unix_time())
         live_nodes = self._membership.live_nodes
         if self._is_draining:
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)

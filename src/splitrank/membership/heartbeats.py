@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import math
-import time
 
 import msgspec
 
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
@@ -85,7 +85,9 @@ async def send_heartbeat(
     load: NodeLoad | None = None,
     health: GatewayHealth | None = None,
 ) -> None:
-    value = msgspec.msgpack.encode(Heartbeat(time.time(), is_ready, address, load, _PROTOCOL_VERSION, health))
+    value = msgspec.msgpack.encode(
+        Heartbeat(get_unix_time(), is_ready, address, load, _PROTOCOL_VERSION, health)
+    )
     await store.commit(expected={}, puts={get_heartbeat_key(node_name): value})
 
 
@@ -165,7 +167,7 @@ class MembershipFollower:
 
     def has_recent_loss(self) -> bool:
         """Return whether nodes fell silent so recently that many devices may still send to them."""
-        return time.monotonic() < self._loss_end_time
+        return get_monotonic_time() < self._loss_end_time
 
     async def poll_store(self) -> None:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
@@ -181,9 +183,9 @@ class MembershipFollower:
             if self.is_ready(node.name) and not self.is_outdated(node.name)
         }
         has_same_names = ready_nodes.keys() == {node.name for node in self.live_nodes}
-        if ready_nodes and (not has_same_names or time.monotonic() >= self._reweighting_time):
+        if ready_nodes and (not has_same_names or get_monotonic_time() >= self._reweighting_time):
             self.live_nodes = tuple(ready_nodes[name] for name in sorted(ready_nodes))
-            self._reweighting_time = time.monotonic() + _REWEIGHTING_INTERVAL_SECONDS
+            self._reweighting_time = get_monotonic_time() + _REWEIGHTING_INTERVAL_SECONDS
         self.has_polled = True
 
     async def run(self) -> None:
@@ -193,7 +195,7 @@ class MembershipFollower:
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
     def _record_loss(self, node_name: str) -> None:
-        now = self._loss_times[node_name] = time.monotonic()
+        now = self._loss_times[node_name] = get_monotonic_time()
         lost_count = sum(now - loss_time < self._loss_seconds for loss_time in self._loss_times.values())
         if lost_count >= _MIN_LOSS_FRACTION * len(self.list_nodes()):
             self._loss_end_time = now + self._loss_seconds
@@ -201,7 +203,7 @@ class MembershipFollower:
     def _record_heartbeat(self, node_name: str, heartbeat: Heartbeat) -> None:
         previous = self._heartbeats.get(node_name)
         if previous is None:
-            age_seconds = abs(time.time() - heartbeat.sent_at)
+            age_seconds = abs(get_unix_time() - heartbeat.sent_at)
             missed_count = min(int(age_seconds / HEARTBEAT_INTERVAL_SECONDS), MAX_MISSED_HEARTBEATS)
         else:
             missed_count = self._missed_counts[node_name] + 1 if heartbeat == previous else 0

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -11,6 +10,7 @@ from aetcd import rpc
 from prometheus_client import Counter
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
+from splitrank.environment import get_monotonic_time
 from splitrank.store.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     REQUIRE_LEADER,
@@ -146,7 +146,7 @@ class EtcdStore(Store):
         ]
         member = self.client.get_responsive_member() if writes else None
         entries = {key: self._compared_entries.pop(key, _ABSENT) for key in expected}
-        deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+        deadline = get_monotonic_time() + REQUEST_TIMEOUT_SECONDS
         while True:
             if member is None or any(entries[key].value != value for key, value in expected.items()):
                 member, entries, has_barrier = await self._read_entries(list(expected))
@@ -154,7 +154,7 @@ class EtcdStore(Store):
                     return False
                 if not writes:
                     return True
-                if has_barrier or time.monotonic() > deadline:
+                if has_barrier or get_monotonic_time() > deadline:
                     cause = "is rebuilding its replicas" if has_barrier else "is too slow"
                     raise StoreUnavailableError(f"the store {cause}; run `splitrank store status`")
             comparisons = [
@@ -177,13 +177,13 @@ class EtcdStore(Store):
         return True
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        deadline = time.monotonic() + timeout
+        deadline = get_monotonic_time() + timeout
         watched_member, watch = None, None
         try:
             while True:
                 member, revision, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
                 value = entries[0][1] if entries else None
-                remaining_seconds = deadline - time.monotonic()
+                remaining_seconds = deadline - get_monotonic_time()
                 if value != known_value or remaining_seconds <= 0:
                     return value
                 if watch is None or watch.done() or member is not watched_member:

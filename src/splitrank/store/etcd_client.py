@@ -2,13 +2,13 @@
 
 import asyncio
 import os
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
 
+from splitrank.environment import get_monotonic_time
 from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
@@ -86,14 +86,14 @@ class EtcdClient:
     @property
     def members(self) -> list[MemberConnection]:
         """Follows changes of the URLs and renewals of the node's certificate."""
-        if time.monotonic() >= self._refresh_time:
+        if get_monotonic_time() >= self._refresh_time:
             stamp = get_file_stamp(self._secret_files.node_certificate)
             keys = [(url, stamp) for url in self._get_urls()]
             for key in keys:
                 if key not in self._connections:
                     self._connections[key] = MemberConnection(key[0], self._secret_files)
             self._members = [self._connections[key] for key in keys]
-            self._refresh_time = time.monotonic() + _REFRESH_INTERVAL_SECONDS
+            self._refresh_time = get_monotonic_time() + _REFRESH_INTERVAL_SECONDS
             if self._responsive_member not in self._members:
                 self._responsive_member = None
         return self._members
@@ -103,7 +103,7 @@ class EtcdClient:
         member = self._responsive_member
         if member is None or member.channel.get_state() != grpc.ChannelConnectivity.READY:
             return None
-        return member if member is self.members[0] or time.monotonic() < self._failback_time else None
+        return member if member is self.members[0] or get_monotonic_time() < self._failback_time else None
 
     async def call_any_member(
         self,
@@ -115,13 +115,13 @@ class EtcdClient:
         A late member is not abandoned: the next one is asked as well. So a silent member costs the hedge
         delay, and a slow group still gets the whole `timeout`.
         """
-        deadline = time.monotonic() + timeout
+        deadline = get_monotonic_time() + timeout
         first_member = self.get_responsive_member()
         idle_members = sorted(self.members, key=lambda member: member is not first_member)
         attempts: dict[asyncio.Future[_Result], MemberConnection] = {}
         failure_count, corrupt_count, cause = 0, 0, "no answer"
         try:
-            while (remaining_seconds := deadline - time.monotonic()) > 0:
+            while (remaining_seconds := deadline - get_monotonic_time()) > 0:
                 if idle_members:
                     member = idle_members.pop(0)
                     attempts[asyncio.ensure_future(send_request(member))] = member
@@ -143,12 +143,12 @@ class EtcdClient:
                         idle_members.append(member)
                     else:
                         if member is not first_member:
-                            self._failback_time = time.monotonic() + _FAILBACK_INTERVAL_SECONDS
+                            self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
                         self._responsive_member = member
                         self._retry_delay_seconds = _RETRY_DELAY_SECONDS
                         return member, result
                 if finished and failure_count >= len(self.members):
-                    await asyncio.sleep(min(self._retry_delay_seconds, deadline - time.monotonic()))
+                    await asyncio.sleep(min(self._retry_delay_seconds, deadline - get_monotonic_time()))
         finally:
             for attempt in attempts:
                 discard_future(attempt)

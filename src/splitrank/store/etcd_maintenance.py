@@ -2,12 +2,12 @@
 
 import logging
 import math
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
 
 from aetcd import rpc
 
+from splitrank.environment import get_monotonic_time
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, MemberConnection, RpcError
 from splitrank.store.interface import StoreUnavailableError
@@ -54,7 +54,7 @@ class SpaceMaintainer:
     ) -> None:
         self._store = store
         self._fetch_free_bytes = fetch_free_bytes
-        self._compaction_time = time.monotonic() + COMPACTION_INTERVAL_SECONDS
+        self._compaction_time = get_monotonic_time() + COMPACTION_INTERVAL_SECONDS
         self._min_used_bytes = 0  # Since the last compaction.
 
     async def maintain_space(self) -> None:
@@ -73,9 +73,9 @@ class SpaceMaintainer:
         self._min_used_bytes = min(self._min_used_bytes, used_bytes)
         has_grown = used_bytes - self._min_used_bytes >= _COMPACTION_GROWTH_SHARE * self._store.quota_bytes
         is_refusing = used_bytes >= UPLOAD_QUOTA_SHARE * self._store.quota_bytes
-        if has_grown or is_refusing or time.monotonic() >= self._compaction_time:
+        if has_grown or is_refusing or get_monotonic_time() >= self._compaction_time:
             await self._store.reclaim_space()
-            self._compaction_time = time.monotonic() + COMPACTION_INTERVAL_SECONDS
+            self._compaction_time = get_monotonic_time() + COMPACTION_INTERVAL_SECONDS
             self._min_used_bytes = used_bytes
 
     async def _defragment_if_due(self, statuses: Mapping[MemberConnection, Any]) -> None:

@@ -5,9 +5,9 @@ succeed on state that the writer never read. Each group therefore has a random i
 replaces. A writer reads it before anything else, and makes every commit conditional on it.
 """
 
-import os
 from collections.abc import AsyncIterator, Mapping, Sequence
 
+from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.stores import Stores
@@ -79,7 +79,8 @@ async def _read_fence(store: Store) -> tuple[FencedStore, bool]:
     """Return the current incarnation, which is created if absent, and whether a restore is unfinished."""
     while INCARNATION_KEY not in (entries := dict(await store.get_range(*get_prefix_range(FENCE_PREFIX), 2))):
         await store.commit(
-            expected={INCARNATION_KEY: None}, puts={INCARNATION_KEY: os.urandom(INCARNATION_BYTES)}
+            expected={INCARNATION_KEY: None},
+            puts={INCARNATION_KEY: get_random().randbytes(INCARNATION_BYTES)},
         )
     return FencedStore(store, entries[INCARNATION_KEY]), RESTORING_KEY in entries
 
@@ -97,7 +98,7 @@ async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]
 
     No new operation starts until the caller deletes RESTORING_KEY.
     """
-    incarnation = os.urandom(INCARNATION_BYTES)
+    incarnation = get_random().randbytes(INCARNATION_BYTES)
     puts = {INCARNATION_KEY: incarnation}
     control, _ = await _read_fence(stores.control)
     if not await control.commit(expected=expected, puts={**puts, RESTORING_KEY: b""}):

@@ -6,11 +6,11 @@ is always free for publications, rollbacks, switches, leases and deletions.
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from typing import TypeVar
 
+from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
@@ -59,10 +59,10 @@ async def is_store_crowded(store: Store) -> bool:
 
 async def wait_for_space(store: Store, byte_count: int) -> None:
     """Return once `byte_count` more bytes fit in the caller's share of the quota, or raise StoreFullError."""
-    share, deadline = _quota_share.get(), time.monotonic() + SPACE_TIMEOUT_SECONDS
+    share, deadline = _quota_share.get(), get_monotonic_time() + SPACE_TIMEOUT_SECONDS
     max_usage_fraction = share - byte_count / store.quota_bytes
     while (usage_fraction := await store.get_usage_fraction()) > max_usage_fraction:
-        if max_usage_fraction <= 0 or _is_lock_held.get() or time.monotonic() > deadline:
+        if max_usage_fraction <= 0 or _is_lock_held.get() or get_monotonic_time() > deadline:
             error = StoreFullError(
                 f"the store is {usage_fraction:.0%} full, and {byte_count:,} more bytes would exceed "
                 f"{share:.0%} of store.quota_bytes ({store.quota_bytes:,}); raise that setting. "
@@ -76,13 +76,13 @@ async def wait_for_space(store: Store, byte_count: int) -> None:
 
 async def retry_when_full(store: Store, write_under_lock: Callable[[], Awaitable[_Result]]) -> _Result:
     """Wait for space between calls of `write_under_lock` only, so that its lock delays no removal."""
-    deadline = time.monotonic() + SPACE_TIMEOUT_SECONDS
+    deadline = get_monotonic_time() + SPACE_TIMEOUT_SECONDS
     while True:
         try:
             with forbid_waiting():
                 return await write_under_lock()
         except StoreFullError as error:
-            if time.monotonic() > deadline:
+            if get_monotonic_time() > deadline:
                 raise
             byte_count = error.byte_count
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -6,13 +6,13 @@ import fcntl
 import functools
 import sqlite3
 import threading
-import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
+from splitrank.environment import get_monotonic_time
 from splitrank.runtime.files import sync_directory
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.records import (
@@ -156,9 +156,9 @@ class SqliteStore(Store):
         return await self._writer.run_query(apply_commit)
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        deadline = time.monotonic() + timeout
-        while (value := await self.get_value(key)) == known_value and time.monotonic() < deadline:
-            await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, deadline - time.monotonic()))
+        deadline = get_monotonic_time() + timeout
+        while (value := await self.get_value(key)) == known_value and get_monotonic_time() < deadline:
+            await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, deadline - get_monotonic_time()))
         return value
 
     async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:

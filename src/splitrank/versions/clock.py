@@ -4,9 +4,8 @@ A process advances it by compare-and-set, and only by the monotonic time for whi
 unchanged. So it never runs faster than real time, whatever any wall clock says, and it survives restarts.
 """
 
-import time
-
 from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.environment import get_monotonic_time
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import Store
 
@@ -31,14 +30,14 @@ class ClockDriver:
         value = await self._store.get_value(CLOCK_KEY)
         if value == self._observed_value:
             return value is not None
-        self._observed_value, self._observed_at = value, time.monotonic()
+        self._observed_value, self._observed_at = value, get_monotonic_time()
         return False
 
     async def advance_clock(self) -> float | None:
         """Return the new cluster time, or None if another process is driving the clock."""
         if not await self.observe_clock() or self._observed_value is None:
             return None
-        now = time.monotonic()
+        now = get_monotonic_time()
         observed = decode_message(self._observed_value, ClusterTime)
         seconds = observed.seconds + min(now - self._observed_at, _MAX_STEP_SECONDS) * self._time_scale
         value = encode_message(ClusterTime(seconds, observed.version))

@@ -1,7 +1,6 @@
 """Building a version from its parent, and the compare-and-set that publishes it."""
 
 import logging
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
@@ -21,6 +20,7 @@ from splitrank.aggregation.version_records import (
     read_latest_record,
 )
 from splitrank.config.aggregation import AggregationConfig
+from splitrank.environment import get_unix_time
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_rule
 from splitrank.model.weights import encode_weights
@@ -99,7 +99,7 @@ def create_manifest(
         tallies=(),
         update_rule=create_update_rule(settings.buffer_size),
         optimizer_state=INITIAL_OPTIMIZER_STATE,
-        published_at=time.time(),
+        published_at=get_unix_time(),
     )
 
 

@@ -3,7 +3,6 @@
 They are kept apart from the manifests, which are public, and only for the signal's window.
 """
 
-import secrets
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import compute_device_keys, convert_device_ids
 from splitrank.aggregation.version_records import MAX_VERSION
+from splitrank.environment import get_random
 from splitrank.model.quality_signal import (
     COMPARISON_FRACTION,
     QUALITY_WINDOW,
@@ -63,7 +63,7 @@ async def list_reports(stores: Stores, parent: Manifest, manifest: Manifest) -> 
 async def anonymize_reports(store: Store, device_ids: Collection[bytes]) -> None:
     """Give the listed reports of each device one random key, which leaves the signal unchanged."""
     random_keys = {
-        key: secrets.randbits(32) for key in convert_device_ids(device_ids).astype(np.uint32).tolist()
+        key: get_random().getrandbits(32) for key in convert_device_ids(device_ids).astype(np.uint32).tolist()
     }
     key_range = get_reports_key(0), get_reports_key(MAX_VERSION + 1)
     value: bytes | None

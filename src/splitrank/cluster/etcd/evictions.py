@@ -1,7 +1,6 @@
 """The leader's removal of members: those that are absent, and those of removed nodes."""
 
 import logging
-import time
 from collections import Counter
 from collections.abc import Mapping
 
@@ -9,6 +8,7 @@ from splitrank.cluster.etcd.decision_table import GroupMember, MemberReport, get
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
 from splitrank.membership.connections import open_topology_store
 from splitrank.membership.topology import Topology, drop_members, get_topology, update_topology
 
@@ -31,10 +31,10 @@ class MemberEvictor:
 
     async def evict_member(self, members: tuple[GroupMember, ...]) -> None:
         """Remove at most one of `members`. Call this on the leader, each EVICTION_INTERVAL_SECONDS."""
-        start_time, topology = time.monotonic(), get_topology(self._config)
+        start_time, topology = get_monotonic_time(), get_topology(self._config)
         reports = await self._report_client.fetch_reports(self._group.index)
         # Capped, so that a pause of this process does not count against a member.
-        elapsed_seconds = min(time.monotonic() - start_time, 2 * EVICTION_INTERVAL_SECONDS)
+        elapsed_seconds = min(get_monotonic_time() - start_time, 2 * EVICTION_INTERVAL_SECONDS)
         active_names = topology.list_active_members(self._group.index)
         candidates = self._list_absent_members(members, reports, len(active_names), elapsed_seconds)
         if self._is_group_complete(topology, members, reports):

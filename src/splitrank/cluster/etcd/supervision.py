@@ -3,8 +3,6 @@
 import asyncio
 import logging
 import math
-import secrets
-import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -22,6 +20,7 @@ from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.process import MIN_FREE_BYTES, EtcdProcess
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_random
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.files import write_atomically
@@ -73,7 +72,7 @@ class MemberSupervisor:
         self._exit_count = self._member_id = self._commit_index = 0
         self._status_time = -math.inf
         self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
-        self._group_token, self._bootstrap_token = secrets.token_hex(16), ""
+        self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
         self._silent_since: dict[str, float] = {}  # By node name, while the group has no leader.
         self._evictor = MemberEvictor(config, self._group, report_client)
 
@@ -84,7 +83,7 @@ class MemberSupervisor:
 
     async def create_report(self, accept_data_loss: bool = False) -> MemberReport:
         if accept_data_loss and not self._has_leader:
-            self._override_deadline = time.monotonic() + _OVERRIDE_SECONDS
+            self._override_deadline = get_monotonic_time() + _OVERRIDE_SECONDS
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
         # `store recover` returns on the state "leader", and the operator's next command must not be fenced.
         is_fencing = self._state == "leader" and self._process.override_marker_path.exists()
@@ -122,8 +121,8 @@ class MemberSupervisor:
     def _decide_without_quorum(
         self, reports: dict[str, MemberReport | None], *, allows_override: bool = True
     ) -> Decision:
-        accept_data_loss = allows_override and time.monotonic() < self._override_deadline
-        now, timeout_seconds = time.monotonic(), self._config.store.absent_member_timeout_seconds
+        accept_data_loss = allows_override and get_monotonic_time() < self._override_deadline
+        now, timeout_seconds = get_monotonic_time(), self._config.store.absent_member_timeout_seconds
         self._silent_since = {
             name: self._silent_since.get(name, now) for name in reports if reports[name] is None
         }
@@ -150,7 +149,7 @@ class MemberSupervisor:
 
     async def _start_if_safe(self) -> bool:
         name, peer_urls = self._config.name, self._group.peer_urls
-        if self._exit_count >= _DAMAGED_EXIT_COUNT and time.monotonic() > self._retry_time:
+        if self._exit_count >= _DAMAGED_EXIT_COUNT and get_monotonic_time() > self._retry_time:
             self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
         reports = await self._fetch_reports()
         members: tuple[GroupMember, ...] = ()
@@ -198,11 +197,11 @@ class MemberSupervisor:
         finally:
             await self._process.stop()
             self._is_admitted = self._has_leader = self._is_leader = False
-            self._retry_time = time.monotonic() + _DAMAGED_RETRY_SECONDS
+            self._retry_time = get_monotonic_time() + _DAMAGED_RETRY_SECONDS
 
     async def _monitor_until_exit(self) -> bool:
         """Return whether etcd may be restarted without a new decision."""
-        self._leader_time, self._status_time = time.monotonic(), -math.inf
+        self._leader_time, self._status_time = get_monotonic_time(), -math.inf
         self._evictor.reset_absences()
         check_interval = self._config.store.integrity_check_interval_seconds
         tasks = [
@@ -232,7 +231,7 @@ class MemberSupervisor:
         """
         with self._process.hold_directory() as is_same_directory:
             await self._process.wait_for_exit()
-            is_observed = time.monotonic() - self._status_time < _MAX_UNOBSERVED_SECONDS
+            is_observed = get_monotonic_time() - self._status_time < _MAX_UNOBSERVED_SECONDS
             self._exit_count += 1
             self._has_leader = self._is_leader = False
             self._set_state("etcd exited", logging.ERROR)
@@ -260,7 +259,7 @@ class MemberSupervisor:
                 delay = max(first_delay, _MONITOR_INTERVAL_SECONDS)
 
     async def _poll_status(self) -> float | None:
-        request_time = time.monotonic()
+        request_time = get_monotonic_time()
         try:
             status = await self._group.local_member.get_status()
         except RpcError:
@@ -272,11 +271,11 @@ class MemberSupervisor:
                 status.raftIndex,
             )
             # A learner has no election timeout, so it names its last leader even when that one is gone.
-            is_outdated = status.isLearner and time.monotonic() - self._listed_time > _ELECTION_SECONDS
+            is_outdated = status.isLearner and get_monotonic_time() - self._listed_time > _ELECTION_SECONDS
             self._has_leader = bool(status.leader) and not is_outdated
             self._is_leader = status.leader == self._member_id
         if self._has_leader:
-            self._leader_time, self._override_deadline = time.monotonic(), 0.0
+            self._leader_time, self._override_deadline = get_monotonic_time(), 0.0
             self._silent_since = {}
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
@@ -286,7 +285,7 @@ class MemberSupervisor:
 
     async def _stop_if_stuck(self) -> float | None:
         """A running member that can never have a leader again goes back to the decision table."""
-        if time.monotonic() - self._leader_time < _ELECTION_SECONDS:
+        if get_monotonic_time() - self._leader_time < _ELECTION_SECONDS:
             return _MONITOR_INTERVAL_SECONDS
         reports = await self._fetch_reports()
         if _has_leader(reports):
@@ -306,7 +305,7 @@ class MemberSupervisor:
         own_entry = next((member for member in members if member.name == self._config.name), None)
         if own_entry is None or own_entry.member_id != self._member_id:
             return _RETRY_INTERVAL_SECONDS
-        self._listed_time = time.monotonic()
+        self._listed_time = get_monotonic_time()
         if self._process.override_marker_path.exists():
             await self._group.fence_earlier_writers()
             self._process.override_marker_path.unlink()
