@@ -39,6 +39,7 @@ def parse_upsert(item_id="knife", **fields):
             {"regions": None, "brand": "", "sales_rank": None},
             {"regions": (), "brand": "", "sales_rank": None},
         ),
+        ({"image": "data:image/png;base64,AA=="}, {"image": "data:image/png;base64,AA=="}),
         ({"sale_price": None}, {"sale_price": "", "sale_end": None}),
         ({"sale_price": "0.00"}, {"sale_price": "", "sale_end": None}),
         ({"sale_start": "2027-01-01T01:00:00+01:00"}, {"sale_start": 1_798_761_600}),
@@ -57,6 +58,9 @@ def test_upsert_changes_only_its_fields(fields, expected_changes):
     [
         ({"currency": "euro"}, "ISO 4217"),
         ({"url": " JavaScript:alert(1)"}, "scheme"),
+        ({"url": "file:///data/data/shop/databases"}, "scheme"),
+        ({"image": "\x01javascript:alert(1)"}, "image.*scheme"),
+        ({"image": "data:image/svg+xml,<svg onload=alert(1)>"}, "image.*scheme"),
         ({"url": "x" * 2049}, "2048"),
         ({"sale_price": "-1"}, "sale_price"),
         ({"sale_start": 1_800_000_000_000}, "seconds"),

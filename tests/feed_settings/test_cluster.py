@@ -12,10 +12,10 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from fixtures.catalog import create_items
 from fixtures.cluster import run_cluster
 from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
+from splitrank.catalog.readers.files import read_catalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, MemoryStorage
 from splitrank.model.weights import carry_over_weights
@@ -45,7 +45,8 @@ async def test_commands_of_the_guide_reach_both_sdks(tmp_path):
     rows = (f"phone-{index},20.00,{time.time() + 3600:.0f}\n" for index in range(400))
     (tmp_path / "orders.csv").write_text("device,revenue,timestamp\n" + "".join(rows))
     module_path = Path(shutil.copy(STATIC_DIRECTORY / "splitrank.js", tmp_path / "splitrank.mjs"))
-    async with run_cluster(tmp_path / "splitrank-data", create_items(400), settings=SETTINGS) as (cluster, _):
+    items = read_catalog(Path(__file__).parents[2] / "examples/products.csv").items
+    async with run_cluster(tmp_path / "splitrank-data", items, settings=SETTINGS) as (cluster, _):
         *_, token, report = [
             await run_program(sys.executable, "-m", *shlex.split(line), cwd=tmp_path)
             for line in re.findall(r"^splitrank .*", GUIDE, re.MULTILINE)
@@ -60,7 +61,7 @@ async def test_commands_of_the_guide_reach_both_sdks(tmp_path):
         item_ids, labels, are_reranked = zip(*sdk_tiles, strict=True)
         assert arms == {"holdout": "server-order"} and not any(are_reranked)
         assert labels == ("", "", "Sponsored", "", "Members", "", "", "", "", "Members")
-        assert item_ids[2] == "item-390" and "item-0" not in item_ids
+        assert item_ids[2] == "jacket-7" and "sneaker-1" not in item_ids
     assert (
         re.search(r"server-order +\d+ +\d+ +\d+\.\d+% \(.*\) +no", report)
         and "Sample ratio: p = 0." in report

@@ -9,7 +9,7 @@ from aiohttp import web
 from msgspec import UNSET, UnsetType
 
 from splitrank.admin.operator import Operator
-from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, read_body
+from splitrank.admin.routes import MAX_BODY_BYTES, RouteTable, Scope, decode_body
 from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.orders import RelationCounts
@@ -92,20 +92,25 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
     async def apply_changes(request: web.Request) -> ChangeResult:
         """Upsert and remove items, all or none. An upsert changes only the fields that it has."""
         nonlocal pending_bytes, pending_count
-        byte_count = min(request.content_length or MAX_BODY_BYTES, MAX_BODY_BYTES)
-        if pending_bytes + byte_count > _MAX_PENDING_BYTES and byte_count > _SMALL_BODY_BYTES:
-            raise CatalogBusyError(f"requests with {pending_bytes:,} bytes of changes are pending; try again")
-        pending_bytes += byte_count
+        content = bytearray()
         pending_count += 1
         try:
-            body = await read_body(request, CatalogChangesBody)
+            # Bytes count as they arrive, because a chunked or compressed body does not declare its size.
+            async for chunk in request.content.iter_any():
+                content += chunk
+                pending_bytes += len(chunk)
+                if (size := max(len(content), request.content_length or 0)) > MAX_BODY_BYTES:
+                    raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, size)
+                if pending_bytes > _MAX_PENDING_BYTES and size > _SMALL_BODY_BYTES:
+                    raise CatalogBusyError(f"{pending_bytes:,} bytes of changes are pending; try again")
+            body = decode_body(content, CatalogChangesBody)
             if body.upserts and pending_count > MAX_PENDING_REQUEST_COUNT:  # Before it costs a store read.
                 raise CatalogBusyError(f"{pending_count} requests with changes are pending; try again")
             patches = map(UpsertBody.create_patch, body.upserts)
-            upserts = await asyncio.to_thread(list, patches) if byte_count > _SMALL_BODY_BYTES else [*patches]
+            upserts = await asyncio.to_thread(list, patches) if size > _SMALL_BODY_BYTES else [*patches]
             return await operator.apply_catalog_changes(upserts, body.removed_item_ids)
         finally:
-            pending_bytes -= byte_count
+            pending_bytes -= len(content)
             pending_count -= 1
 
     @routes.add("GET", "/v1/catalog/items")

@@ -26,9 +26,9 @@ def create_json_response(content: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(content), status=status, content_type=JSON_TYPE)
 
 
-async def read_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
+def decode_body(content: bytes | bytearray, body_type: type[BodyT]) -> BodyT:
     try:
-        return msgspec.json.decode(await request.read(), type=body_type)
+        return msgspec.json.decode(content, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise SplitRankError(f"invalid request body: {error}") from error
 
@@ -74,7 +74,7 @@ class Route:
     async def handle_request(self, request: web.Request) -> web.Response:
         arguments = {name: self._parse_parameter(request, name) for name in self.parameter_types}
         if "body" in self.parameters:
-            arguments["body"] = await read_body(request, self.body_type)
+            arguments["body"] = decode_body(await request.read(), self.body_type)
         if "request" in self.parameters:
             arguments["request"] = request
         result = await self.handler(**arguments)

@@ -34,7 +34,11 @@ MAX_REGION_COUNT = 256
 
 _PLAIN_PRICE = re.compile(r"[0-9]{1,12}(\.[0-9]{1,6})?")
 _CURRENCY_CODE = re.compile(r"[A-Z]{3}")
-_SCRIPT_SCHEMES = ("javascript:", "vbscript:", "data:")
+# These schemes run a script, embed a document, wrap another URL or read the device's own files.
+_UNSAFE_SCHEME = re.compile(
+    r"(javascript|vbscript|data|blob|filesystem|jar|view-source|about|file|content):", re.IGNORECASE
+)
+_INLINE_IMAGE = re.compile(r"data:image/(png|jpe?g|gif|webp|avif)[;,]", re.IGNORECASE)
 
 
 def clean_text(field: str, text: str) -> str:
@@ -51,12 +55,16 @@ def clean_item_id(text: str) -> str:
     return item_id
 
 
-def clean_url(text: str) -> str:
-    """Any other scheme is accepted, because apps open deep links and relative paths."""
-    url = clean_text("url", text)
-    if url.lower().startswith(_SCRIPT_SCHEMES):
-        raise CatalogError(f"url must not have the scheme {url.partition(':')[0]!r}")
+def clean_url(text: str, field: str = "url") -> str:
+    """Any scheme but the unsafe ones is accepted, because apps open deep links and relative paths."""
+    url = clean_text(field, text)
+    if (match := _UNSAFE_SCHEME.match(url)) and not (field == "image" and _INLINE_IMAGE.match(url)):
+        raise CatalogError(f"{field} must not have the scheme {match[1]!r}")
     return url
+
+
+def clean_image(text: str) -> str:
+    return clean_url(text, "image")
 
 
 def clean_price(field: str, text: str) -> str:
@@ -138,13 +146,14 @@ def _clean_offers(offers: Mapping[str, Mapping[str, Any] | None]) -> dict[str, M
 
 
 _CLEANERS: dict[str, Callable[[Any], Any]] = {
-    **{field: partial(clean_text, field) for field in ("title", "brand", "image")},
+    **{field: partial(clean_text, field) for field in ("title", "brand")},
     **{field: partial(check_sale_time, field) for field in ("sale_start", "sale_end")},
     "category": clean_category,
     "price": partial(clean_price, "price"),
     "sales_rank": check_sales_rank,
     "vector": check_vector,
     "regions": clean_regions,
+    "image": clean_image,
     "url": clean_url,
     "currency": clean_currency,
     "sale_price": clean_sale_price,

@@ -8,16 +8,18 @@ import asyncio
 import contextlib
 import datetime
 import os
+import re
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import msgspec
 import typer
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 from rich.table import Column, Table
+from rich.text import Text
 
 from splitrank.errors import SplitRankError
 
@@ -50,14 +52,33 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JS
 
 ResultT = TypeVar("ResultT")
 
-# Markup is off because catalog text is printed.
-console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
-_pipe_console = Console(markup=False, highlight=False, emoji=False, width=10_000)  # Keeps a row on one line.
-error_console = Console(stderr=True, markup=False, highlight=False, emoji=False, soft_wrap=True)
+# Control characters other than the tab and the line feed, bidirectional overrides, and lone surrogates.
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ud800-\udfff]")
+
+
+def _escape_controls(text: str) -> str:
+    """Replace each character that a terminal would interpret with its JSON escape."""
+    return _CONTROL_CHARACTER.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
+
+
+class _LiteralConsole(Console):
+    """Prints every string as text, because any of them may come from a file, a backend or another node."""
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(markup=False, highlight=False, emoji=False, **options)
+
+    def render_str(self, text: str, **options: Any) -> Text:
+        return super().render_str(_escape_controls(text), **options)
+
+
+console = _LiteralConsole(soft_wrap=True)
+_pipe_console = _LiteralConsole(width=10_000)  # Keeps a row on one line.
+error_console = _LiteralConsole(stderr=True, soft_wrap=True)
 
 
 def print_json(result: object) -> None:
-    typer.echo(msgspec.json.format(msgspec.json.encode(result)))  # UTF-8 bytes, whatever the locale.
+    text = msgspec.json.format(msgspec.json.encode(result)).decode()
+    typer.echo(_escape_controls(text).encode())  # UTF-8 bytes, whatever the locale.
 
 
 def format_time(unix_time: float) -> str:
@@ -67,7 +88,7 @@ def format_time(unix_time: float) -> str:
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     table = Table(*(Column(header, overflow="fold") for header in headers), box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*map(str, row))
+        table.add_row(*(str(cell).replace("\n", "\\n") for cell in row))
     (console if console.is_terminal else _pipe_console).print(table, soft_wrap=False)
 
 
@@ -84,6 +105,7 @@ def show_progress() -> Iterator[Callable[[str, float], None]]:
         task_id = bar.add_task("", total=1)
 
         def report_progress(stage: str, fraction: float) -> None:
+            stage = _escape_controls(stage)
             if bar.disable and stage != bar.tasks[0].description:
                 error_console.print(f"{stage} ...")
             bar.update(task_id, description=stage, completed=min(fraction, 0.999))
@@ -109,6 +131,13 @@ def run_operator(config_path: Path, action: Callable[["Operator"], Awaitable[Res
             return await action(operator)
 
     return asyncio.run(run_action())
+
+
+def lower_priority(config_path: Path) -> None:
+    """Give a batch command the CPU share of one gateway worker, so that neither starves the other."""
+    from splitrank.config.node import load_node_config
+
+    os.nice(max(load_node_config(config_path).gateway.niceness - os.nice(0), 0))
 
 
 def record_change(config_path: Path, action: str, detail: str = "") -> None:

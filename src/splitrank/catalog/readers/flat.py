@@ -23,7 +23,7 @@ from splitrank.catalog.readers.values import (
     parse_sales_rank,
     parse_vector,
 )
-from splitrank.catalog.validation import clean_text, clean_url
+from splitrank.catalog.validation import clean_image, clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
@@ -122,7 +122,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             ),
             _clean_brand(brand),
             price,
-            image and clean_text("image", image),
+            image and clean_image(image),
             parse_sales_rank(sales_rank)
             or parse_popularity_rank(popularity_rank)
             or convert_units_sold(units_sold),

@@ -10,7 +10,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
-from splitrank.catalog.validation import clean_text
+from splitrank.catalog.validation import clean_image, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
 COLUMN_NAMES: ColumnNames = {
@@ -62,7 +62,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         title=clean_text("title", title),
         category=choose_category(category, product_type, google_category),
         brand=clean_text("brand", vendor),
-        image=clean_text("image", image),
+        image=clean_image(image),
     )
     listings = [Listing(line_number, product, is_variant=False, exclusion=exclusion)]
     if price.strip() or option_value.strip() or quantity.strip():
@@ -72,7 +72,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
             and parse_flag("inventory_quantity", quantity) is False
             and not parse_flag("inventory_policy", policy)
         )
-        variant = CatalogItem(item_id=handle, price=price, image=clean_text("image", variant_image))
+        variant = CatalogItem(item_id=handle, price=price, image=clean_image(variant_image))
         exclusion = Exclusion.OUT_OF_STOCK if is_sold_out else None
         listings.append(Listing(line_number, variant, exclusion=exclusion, compare_at_price=compare_at_price))
     return listings

@@ -13,7 +13,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
-from splitrank.catalog.validation import clean_text
+from splitrank.catalog.validation import clean_image, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
 COLUMN_NAMES: ColumnNames = {
@@ -77,7 +77,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         category=choose_category(*collections.split(";"), *slugs.split(";")),
         brand=clean_text("brand", brand),
         price=price,
-        image=clean_text("image", image if not image or "/" in image else _MEDIA_URL + image),
+        image=clean_image(image if not image or "/" in image else _MEDIA_URL + image),
     )
     adjustment = None
     if kind == "variant":

@@ -11,7 +11,7 @@ from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
 from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
-from splitrank.catalog.validation import clean_text, clean_url
+from splitrank.catalog.validation import clean_image, clean_text, clean_url
 from splitrank.tables.columns import Row
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
@@ -78,7 +78,7 @@ def _create_listing(
         category=choose_category(*sorted(_split_list(cells["category"]), key=lambda path: -path.count(">"))),
         brand=clean_text("brand", _split_list(cells["brand"] or next(brands, ""))[0]),
         price=cells["price"],
-        image=clean_text("image", re.split(r",\s+|,(?=http)", cells["image"], maxsplit=1)[0]),
+        image=clean_image(re.split(r",\s+|,(?=http)", cells["image"], maxsplit=1)[0]),
         url=clean_url(cells["url"]),
         sale_price=sale_price,
         sale_start=start,
