@@ -22,7 +22,7 @@ def main() -> None:
     if len(sys.argv) < 2 or sys.argv[1] not in _PATCHES:
         sys.exit(__doc__)
     with tempfile.TemporaryDirectory() as directory:
-        patch = f"from splitrank.gateway import listener, server\n{_PATCHES[sys.argv[1]]}\n"
+        patch = f"from splitrank.gateway.https import listener, server\n{_PATCHES[sys.argv[1]]}\n"
         Path(directory, "sitecustomize.py").write_text(patch)
         command = [sys.executable, "-m", "benchmarks.overload", *sys.argv[2:]]
         subprocess.run(command, env={**os.environ, "PYTHONPATH": directory}, check=True)

@@ -17,10 +17,10 @@ import uvloop
 from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
-from splitrank.gateway.connection_table import ServerLimits
-from splitrank.gateway.http import RequestHandler, RequestHead, Response, encode_response
-from splitrank.gateway.server import HttpServer, Port
-from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.messages import RequestHandler, RequestHead, Response, encode_response
+from splitrank.gateway.https.server import HttpServer, Port
+from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.connections import open_stores
 from splitrank.protocol.messages import CONTENT_TYPE
@@ -29,7 +29,7 @@ from splitrank.runtime.secrets import SecretFiles
 
 
 def answer_request(handle_request: RequestHandler, method: str, path: str, body: bytes) -> Response:
-    response = handle_request(RequestHead(method, path, len(body), is_persistent=True), body)
+    response = handle_request(RequestHead(method, path, len(body), is_persistent=True), body, 0.0)
     assert isinstance(response, Response), "only requests that are answered at once are compared"
     return response
 
@@ -66,14 +66,14 @@ class HttptoolsProtocol(asyncio.Protocol):
 async def serve_shipped(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     limits = ServerLimits(max_connections=raise_open_file_limit() - 200, idle_timeout_seconds=150)
     tls = TlsTerminator(create_gateway_tls_context(files)) if files else None
-    server = HttpServer(worker.api.handle_request, worker.load_monitor, limits, tls)
+    server = HttpServer(worker.routes.handle_request, worker.load_monitor, limits, tls)
     server.listen("127.0.0.1", port, Port.MAIN)
     await server.run()
 
 
 async def serve_httptools(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     server = await asyncio.get_running_loop().create_server(
-        lambda: HttptoolsProtocol(worker.api.handle_request),
+        lambda: HttptoolsProtocol(worker.routes.handle_request),
         "127.0.0.1",
         port,
         ssl=create_gateway_tls_context(files) if files else None,
@@ -84,7 +84,7 @@ async def serve_httptools(worker: GatewayWorker, port: int, files: SecretFiles |
 async def serve_uvicorn(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     async def serve_request(scope: Any, receive: Any, send: Any) -> None:
         request_body = (await receive())["body"]
-        response = answer_request(worker.api.handle_request, scope["method"], scope["path"], request_body)
+        response = answer_request(worker.routes.handle_request, scope["method"], scope["path"], request_body)
         head, body = response.head, response.body
         headers = [(b"content-type", CONTENT_TYPE.encode()), (b"content-length", b"%d" % len(body))]
         await send({"type": "http.response.start", "status": int(head[9:12]), "headers": headers})
@@ -107,7 +107,9 @@ async def serve_uvicorn(worker: GatewayWorker, port: int, files: SecretFiles | N
 
 async def serve_granian(worker: GatewayWorker, port: int, files: SecretFiles | None) -> None:
     async def serve_request(scope: Any, protocol: Any) -> None:
-        response = answer_request(worker.api.handle_request, scope.method, scope.path, await protocol.read())
+        response = answer_request(
+            worker.routes.handle_request, scope.method, scope.path, await protocol.read()
+        )
         protocol.write_bytes(int(response.head[9:12]), [("content-type", CONTENT_TYPE)], response.body)
 
     certificate = {"ssl_cert": files.gateway_certificate, "ssl_key": files.gateway_key} if files else {}
@@ -130,7 +132,7 @@ async def main(server_name: str, config_name: str, port: str, tls: str = "") -> 
     worker = GatewayWorker(config, await open_stores(config))
     async with asyncio.TaskGroup() as group:
         group.create_task(worker.run_services())
-        while b" 200 " not in answer_request(worker.api.handle_request, "GET", "/readyz", b"").head:
+        while b" 200 " not in answer_request(worker.routes.handle_request, "GET", "/readyz", b"").head:
             await asyncio.sleep(0.1)
         gc.freeze()
         await SERVERS[server_name](worker, int(port), SecretFiles(config.secrets_directory) if tls else None)

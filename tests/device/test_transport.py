@@ -15,7 +15,7 @@ from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.exchange import Request
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportConfig, TransportError, create_tls_context
-from splitrank.gateway.tls import create_gateway_tls_context
+from splitrank.gateway.https.tls import create_gateway_tls_context
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SYNC_PATH, GatewayAddress
 from splitrank.runtime.secrets import SecretFiles
 

@@ -40,7 +40,7 @@ def test_short_queue_that_never_drains_sheds_uploads():
 
 
 def test_request_limit_applies_to_one_device_for_one_window():
-    limiter = DeviceRateLimiter(request_limit=2)
+    limiter = DeviceRateLimiter(request_limit=2, byte_limit=1)
     for device_id in (b"flooding", b"flooding", b"other"):
         limiter.admit_request(device_id)
     with pytest.raises(RefusalError) as raised:
@@ -48,6 +48,18 @@ def test_request_limit_applies_to_one_device_for_one_window():
     assert raised.value.refusal.code is RefusalCode.RATE_LIMITED
     limiter.end_window()
     limiter.admit_request(b"flooding")
+
+
+def test_byte_limit_allows_one_burst_and_then_a_low_rate():
+    limiter, admitted_counts = DeviceRateLimiter(request_limit=100, byte_limit=64_000), [0] * 4
+    for window in range(4):
+        with pytest.raises(RefusalError, match="64000 bytes"):
+            while True:
+                limiter.admit_response(b"replaying", 1000)
+                admitted_counts[window] += 1
+        limiter.admit_response(b"other", 1000)
+        limiter.end_window()
+    assert admitted_counts == [64, 1, 1, 1]
 
 
 def test_queue_of_new_connections_raises_the_level_although_established_ones_have_no_delay():

@@ -1,9 +1,11 @@
+import cProfile
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.http_client import format_request
-from splitrank.gateway.http import MAX_HEAD_BYTES, RequestHead, split_request
+from splitrank.gateway.https.messages import MAX_HEAD_BYTES, RequestHead, RequestReader
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
@@ -13,6 +15,40 @@ HTTP_FRAGMENTS = [
     *(b"\r\n", b"\r\n\r\n", b"\n", b"\r", b" ", b"\t", b":", b"\x00", b"\xff", b"0", b"5", b"-1", b"9" * 30),
     *(b"Content-Length: ", b"Transfer-Encoding: chunked", b"Connection: upgrade", b"Upgrade: h2c"),
 ]
+
+
+def split_request(received):
+    reader = RequestReader()
+    return (request := reader.read_request(received)) and (*request, reader.buffer)
+
+
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        CHUNKED_HEAD + b"2000\r\n" + b"\r\n" * 4000,
+        CHUNKED_HEAD + b"1\r\nx\r\n" * 1000 + b"100\r\n\r\n",
+        b"POST /%d HTTP/1.1\r\n" + b"A: b\r\n" * 190 + b"Content-Length: 99\r\n\r\n",
+    ],
+    ids=["empty_lines", "small_chunks", "long_head"],
+)
+def test_further_byte_of_a_partial_request_costs_few_calls(prefix):
+    reader = RequestReader()
+    assert reader.read_request(prefix) is None
+    with cProfile.Profile() as profile:
+        assert reader.read_request(b"x") is None
+    assert sum(entry.callcount for entry in profile.getstats()) < 20
+
+
+@given(bodies=st.lists(st.binary(min_size=1, max_size=50), max_size=4), step=st.integers(1, 9))
+def test_requests_are_read_however_their_bytes_are_divided(bodies, step):
+    reader = RequestReader()
+    for body in bodies:
+        for stream in (
+            format_request("/", body),
+            CHUNKED_HEAD + b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body),
+        ):
+            *partial, last = [reader.read_request(stream[i : i + step]) for i in range(0, len(stream), step)]
+            assert not any(partial) and last[0].is_persistent and last[1] == body
 
 
 @given(body=st.binary(max_size=200), remainder=st.binary(max_size=50), data=st.data())
@@ -40,8 +76,8 @@ def test_arbitrary_bytes_are_split_or_refused(prefix, fragments):
     else:
         if request is not None:
             head, body, remainder = request
-            assert head.is_chunked or len(body) == head.content_length
-            assert received.endswith(b"\r\n\r\n" + body * (not head.is_chunked) + remainder)
+            assert len(body) == head.content_length
+            assert not remainder if head.is_chunked else received.endswith(b"\r\n\r\n" + body + remainder)
 
 
 @given(
@@ -54,7 +90,8 @@ def test_chunked_request_is_returned_exactly_when_complete(chunks, trailer, rema
     encoded_chunks = b"".join(b"%X\r\n%b\r\n" % (len(chunk), chunk) for chunk in chunks)
     request = CHUNKED_HEAD + encoded_chunks + b"0\r\n" + trailer + b"\r\n"
     assert split_request(request[: data.draw(st.integers(0, len(request) - 1))]) is None
-    assert split_request(request + remainder)[1:] == (b"".join(chunks), remainder)
+    head, body, _ = split_request(request + remainder)
+    assert (body, head.is_persistent) == (b"".join(chunks), not remainder.strip())
 
 
 @pytest.mark.parametrize(

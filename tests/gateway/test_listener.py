@@ -7,7 +7,7 @@ import statistics
 import pytest
 
 from splitrank.gateway.admission import SourceReputation
-from splitrank.gateway.listener import BackgroundListener, Listener
+from splitrank.gateway.https.listener import BackgroundListener, Listener
 
 
 @pytest.fixture
@@ -79,7 +79,7 @@ def test_kernel_drops_a_flood_until_the_port_has_run_empty(queue_connections):
 def test_standing_queue_of_abandoned_connections_in_the_kernel_floods_the_port(
     queue_connections, monkeypatch
 ):
-    monkeypatch.setattr("splitrank.gateway.listener._MAX_ACCEPT_COUNT", 4)
+    monkeypatch.setattr("splitrank.gateway.https.listener._MAX_ACCEPT_COUNT", 4)
     listener, _ = queue_connections(0)
     assert count_completed_connects(listener) > 50
     for now in (0.0, 0.2, 0.3):
@@ -112,7 +112,7 @@ def test_port_is_flooded_once_its_queue_would_outlast_a_burst(
 
 @pytest.fixture
 def create_background_listener(monkeypatch):
-    monkeypatch.setattr("splitrank.gateway.listener._BACKLOG", 64)
+    monkeypatch.setattr("splitrank.gateway.https.listener._BACKLOG", 64)
     with contextlib.ExitStack() as stack:
 
         def create(max_waiting_count, connection_count):
@@ -151,7 +151,7 @@ def test_full_background_port_drops_syns_for_seconds_although_it_has_room_again(
 def test_background_queue_grows_no_faster_than_handshakes_start(
     create_background_listener, monkeypatch, handshake_count, is_flooded
 ):
-    monkeypatch.setattr("splitrank.gateway.listener._INITIAL_WAITING_COUNT", 20)
+    monkeypatch.setattr("splitrank.gateway.https.listener._INITIAL_WAITING_COUNT", 20)
     listener = create_background_listener(64, 40)
     listener.allowed_waiting_count += handshake_count
     listener.accept_sockets(1000, 0.0)

@@ -16,11 +16,11 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
 from splitrank.gateway.admission import LoadMonitor
-from splitrank.gateway.connection_table import ServerLimits
-from splitrank.gateway.http import MAX_HEAD_BYTES, Response, format_head
-from splitrank.gateway.poller import READABLE, Poller, SelectorPoller
-from splitrank.gateway.server import HttpServer, Port
-from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.messages import MAX_HEAD_BYTES, Response, format_head
+from splitrank.gateway.https.poller import READABLE, Poller, SelectorPoller
+from splitrank.gateway.https.server import HttpServer, Port
+from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
 
@@ -46,12 +46,12 @@ class EchoServer:
         self.background_port = self.server.listen("127.0.0.1", 0, Port.BACKGROUND)
         self.task = asyncio.create_task(self.server.run())
 
-    def handle_request(self, head, body):
+    def handle_request(self, head, body, queue_delay):
         self.bodies.append(body)
         if head.path == "/deferred":
             self.deferred_responses.append(asyncio.get_running_loop().create_future())
             return self.deferred_responses[-1]
-        return Response(OK_HEAD, LARGE_BODY if head.path == "/large" else body)
+        return Response(OK_HEAD, LARGE_BODY if head.path == "/large" else body, head.method == "POST")
 
     async def connect(self, port=None):
         self.connections.append(await HttpConnection.open(port or self.port, self.client_context))
@@ -71,7 +71,7 @@ def secret_files(tmp_path_factory):
 
 @pytest.fixture(params=[Poller, SelectorPoller], ids=["native", "selector"])
 async def start_server(secret_files, request, monkeypatch):
-    monkeypatch.setattr("splitrank.gateway.connection_table.Poller", request.param)
+    monkeypatch.setattr("splitrank.gateway.https.connection_table.Poller", request.param)
     servers = []
 
     async def start(*, tls_enabled=False, **limits):
@@ -107,6 +107,17 @@ async def test_concurrent_fragmented_requests_get_their_own_responses(start_serv
         assert [(await connection.read_response()).body for _ in bodies] == bodies
 
     await asyncio.gather(*map(exchange_requests, range(10)))
+
+
+@with_and_without_tls
+async def test_chunked_request_is_answered_although_its_pipelined_successor_is_not(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled)
+    connection = await echo.connect()
+    head = b"POST /deferred HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+    connection.writer.write(head + b"1\r\nx\r\n0\r\n\r\n" + format_request("/echo", bytes(8000)))
+    (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, b"receipt"))
+    response = await connection.read_response()
+    assert (response.body, response.headers["connection"], echo.bodies) == (b"receipt", "close", [b"x"])
 
 
 async def test_invalid_tls_records_do_not_affect_other_connections(start_server):
@@ -276,7 +287,7 @@ async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkey
 
 
 async def test_saturated_worker_behind_a_proxy_answers_the_background_port(start_server, monkeypatch):
-    monkeypatch.setattr("splitrank.gateway.server._EVENTS_PER_ROUND", 1)
+    monkeypatch.setattr("splitrank.gateway.https.server._EVENTS_PER_ROUND", 1)
     echo = await start_server()
     connection = await echo.connect(echo.background_port)
     with socket.create_server(("127.0.0.1", 0)) as ready, socket.create_connection(ready.getsockname()):

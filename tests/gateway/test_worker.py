@@ -40,7 +40,7 @@ from splitrank.simulation.workload import CatalogConfig
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 ITEMS = SyntheticCatalog(CatalogConfig(item_count=2000, category_count=20), 1).create_items()
-REQUEST_LIMIT = 50
+REQUEST_LIMIT, BYTE_LIMIT = 50, 500_000
 device_numbers = itertools.count()
 
 
@@ -90,7 +90,8 @@ class GatewayClient:
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def gateway(tmp_path_factory):
-    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT, "hedge_delay_ms": 70}}
+    limits = {"device_request_limit": REQUEST_LIMIT, "device_byte_limit": BYTE_LIMIT}
+    settings = {"gateway": {"tls_enabled": True, "hedge_delay_ms": 70, **limits}}
     async with (
         LocalCluster.create(tmp_path_factory.mktemp("cluster"), settings=settings) as cluster,
         open_operator(cluster.config) as operator,
@@ -207,9 +208,9 @@ async def test_manifests_are_cacheable_and_their_absence_is_not(gateway):
         assert (absent.status, absent.headers["cache-control"]) == (404, "no-store")
 
 
-async def test_browser_preflight_is_allowed(gateway):
+async def test_browser_preflight_allows_any_header_that_a_page_adds(gateway):
     response = await gateway.send(SYNC_PATH, method="OPTIONS")
-    assert (response.status, response.headers["access-control-allow-headers"]) == (200, "Content-Type")
+    assert (response.status, response.headers["access-control-allow-headers"]) == (200, "*, Authorization")
 
 
 async def test_flooding_device_is_limited_and_others_are_not(gateway):
@@ -220,6 +221,14 @@ async def test_flooding_device_is_limited_and_others_are_not(gateway):
         return [response.refusal for response in responses if response.status != 200]
 
     assert {refusal.code for refusal in await wait_until(send_burst)} == {RefusalCode.RATE_LIMITED}
+    await gateway.sync()
+
+
+async def test_one_token_cannot_pull_unlimited_bytes(gateway):
+    token = gateway.issue_token()
+    responses = [await gateway.send_sync(token=token) for _ in range(REQUEST_LIMIT)]
+    assert sum(len(response.body) for response in responses) < 1.5 * BYTE_LIMIT
+    assert {each.refusal.code for each in responses if each.status != 200} == {RefusalCode.RATE_LIMITED}
     await gateway.sync()
 
 

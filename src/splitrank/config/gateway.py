@@ -34,6 +34,7 @@ class GatewayConfig(Section, frozen=True):
     idle_timeout_seconds: PositiveFloat | None = None  # Wall time. Default: see `get_idle_timeout_seconds`.
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.
     device_request_limit: PositiveInt = 100  # Requests from one device to one worker, in 10 s of wall time.
+    device_byte_limit: PositiveInt = 8 << 20  # Sync bytes from one worker to one device, in about 10 minutes.
     # Sent to devices; see RetryParameters in splitrank.proto for the bounds. 0 selects the SDK's default.
     initial_backoff_ms: UInt32 = 0
     max_backoff_ms: UInt32 = 0

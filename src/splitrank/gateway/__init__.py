@@ -1,1 +1,1 @@
-"""The device-facing HTTP server."""
+"""The process that serves devices: one service behind each transport."""

@@ -1,8 +1,5 @@
 """Admission control: what to shed at a given queueing delay, and the limits of one device or address."""
 
-import socket
-import struct
-import sys
 from enum import IntEnum
 
 from splitrank.protocol.refusals import RefusalCode, RefusalError
@@ -11,36 +8,7 @@ LOAD_WINDOW_SECONDS = 0.25
 RATE_WINDOW_SECONDS = 10.0
 
 _MAX_ANONYMOUS_CONNECTION_COUNT = 64
-_TCP_ESTABLISHED = 1
-_LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
-_ACCEPT_QUEUE = struct.Struct("=24xII")  # For a listening socket, the queue's length and its limit.
-
-
-def get_queue_delay(connection: socket.socket) -> float:
-    """Return the seconds since the kernel last received data on `connection`, to one timer tick.
-
-    Only Linux reports it. Elsewhere the delay is 0, so nothing is shed: such hosts are for development.
-    """
-    if sys.platform != "linux":
-        return 0.0
-    tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
-    return float(_LAST_DATA_RECEIVED_MS.unpack(tcp_info)[0] / 1000)
-
-
-def has_peer_closed(connection: socket.socket) -> bool:
-    """Return whether the peer has closed `connection`, even if its earlier bytes are still unread."""
-    if sys.platform != "linux":
-        return False
-    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
-
-
-def get_accept_queue_size(listening: socket.socket) -> tuple[int, int]:
-    """Return the length and the limit of the kernel's queue. Only Linux reports them."""
-    if sys.platform != "linux":
-        return 0, socket.SOMAXCONN
-    tcp_info = listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACCEPT_QUEUE.size)
-    length, limit = _ACCEPT_QUEUE.unpack(tcp_info)
-    return length, limit
+_BYTE_REFILL_WINDOW_COUNT = 64
 
 
 class ShedLevel(IntEnum):
@@ -125,21 +93,41 @@ class SourceReputation:
 
 
 class DeviceRateLimiter:
-    """Counts authenticated requests in fixed windows, so memory is bounded by one window's throughput."""
+    """Limits a device's requests in each window, and its response bytes with a leaky bucket.
 
-    def __init__(self, request_limit: int) -> None:
+    A window empties the bucket of any ordinary device, so memory is bounded by about one window's throughput.
+    """
+
+    def __init__(self, request_limit: int, byte_limit: int) -> None:
         self._request_limit = request_limit
+        self._byte_limit = byte_limit
+        self._byte_counts: dict[bytes, int] = {}
         self._request_counts: dict[bytes, int] = {}
 
     def admit_request(self, device_id: bytes) -> None:
         """Count one request, and raise the `rate_limited` refusal if it exceeds the limit."""
         request_count = self._request_counts[device_id] = self._request_counts.get(device_id, 0) + 1
         if request_count > self._request_limit:
-            raise RefusalError(
-                RefusalCode.RATE_LIMITED,
-                f"a device may send {self._request_limit} requests in {RATE_WINDOW_SECONDS:.0f} s",
-                retry_after_ms=int(RATE_WINDOW_SECONDS * 1000),
-            )
+            raise self._create_refusal()
+
+    def admit_response(self, device_id: bytes, byte_count: int) -> None:
+        """Count `byte_count` bytes, or raise the `rate_limited` refusal if the device's bucket is full."""
+        if (total_count := self._byte_counts.get(device_id, 0)) >= self._byte_limit:
+            self._request_counts[device_id] = self._request_limit  # Its next responses are not even built.
+            raise self._create_refusal()
+        self._byte_counts[device_id] = total_count + byte_count
 
     def end_window(self) -> None:
+        refill = self._byte_limit // _BYTE_REFILL_WINDOW_COUNT
+        self._byte_counts = {
+            key: count - refill for key, count in self._byte_counts.items() if count > refill
+        }
         self._request_counts = {}
+
+    def _create_refusal(self) -> RefusalError:
+        return RefusalError(
+            RefusalCode.RATE_LIMITED,
+            f"a device may send {self._request_limit} requests in {RATE_WINDOW_SECONDS:.0f} s, and receive "
+            f"{self._byte_limit} bytes in {_BYTE_REFILL_WINDOW_COUNT * RATE_WINDOW_SECONDS:.0f} s",
+            retry_after_ms=int(RATE_WINDOW_SECONDS * 1000),
+        )

@@ -9,7 +9,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.gateway.tls import TlsTerminator, create_gateway_tls_context
+from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.runtime.secrets import SecretFiles, read_secret
 
 

@@ -61,7 +61,9 @@ class SyncService:
             )
         return self.release
 
-    def answer_sync(self, request: SyncRequest, claims: TokenClaims, shed_level: ShedLevel) -> bytes:
+    def answer_sync(
+        self, request: SyncRequest, claims: TokenClaims, shed_level: ShedLevel, max_bytes: int
+    ) -> bytes:
         """Return the response's body. It may raise EncodingPendingError."""
         model, index, variants = self.get_release()
         revision = index.revision
@@ -82,7 +84,8 @@ class SyncService:
         for receipt in request.receipts:
             fields += self._resolve_receipt(claims.device_id, receipt)
         is_personalized = shed_level < ShedLevel.PERSONALIZATION
-        fill_bytes, variant = _FILL_BYTES.get(shed_level, 0), variants.select_variant(claims)
+        fill_bytes = min(_FILL_BYTES.get(shed_level, 0), max_bytes)
+        variant = variants.select_variant(claims)
         body = index.answer_sync(
             request, claims, model, fields, server_time, fill_bytes, is_personalized, variant
         )

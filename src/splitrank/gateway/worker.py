@@ -1,4 +1,4 @@
-"""One gateway process: connects the HTTP server and the device API to the followers of the store."""
+"""One gateway process: connects the transports and the device service to the followers of the store."""
 
 import asyncio
 import contextlib
@@ -22,15 +22,17 @@ from splitrank.gateway.admission import (
     DeviceRateLimiter,
     LoadMonitor,
 )
-from splitrank.gateway.api import DeviceApi
 from splitrank.gateway.certificate import GatewayCertificate, get_expiry_time, read_certificates
-from splitrank.gateway.connection_table import ServerLimits
-from splitrank.gateway.listener import get_max_waiting_count
-from splitrank.gateway.server import HttpServer, Port
+from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.listener import get_max_waiting_count
+from splitrank.gateway.https.routes import HttpRoutes
+from splitrank.gateway.https.server import HttpServer, Port
+from splitrank.gateway.service import DeviceService
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.utilization import UtilizationMeter
 from splitrank.gateway.variants import SettingsFollower, VariantSelector
 from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
 from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
@@ -93,7 +95,8 @@ class GatewayWorker:
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(
-            config.gateway.device_request_limit + int(2 * scheduled_sync_count)
+            config.gateway.device_request_limit + int(2 * scheduled_sync_count),
+            int(config.gateway.device_byte_limit * max(config.time_scale, 1)),
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
         self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
@@ -103,19 +106,20 @@ class GatewayWorker:
         self._workers_per_core = max(self._worker_count / core_count, 1)
         self._utilization_meter = UtilizationMeter(self._workers_per_core)
         self._is_draining = False
+        self._unready_reason = ""  # If set, the worker is not ready although it answers requests.
         self.load_monitor = LoadMonitor()
-        self.api = DeviceApi(
+        self.service = DeviceService(
             token_verifier=TokenVerifier(load_token_keys(self._secret_files.token_keys)),
             sync_service=self._sync_service,
             upload_client=self._upload_client,
-            versions=self._versions,
             load_monitor=self.load_monitor,
             rate_limiter=self._rate_limiter,
             revocations=self._revocations,
         )
+        self.routes = HttpRoutes(self.service, self._versions, self.get_unready_reason)
 
     async def run_services(self) -> None:
-        """Keep `api` current until cancelled."""
+        """Keep `service` current until cancelled."""
         release_poll_seconds = _RELEASE_POLL_SECONDS / min(max(self._config.time_scale, 1), 5)
         async with asyncio.TaskGroup() as group:
             for service in (
@@ -147,7 +151,7 @@ class GatewayWorker:
             idle_timeout_seconds=config.gateway.get_idle_timeout_seconds(),
         )
         server = HttpServer(
-            self.api.handle_request,
+            self.routes.handle_request,
             self.load_monitor,
             limits,
             certificate.terminator if certificate else None,
@@ -168,6 +172,14 @@ class GatewayWorker:
         finally:
             await self._upload_client.close()
 
+    def get_unready_reason(self) -> str:
+        """Return why this worker should get no traffic, or an empty string."""
+        try:
+            self._sync_service.get_release()
+        except RefusalError as error:
+            return self._unready_reason or str(error)
+        return self._unready_reason
+
     def _start_draining(self, server: HttpServer) -> None:
         """Keep serving, but send every device and load balancer elsewhere."""
         self._is_draining = server.table.is_draining = True
@@ -176,9 +188,9 @@ class GatewayWorker:
 
     def _update_readiness(self) -> None:
         error = self._certificate.find_error() if self._certificate else ""
-        if error and error != self.api.unready_reason:
+        if error and error != self._unready_reason:
             logger.error("%s", error)
-        self.api.unready_reason = error or ("this gateway is draining" if self._is_draining else "")
+        self._unready_reason = error or ("this gateway is draining" if self._is_draining else "")
 
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
@@ -203,7 +215,7 @@ class GatewayWorker:
             service.release = Release(model, index, variants or VariantSelector(*inputs))
 
     def _reload_token_keys(self) -> None:
-        self.api.token_verifier = TokenVerifier(load_token_keys(self._secret_files.token_keys))
+        self.service.token_verifier = TokenVerifier(load_token_keys(self._secret_files.token_keys))
 
     def _export_metrics(self) -> None:
         release = self._sync_service.release

@@ -6,23 +6,23 @@ import socket
 import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
+from enum import IntEnum
 
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import SourceReputation, get_queue_delay
-from splitrank.gateway.connection_table import ConnectionTable, EvictionPool
-from splitrank.gateway.http import (
+from splitrank.gateway.admission import SourceReputation
+from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
+from splitrank.gateway.https.messages import (
     CONTINUE_RESPONSE,
-    OK_STATUS_LINE,
     RequestHandler,
     RequestHead,
+    RequestReader,
     Response,
     encode_response,
     format_refusal,
-    is_awaiting_continue,
-    split_request,
 )
-from splitrank.gateway.poller import READABLE, WRITABLE
-from splitrank.gateway.tls import TlsTerminator
+from splitrank.gateway.https.poller import READABLE, WRITABLE
+from splitrank.gateway.https.tcp_info import get_queue_delay
+from splitrank.gateway.https.tls import TlsTerminator
 from splitrank.protocol.refusals import RefusalError
 
 # Between two requests with a valid token, each read costs 1 and each other response costs more.
@@ -32,6 +32,13 @@ _ANONYMOUS_RESPONSE_COST = 5
 _RECEIVE_BYTES = 4096
 _NON_BLOCKING = int(socket.MSG_DONTWAIT)  # As a flag, it saves a system call for each connection.
 _UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
+
+
+class _Progress(IntEnum):
+    ACCEPTED = 0
+    SERVER_HELLO_SENT = 1
+    ANSWERED = 2
+    AUTHENTICATED = 3
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -55,7 +62,7 @@ class Connection:
         "_is_handshaking",
         "_polled_events",
         "_progress",
-        "_received",
+        "_reader",
         "_socket",
         "_source_host",
         "_tls_session",
@@ -78,10 +85,11 @@ class Connection:
         self._source_host = source_host
         self._tls_session = context.tls and context.tls.create_session()
         self._is_handshaking = context.tls is not None
-        self._progress = "accepted"  # Then "greeted" (by TLS), "answered" and "authenticated".
+        self._progress = _Progress.ACCEPTED
         self._polled_events = 0
-        self._received = self._unsent = b""
-        self._has_buffered_request = False  # `_received` holds bytes that followed the last request.
+        self._reader = RequestReader()
+        self._unsent = b""
+        self._has_buffered_request = False  # The reader holds bytes that followed the last request.
         self._is_closing = False  # The last response has been encoded.
         self._is_discarding = False  # The peer may still be sending a refused request.
         context.table.connections[self.descriptor] = self
@@ -109,8 +117,7 @@ class Connection:
             yield
             response = b""
             if plaintext or (self._has_buffered_request and not self._unsent):
-                self._received += plaintext
-                response = self._answer_request()
+                response = self._answer_request(plaintext)
             yield
             if response:
                 self._queue_bytes(response)
@@ -143,7 +150,7 @@ class Connection:
 
     def close(self) -> None:
         if self.descriptor >= 0:
-            if self._is_handshaking and self._progress == "greeted":
+            if self._is_handshaking and self._progress is _Progress.SERVER_HELLO_SENT:
                 metrics.HANDSHAKES.counts["abandoned"] += 1
             table = self._context.table
             table.leave_pool(self)
@@ -160,26 +167,27 @@ class Connection:
             self._is_handshaking = False
             metrics.HANDSHAKES.counts["failed" if error else "completed"] += 1
         if reply:
-            self._progress = "greeted"
+            self._progress = _Progress.SERVER_HELLO_SENT
             self._unsent += reply
         if error:
             self._send_queued_bytes()  # The alert.
             raise ssl.SSLError(error)
         return remainder or b""
 
-    def _answer_request(self) -> bytes:
+    def _answer_request(self, plaintext: bytes) -> bytes:
         """Return the plaintext to send now."""
         self._has_buffered_request = False
         try:
-            request = split_request(self._received)
+            request = self._reader.read_request(plaintext)
         except RefusalError as error:
             metrics.REFUSALS.counts[error.refusal.code] += 1
-            self._received, self._is_discarding = b"", True
+            self._reader, self._is_discarding = RequestReader(), True
             return self._encode_response(_UNREADABLE_HEAD, format_refusal(error.refusal))
         if request is None:
-            return CONTINUE_RESPONSE if is_awaiting_continue(self._received) else b""
-        head, body, self._received = request
-        response = self._context.handle_request(head, body)
+            return CONTINUE_RESPONSE if self._reader.is_continue_due else b""
+        head, body = request
+        self._is_discarding = head.is_chunked and not head.is_persistent
+        response = self._context.handle_request(head, body, self._context.table.queue_delay)
         if isinstance(response, Response):
             return self._encode_response(head, response)
         self._await_response(head, response)
@@ -204,20 +212,20 @@ class Connection:
 
     def _encode_response(self, head: RequestHead, response: Response) -> bytes:
         table = self._context.table
-        if head.method == "POST" and response.head.startswith(OK_STATUS_LINE):  # Each POST needs a token.
+        if response.is_authenticated:
             self.anonymous_cost = 0
-            if self._progress != "authenticated":
-                self._progress = "authenticated"
+            if self._progress is not _Progress.AUTHENTICATED:
+                self._progress = _Progress.AUTHENTICATED
                 self._context.reputation.record_authentication(self._source_host)
         else:
             self.anonymous_cost += _ANONYMOUS_RESPONSE_COST
-            if self._progress != "authenticated":
-                self._progress = "answered"
+            if self._progress is not _Progress.AUTHENTICATED:
+                self._progress = _Progress.ANSWERED
         if self.pool is not None:
             table.leave_pool(self)
         self.last_response_time = table.coarse_time
         self._is_closing = not (head.is_persistent and table.can_keep_connection())
-        if self._received:
+        if self._reader.buffer:
             self._has_buffered_request, self._is_discarding = not self._is_closing, self._is_closing
         return encode_response(response, head.method, is_persistent=not self._is_closing)
 
@@ -238,7 +246,7 @@ class Connection:
     def _wait_for_next_step(self) -> None:
         if self._unsent:
             self._wait_for_transfer(WRITABLE)
-        elif self._is_discarding:
+        elif self._is_closing and self._is_discarding:
             # Closing with unread input would reset the connection, and could destroy the response in transit.
             self._socket.shutdown(socket.SHUT_WR)
             self._wait_for_transfer(READABLE)
@@ -249,9 +257,9 @@ class Connection:
         elif self._has_buffered_request:
             self._wait_for_transfer(0)
             self.defer()
-        elif self._received:
+        elif self._reader.has_partial_request:
             self._wait_for_transfer(READABLE)
-        elif self._progress != "authenticated":
+        elif self._progress is not _Progress.AUTHENTICATED:
             self._poll_events(READABLE)
             self._context.table.enter_pool(self, (self._context, "idle"), math.inf)
         elif self._polled_events != READABLE:

@@ -15,13 +15,14 @@ from typing import NamedTuple
 
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import LoadMonitor, SourceReputation, has_peer_closed
-from splitrank.gateway.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
-from splitrank.gateway.connection_table import ConnectionTable, ServerLimits, TableEntry
-from splitrank.gateway.http import RequestHandler
-from splitrank.gateway.listener import AdmissionQueue, BackgroundListener, Listener, shed_connection
-from splitrank.gateway.poller import READABLE
-from splitrank.gateway.tls import TlsTerminator
+from splitrank.gateway.admission import LoadMonitor, SourceReputation
+from splitrank.gateway.https.connection import MAX_ANONYMOUS_COST, Connection, ConnectionContext
+from splitrank.gateway.https.connection_table import ConnectionTable, ServerLimits, TableEntry
+from splitrank.gateway.https.listener import AdmissionQueue, BackgroundListener, Listener, shed_connection
+from splitrank.gateway.https.messages import RequestHandler
+from splitrank.gateway.https.poller import READABLE
+from splitrank.gateway.https.tcp_info import has_peer_closed
+from splitrank.gateway.https.tls import TlsTerminator
 
 _EVENTS_PER_ROUND = 64
 _HANDSHAKES_PER_ROUND = 16  # For each port.
@@ -171,6 +172,8 @@ class HttpServer:
                 batch = [deferred_connections.popleft() for _ in range(count)]
                 run_in_stages([connection for connection in batch if connection.descriptor >= 0])
         finally:
+            if not is_busy:  # The sample's queue is gone.
+                self.table.queue_delay = 0.0
             if self._has_queued_sockets or deferred_connections or (is_busy and self._is_coalescing):
                 self._schedule_round()
             elif self._is_coalescing and not self._next_round:
@@ -193,6 +196,7 @@ class HttpServer:
             run_in_stages(connections)
             return
         queue_delay, started_at = sample.get_queue_delay(), get_monotonic_time()
+        self.table.queue_delay = queue_delay
         if queue_delay > self._limits.request_expiry_seconds / 2:
             for connection in connections:
                 if (
@@ -204,7 +208,6 @@ class HttpServer:
         else:
             self._reads_until_sample = _READS_PER_SAMPLE
         run_in_stages([connection for connection in connections if connection.descriptor >= 0])
-        self._load_monitor.record_delay(queue_delay)
         metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - started_at)
 
     def _admit_connections(self, ready_listeners: list[Listener | None], *, is_busy: bool) -> bool:

@@ -10,8 +10,9 @@ import psutil
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import SourceReputation, get_accept_queue_size
-from splitrank.gateway.poller import READABLE, Poller
+from splitrank.gateway.admission import SourceReputation
+from splitrank.gateway.https.poller import READABLE, Poller
+from splitrank.gateway.https.tcp_info import get_accept_queue_size
 
 _BACKLOG = 4096  # The default of net.core.somaxconn, to which the kernel lowers it.
 _OVERLOAD_BACKLOG = 32  # What a port admits between two floods, however long a starved worker's round takes.

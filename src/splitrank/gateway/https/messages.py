@@ -9,6 +9,7 @@ from http import HTTPStatus
 
 import httptools
 import msgspec
+from msgspec.structs import replace
 
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal, RefusalCode, RefusalError
@@ -35,10 +36,11 @@ class RequestHead(msgspec.Struct, frozen=True, gc=False):
 class Response(msgspec.Struct, frozen=True, gc=False):
     head: bytes  # From `format_head`.
     body: bytes
+    is_authenticated: bool = False  # The request had a valid token.
 
 
-# A handler does not raise, and neither does the future that it returns.
-RequestHandler = Callable[[RequestHead, bytes], Response | asyncio.Future[Response]]
+# Its last argument is the queueing delay. Neither a handler nor the future that it returns raises.
+RequestHandler = Callable[[RequestHead, bytes, float], Response | asyncio.Future[Response]]
 
 
 def format_head(status: HTTPStatus, *header_lines: str) -> bytes:
@@ -56,8 +58,8 @@ _REFUSAL_HEADS = {
 }
 
 
-def format_refusal(refusal: Refusal) -> Response:
-    return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal))
+def format_refusal(refusal: Refusal, *, is_authenticated: bool = False) -> Response:
+    return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal), is_authenticated)
 
 
 def encode_response(response: Response, method: str, *, is_persistent: bool) -> bytes:
@@ -97,16 +99,6 @@ class _HeadCollector:
         self.expects_continue &= is_version_1_1
 
 
-class _ChunkCollector:
-    def __init__(self) -> None:
-        self.chunks: list[bytes] = []
-        self.on_body = self.chunks.append
-        self.is_complete = False
-
-    def on_message_complete(self) -> None:
-        self.is_complete = True
-
-
 def _check_body_length(byte_count: int) -> None:
     if byte_count > MAX_REQUEST_BYTES:
         raise RefusalError(
@@ -143,48 +135,81 @@ def _parse_head(head: bytes) -> RequestHead:
     )
 
 
-def _split_chunked_body(head: RequestHead, received: bytes) -> tuple[RequestHead, bytes, bytes] | None:
-    """Feed the parser up to each empty line in turn, because it does not report where a message ended."""
-    collector = _ChunkCollector()
-    parser = httptools.HttpRequestParser(collector)
-    parsed_count = 0
-    try:
-        parser.feed_data(_CHUNKED_HEAD)
-        while (index := received.find(_HEAD_TERMINATOR, max(parsed_count - 2, 0), _MAX_CHUNKED_BYTES)) >= 0:
-            parser.feed_data(received[parsed_count : index + len(_HEAD_TERMINATOR)])
-            parsed_count = index + len(_HEAD_TERMINATOR)
-            if collector.is_complete:
-                body = b"".join(collector.chunks)
-                _check_body_length(len(body))
-                return head, body, received[parsed_count:]
-    except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-        raise RefusalError(RefusalCode.MALFORMED, f"invalid chunked body: {error}") from None
-    if len(received) >= _MAX_CHUNKED_BYTES:
-        raise RefusalError(RefusalCode.TOO_LARGE, f"chunked body exceeds {_MAX_CHUNKED_BYTES} bytes")
-    return None
+class _ChunkedBody:
+    """Receives the callbacks of httptools for a chunked body."""
+
+    def __init__(self) -> None:
+        self.chunks: list[bytes] = []
+        self.on_body = self.chunks.append
+        self.is_complete = self.has_successor = False
+
+    def on_message_complete(self) -> None:
+        self.is_complete = True
+
+    def on_message_begin(self) -> None:
+        if self.is_complete:
+            self.has_successor = True
+            raise StopIteration  # Any exception stops the parser.
 
 
-def split_request(received: bytes) -> tuple[RequestHead, bytes, bytes] | None:
-    """Return the first request's head and body and the remaining bytes, or None if it is incomplete.
+class RequestReader:
+    """Splits a connection's bytes into requests. It parses each byte once, however the bytes are divided."""
 
-    After a RefusalError the request's end is unknown, and the connection must be closed.
-    """
-    terminator_index = received.find(_HEAD_TERMINATOR, 0, MAX_HEAD_BYTES)
-    if terminator_index < 0:
-        if len(received) >= MAX_HEAD_BYTES:
-            raise RefusalError(RefusalCode.TOO_LARGE, f"request head exceeds {MAX_HEAD_BYTES} bytes")
-        return None
-    body_start = terminator_index + len(_HEAD_TERMINATOR)
-    head = _parse_head(received[:body_start])
-    if head.is_chunked:
-        return _split_chunked_body(head, received[body_start:])
-    body_end = body_start + head.content_length
-    if len(received) < body_end:
-        return None
-    return head, received[body_start:body_end], received[body_end:]
+    __slots__ = ("_chunked", "_head", "buffer", "is_continue_due")
 
+    def __init__(self) -> None:
+        self.buffer = b""
+        self.is_continue_due = False  # The last call ended with a head whose sender awaits `100 Continue`.
+        self._head: RequestHead | None = None
+        self._chunked: tuple[httptools.HttpRequestParser, _ChunkedBody] | None = None
 
-def is_awaiting_continue(received: bytes) -> bool:
-    """Return whether an incomplete request is only a head, whose sender waits for `100 Continue`."""
-    _, terminator, body = received.partition(_HEAD_TERMINATOR)
-    return bool(terminator) and not body and _parse_head(received).expects_continue
+    @property
+    def has_partial_request(self) -> bool:
+        return bool(self.buffer or self._head)
+
+    def read_request(self, received: bytes) -> tuple[RequestHead, bytes] | None:
+        """Append `received`, and return the next request's head and body if they are complete.
+
+        After a RefusalError the request's end is unknown, and the connection must be closed.
+        """
+        searched_count = len(self.buffer) - len(_HEAD_TERMINATOR) if received else 0
+        buffer = self.buffer = self.buffer + received
+        self.is_continue_due = False
+        if (head := self._head) is None:
+            index = buffer.find(_HEAD_TERMINATOR, max(searched_count, 0), MAX_HEAD_BYTES)
+            if index < 0:
+                if len(buffer) >= MAX_HEAD_BYTES:
+                    raise RefusalError(RefusalCode.TOO_LARGE, f"request head exceeds {MAX_HEAD_BYTES} bytes")
+                return None
+            body_start = index + len(_HEAD_TERMINATOR)
+            head = self._head = _parse_head(buffer[:body_start])
+            buffer = self.buffer = buffer[body_start:]
+            self.is_continue_due = head.expects_continue and not buffer
+        if head.is_chunked:
+            return self._read_chunked_body(head)
+        if len(buffer) < head.content_length:
+            return None
+        self._head, self.buffer = None, buffer[head.content_length :]
+        return head, buffer[: head.content_length]
+
+    def _read_chunked_body(self, head: RequestHead) -> tuple[RequestHead, bytes] | None:
+        """The parser does not report where a message ends, so a pipelined successor ends the connection."""
+        if self._chunked is None:
+            self._chunked = httptools.HttpRequestParser(body := _ChunkedBody()), body
+            self._chunked[0].feed_data(_CHUNKED_HEAD)
+        (parser, body), received, self.buffer = self._chunked, self.buffer, b""
+        head = self._head = replace(head, content_length=head.content_length + len(received))
+        try:
+            parser.feed_data(received)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            if not body.has_successor:
+                raise RefusalError(RefusalCode.MALFORMED, f"invalid chunked body: {error}") from None
+        if not body.is_complete:
+            if head.content_length >= _MAX_CHUNKED_BYTES:
+                raise RefusalError(RefusalCode.TOO_LARGE, f"chunked body exceeds {_MAX_CHUNKED_BYTES} bytes")
+            return None
+        self._head = self._chunked = None
+        content = b"".join(body.chunks)
+        _check_body_length(len(content))
+        is_persistent = head.is_persistent and not body.has_successor
+        return replace(head, content_length=len(content), is_persistent=is_persistent), content

@@ -8,7 +8,7 @@ from typing import Protocol
 
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
-from splitrank.gateway.poller import Poller
+from splitrank.gateway.https.poller import Poller
 
 _IDLE_SWEEPS_PER_TIMEOUT = 15  # Each reads every connection.
 
@@ -64,6 +64,7 @@ class ConnectionTable:
         self.pools: defaultdict[Hashable, EvictionPool] = defaultdict(OrderedDict)
         self.evictable_count = 0
         self.coarse_time = get_monotonic_time()  # Advances once per sweep.
+        self.queue_delay = 0.0  # The latest sample.
         self.is_draining = False
         # The remaining descriptors serve connections that are closed after one response.
         self._max_persistent_count = limits.max_connections - limits.max_connections // 16

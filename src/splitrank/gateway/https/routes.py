@@ -1,0 +1,120 @@
+"""The HTTP endpoints: the device service's two, and those that need no token."""
+
+import asyncio
+import re
+from collections.abc import Callable
+from http import HTTPStatus
+
+from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
+from splitrank.gateway.service import DeviceRequest, DeviceService, Reply, convert_error
+from splitrank.protocol.framing import encode_frame
+from splitrank.protocol.messages import (
+    CONTENT_TYPE,
+    MAX_RESPONSE_BYTES,
+    MODELS_PATH,
+    SYNC_PATH,
+    UPLOADS_PATH,
+    SyncRequest,
+    UploadRequest,
+)
+from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
+from splitrank.versions.follower import VersionFollower
+
+_REQUEST_TYPES: dict[str, type[DeviceRequest]] = {SYNC_PATH: SyncRequest, UPLOADS_PATH: UploadRequest}
+_MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
+_PROTOCOL_1_PATHS = ("/v1/sync", "/v1/uploads")
+_PROTOCOL_1_RETRY_MS = 3_600_000
+_MAX_PENDING_MODEL_READS = 32
+
+_FRAME_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}")
+_MANIFEST_HEAD = format_head(
+    HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: public, max-age=31536000, immutable"
+)
+_LATEST_MANIFEST_HEAD = format_head(HTTPStatus.OK, f"Content-Type: {CONTENT_TYPE}", "Cache-Control: no-store")
+_OK = Response(format_head(HTTPStatus.OK, "Content-Type: text/plain", "Cache-Control: no-store"), b"ok\n")
+_PREFLIGHT = Response(
+    format_head(
+        HTTPStatus.OK,
+        "Access-Control-Allow-Methods: GET, POST",
+        # A page's instrumentation may add any header. The wildcard does not cover Authorization.
+        "Access-Control-Allow-Headers: *, Authorization",
+        "Access-Control-Max-Age: 86400",
+    ),
+    b"",
+)
+
+
+def _format_reply(reply: Reply) -> Response:
+    if isinstance(reply.content, Refusal):
+        return format_refusal(reply.content, is_authenticated=reply.is_authenticated)
+    return Response(_FRAME_HEAD, reply.content, reply.is_authenticated)
+
+
+class HttpRoutes:
+    def __init__(
+        self, service: DeviceService, versions: VersionFollower, get_unready_reason: Callable[[], str]
+    ) -> None:
+        self._service = service
+        self._versions = versions
+        self._get_unready_reason = get_unready_reason
+        self._model_reads: set[asyncio.Task[Response]] = set()
+        self._loop = asyncio.get_running_loop()
+
+    def handle_request(
+        self, head: RequestHead, body: bytes, queue_delay: float
+    ) -> Response | asyncio.Future[Response]:
+        if head.method == "POST" and (request_type := _REQUEST_TYPES.get(head.path)):
+            reply = self._service.handle_message(request_type, body, queue_delay, MAX_RESPONSE_BYTES)
+            if isinstance(reply, Reply):
+                return _format_reply(reply)
+            return self._loop.create_task(self._finish_reply(reply))
+        try:
+            return self._handle_public_request(head)
+        except Exception as error:
+            return format_refusal(convert_error(error))
+
+    async def _finish_reply(self, reply: asyncio.Future[Reply]) -> Response:
+        return _format_reply(await reply)
+
+    def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
+        if head.method == "OPTIONS":
+            return _PREFLIGHT
+        if head.method in ("GET", "HEAD"):
+            if head.path == "/healthz":
+                return _OK
+            if head.path == "/readyz":  # A failed probe is no refused device, so no metric counts it.
+                reason = self._get_unready_reason()
+                return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason)) if reason else _OK
+            if match := _MODEL_PATH_PATTERN.fullmatch(head.path):
+                # Reads need no token and may reach the store, so their number is bounded.
+                if len(self._model_reads) >= _MAX_PENDING_MODEL_READS:
+                    raise RefusalError(RefusalCode.OVERLOADED, "too many model reads are pending", 1000)
+                task = self._loop.create_task(self._read_manifest(match[1]))
+                self._model_reads.add(task)
+                task.add_done_callback(self._model_reads.discard)
+                return task
+        if head.path in _PROTOCOL_1_PATHS:
+            # On `not_found`, a 0.1.0 client reports the message and keeps its cache and its queued uploads.
+            raise RefusalError(
+                RefusalCode.NOT_FOUND,
+                "device protocol 1 is no longer served; upgrade the app to SplitRank SDK 0.2.0 or later",
+                _PROTOCOL_1_RETRY_MS,
+            )
+        raise RefusalError(
+            RefusalCode.NOT_FOUND,
+            f"no endpoint for {head.method} {head.path[:100]!r}; "
+            f"use POST {SYNC_PATH}, POST {UPLOADS_PATH} or GET {MODELS_PATH}VERSION",
+        )
+
+    async def _read_manifest(self, name: str) -> Response:
+        try:
+            if name == "latest":
+                await self._versions.refresh()
+            version = self._versions.latest_version if name == "latest" else int(name)
+            manifest = await self._versions.get_manifest(version)
+            if manifest is None:
+                raise RefusalError(RefusalCode.NOT_FOUND, f"version {version} has not been published")
+            head = _LATEST_MANIFEST_HEAD if name == "latest" else _MANIFEST_HEAD
+            return Response(head, encode_frame(manifest))
+        except Exception as error:
+            return format_refusal(convert_error(error))

@@ -1,0 +1,138 @@
+"""The one handler of devices' requests. It knows no transport."""
+
+import asyncio
+import logging
+
+import msgspec
+
+from splitrank.access.revocations import RevocationFollower
+from splitrank.aggregation.client import UploadClient
+from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.environment import get_environment
+from splitrank.gateway import metrics
+from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
+from splitrank.gateway.sync import SyncService
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import SyncRequest, UploadRequest, UploadResponse
+from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
+from splitrank.protocol.tokens import TokenClaims, TokenVerifier
+from splitrank.protocol.wire import decode_request, encode_message
+from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+
+_REVOKED_RETRY_MS = 60_000
+_UPLOAD_RETRY_MS_PER_SHED_LEVEL = 3000
+
+DeviceRequest = SyncRequest | UploadRequest
+
+logger = logging.getLogger(__name__)
+
+
+class Reply(msgspec.Struct, frozen=True, gc=False):
+    content: bytes | Refusal  # The encoded response, or why there is none.
+    is_authenticated: bool  # The request had a valid token of a device that is not revoked.
+
+
+def convert_error(error: BaseException) -> Refusal:
+    """Count and return the refusal for a request that raised `error`."""
+    if isinstance(error, RefusalError):
+        refusal = error.refusal
+    elif isinstance(error, StoreUnavailableError | CorruptRecordError):
+        refusal = Refusal(RefusalCode.UNAVAILABLE, "the store is unavailable; retry later")
+    else:
+        logger.error("request failed", exc_info=error)
+        refusal = Refusal(RefusalCode.UNAVAILABLE, "internal error; see the gateway's log")
+    metrics.REFUSALS.counts[refusal.code] += 1
+    return refusal
+
+
+class DeviceService:
+    """No method raises, and neither does a future that one returns."""
+
+    def __init__(
+        self,
+        *,
+        token_verifier: TokenVerifier,
+        sync_service: SyncService,
+        upload_client: UploadClient,
+        load_monitor: LoadMonitor,
+        rate_limiter: DeviceRateLimiter,
+        revocations: RevocationFollower,
+    ) -> None:
+        self.token_verifier = token_verifier  # Replaced when the key file changes.
+        self._sync_service = sync_service
+        self._upload_client = upload_client
+        self._load_monitor = load_monitor
+        self._rate_limiter = rate_limiter
+        self._revocations = revocations
+        self._loop = asyncio.get_running_loop()
+        self._get_unix_time = get_environment().clock.get_unix_time
+
+    def handle_message(
+        self, request_type: type[DeviceRequest], message: bytes, queue_delay: float, max_bytes: int
+    ) -> Reply | asyncio.Future[Reply]:
+        """Decode `message`, and pass it to `handle_request`."""
+        try:
+            request = decode_request(message, request_type)
+        except ProtocolError as error:
+            return Reply(convert_error(RefusalError(RefusalCode.MALFORMED, str(error))), False)
+        return self.handle_request(request, queue_delay, max_bytes)
+
+    def handle_request(
+        self, request: DeviceRequest, queue_delay: float, max_bytes: int
+    ) -> Reply | asyncio.Future[Reply]:
+        """Answer a request that has waited for `queue_delay` seconds.
+
+        The content exceeds `max_bytes` only if no smaller response would be valid.
+        """
+        self._load_monitor.record_delay(queue_delay)
+        is_authenticated = False
+        try:
+            claims = self.token_verifier.verify_token(request.token, self._get_unix_time())
+            if claims.device_id in self._revocations.device_ids:
+                raise RefusalError(RefusalCode.INVALID_TOKEN, "this device is revoked", _REVOKED_RETRY_MS)
+            is_authenticated = True
+            self._rate_limiter.admit_request(claims.device_id)
+            if isinstance(request, UploadRequest):
+                return self._submit_upload(request, claims)
+            try:
+                return self._answer_sync(request, claims, max_bytes)
+            except EncodingPendingError:
+                return self._loop.create_task(self._finish_sync(request, claims, max_bytes))
+        except Exception as error:
+            return Reply(convert_error(error), is_authenticated)
+
+    def _answer_sync(self, request: SyncRequest, claims: TokenClaims, max_bytes: int) -> Reply:
+        body = self._sync_service.answer_sync(request, claims, self._load_monitor.shed_level, max_bytes)
+        self._rate_limiter.admit_response(claims.device_id, len(body))
+        return Reply(body, True)
+
+    async def _finish_sync(self, request: SyncRequest, claims: TokenClaims, max_bytes: int) -> Reply:
+        while True:
+            try:
+                return self._answer_sync(request, claims, max_bytes)
+            except EncodingPendingError as error:
+                await asyncio.wait([error.future])
+            except Exception as error:
+                return Reply(convert_error(error), True)
+
+    def _submit_upload(self, request: UploadRequest, claims: TokenClaims) -> asyncio.Future[Reply]:
+        if (shed_level := self._load_monitor.shed_level) >= ShedLevel.UPLOADS:
+            retry_after_ms = shed_level * _UPLOAD_RETRY_MS_PER_SHED_LEVEL
+            raise RefusalError(RefusalCode.OVERLOADED, "uploads are being shed", retry_after_ms)
+        if not self._revocations.has_polled:
+            raise RefusalError(RefusalCode.RETRY_ELSEWHERE, "this gateway is catching up with the store")
+        reply: asyncio.Future[Reply] = self._loop.create_future()
+
+        def acknowledge_upload(receipt: asyncio.Future[bytes]) -> None:
+            if receipt.cancelled():
+                reply.cancel()
+            elif error := receipt.exception():
+                metrics.UPLOADS.counts["refused"] += 1
+                reply.set_result(Reply(convert_error(error), True))
+            else:
+                metrics.UPLOADS.counts["acknowledged"] += 1
+                response = UploadResponse(request.upload_id, receipt.result())
+                reply.set_result(Reply(encode_message(response), True))
+
+        self._upload_client.submit_upload(claims.device_id, request).add_done_callback(acknowledge_upload)
+        return reply
