@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from fixtures.catalog import create_claims, create_grown_model, create_model
+from fixtures.catalog import create_claims, create_model
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.model.weights import create_initial_weights
@@ -27,7 +27,6 @@ def create_parser(description):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("catalog_file", nargs="?", type=Path, help="default: a synthetic catalog")
     parser.add_argument("--largest", action="store_true", help=f"hold {MAX_SLOT_COUNT} items of any size")
-    parser.add_argument("--linear", action="store_true", help="use the model without the attention network")
     parser.add_argument(
         "--campaign-count", type=int, default=4, choices=range(MAX_RULE_COUNT + 1), metavar="N"
     )
@@ -56,11 +55,7 @@ class Shop:
             items, related_items=related_items, slot_count=MAX_SLOT_COUNT if arguments.largest else None
         )
         feature_space = self._catalog.feature_space
-        self._model = (
-            create_model(feature_space, create_initial_weights() + 0.01)  # No trained weight is 0.
-            if arguments.linear
-            else create_grown_model(feature_space)
-        )
+        self._model = create_model(feature_space, create_initial_weights() + 0.01)  # No trained weight is 0.
         entries = sorted(self._catalog.entries.values(), key=lambda entry: entry.item.sales_rank or np.inf)
         self._best_seller_numbers = [
             entry.item_number for entry in entries[:10_000]

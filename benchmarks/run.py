@@ -29,7 +29,6 @@ from benchmarks.serving.saturation import get_free_port, run_server
 from benchmarks.slates import WARMUP_SECONDS, create_sync_load, measure_node, parse_arguments
 from benchmarks.uploads import measure_flower_updates, measure_splitrank_uploads
 from splitrank.catalog.encoder import encode_catalog
-from splitrank.model.shapes import DEFAULT_SHAPE, GROWN_SHAPE
 from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
@@ -39,7 +38,6 @@ _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
     "uploads_vs_flower": ("splitrank_uploads", "flower_uploads"),
-    "grown_uploads_vs_flower": ("splitrank_grown_uploads", "flower_grown_uploads"),
 }
 
 
@@ -109,9 +107,9 @@ async def measure_rates(directory: Path, arguments: argparse.Namespace) -> Measu
         return msgspec.json.decode(path.read_bytes(), type=Measurements)
     measurements = Measurements(round(os.getloadavg()[0], 1))
     await measure_slates(directory, arguments, measurements)
-    for name, shape in [("uploads", DEFAULT_SHAPE), ("grown_uploads", GROWN_SHAPE)] * arguments.rounds:
-        measurements.add_rate(f"splitrank_{name}", await measure_splitrank_uploads(directory, seconds, shape))
-        measurements.add_rate(f"flower_{name}", await measure_flower_updates(_FLOWER_PYTHON, seconds, shape))
+    for _ in range(arguments.rounds):
+        measurements.add_rate("splitrank_uploads", await measure_splitrank_uploads(directory, seconds))
+        measurements.add_rate("flower_uploads", await measure_flower_updates(_FLOWER_PYTHON, seconds))
     path.write_bytes(msgspec.json.encode(measurements))
     return measurements
 

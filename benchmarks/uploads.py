@@ -29,9 +29,8 @@ from benchmarks.upload_load import UploadPlan, UploadResult, run_upload_load
 from splitrank.admin.operator import Operator, open_operator
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
+from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.messages import OutcomeStatus
-from splitrank.protocol.versions import ModelShape
 from splitrank.runtime.resources import get_available_cores
 from splitrank.simulation.harness.resources import get_process_role
 from splitrank.versions.audit import audit_version
@@ -82,7 +81,6 @@ async def measure_uploads(
     worker_count: int = 1,
     scrolling_count: int = 0,
     pauses_node: bool = False,
-    shape: ModelShape = DEFAULT_SHAPE,
     aggregation: dict[str, Any] | None = None,
 ) -> dict[str, Any]:
     """Count every server process of three nodes, from the first upload to the version that holds the last."""
@@ -94,8 +92,6 @@ async def measure_uploads(
         run_cluster(directory, node_cores, _ITEM_COUNT, settings) as cluster,
         open_operator(cluster.nodes[-1].config) as operator,
     ):
-        if shape != DEFAULT_SHAPE:
-            await operator.publish_shape(shape)
         while (await operator.publish()).model.version < _BASE_VERSION_COUNT:
             pass
         history = await record_history(cluster.config)
@@ -165,23 +161,17 @@ async def measure_uploads(
     return report
 
 
-async def measure_splitrank_uploads(directory: Path, seconds: float, shape: ModelShape) -> float:
+async def measure_splitrank_uploads(directory: Path, seconds: float) -> float:
     """Return the uploads saved on three replicas and folded per server CPU second, at the peak rate."""
     with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
-        report = await measure_uploads(
-            Path(temporary_directory) / "cluster", rate=PEAK_RATE, seconds=seconds, shape=shape
-        )
+        report = await measure_uploads(Path(temporary_directory) / "cluster", rate=PEAK_RATE, seconds=seconds)
     return float(report["uploads_per_cpu_second"])
 
 
-async def measure_flower_updates(
-    peer_python: Path, seconds: float, shape: ModelShape, client_count: int = 16
-) -> float:
+async def measure_flower_updates(peer_python: Path, seconds: float, client_count: int = 16) -> float:
     """Return the in-memory updates per CPU second of a Flower server, for a model of the same size."""
     command = [peer_python, "-m", "benchmarks.peers.flower"]
-    arguments = [
-        str(value) for value in (get_free_port(), get_layout(shape).weight_count, client_count, seconds)
-    ]
+    arguments = [str(value) for value in (get_free_port(), WEIGHT_COUNT, client_count, seconds)]
     environment = {**os.environ, "FLWR_TELEMETRY_ENABLED": "0", "FLWR_DISABLE_UPDATE_CHECK": "1"}
     processes = [
         await asyncio.create_subprocess_exec(

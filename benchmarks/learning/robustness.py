@@ -1,10 +1,9 @@
 """The share of the training gain that is left with late uploads or colluding devices.
 
     python -m benchmarks.learning.robustness CATALOG EVENTS --seed 0
-    python -m benchmarks.learning.robustness CATALOG EVENTS --uploads 50000000 --dimensions 8 2 1 1 --attacks
     python -m benchmarks.learning.robustness --attacks
 
-Uploads are projected as in `splitrank evaluate --uploads`, without item signals. Quality is the tap AUC if
+Uploads are projected as in `splitrank evaluate --uploads`. Quality is the tap AUC if
 the log has impressions, and otherwise the hit rate among the retrieved targets. Without a log, it is the tap
 rate of simulated shoppers over whole sessions. Attackers know the test sessions and add no noise.
 """
@@ -36,7 +35,6 @@ from splitrank.evaluation.projection import ExampleSample, plan_buffers, sample_
 from splitrank.evaluation.replay import Fleet
 from splitrank.evaluation.scoring import TILE_COUNT
 from splitrank.evaluation.sequences import Span
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import ExampleBatch, build_examples
 from splitrank.model.shapes import get_layout
 from splitrank.model.training import score_batch
@@ -55,14 +53,12 @@ class Source(NamedTuple):
     probe_qualities: Callable  # A quick estimate for each of many models, which guides the attackers.
 
 
-def create_meter(sequences, dimensions, seed):
+def create_meter(sequences, seed):
     """Return a function from weights to their quality on test sessions."""
-    if (lists := ImpressionLists(sequences, dimensions, _TEST_SESSION_COUNT, seed)).pair_count:
+    if (lists := ImpressionLists(sequences, _TEST_SESSION_COUNT, seed)).pair_count:
         return lambda weights: lists.compute_auc(score_batch(weights, lists.batch))
     spans = np.random.default_rng(seed).permutation(sequences.test_sessions)[:_TEST_SESSION_COUNT]
-    batches = [
-        each for span in spans for each in build_examples(sequences.create_session(Span(*span)), dimensions)
-    ]
+    batches = [each for span in spans for each in build_examples(sequences.create_session(Span(*span)))]
     batch = ExampleBatch(*map(np.concatenate, zip(*batches, strict=True)))
 
     def measure_hit_rate(weights):
@@ -74,14 +70,11 @@ def create_meter(sequences, dimensions, seed):
 
 def open_log(arguments):
     dataset = read_dataset(arguments.catalog, arguments.events, is_validation=arguments.validation)
-    evaluator, dimensions = (
-        Evaluator(has_user_history=arguments.user_history),
-        Dimensions(*arguments.dimensions),
-    )
+    evaluator = Evaluator(has_user_history=arguments.user_history)
     sequences = evaluator.create_sequences(dataset, Fleet(evaluator.create_server(dataset)))
-    meter = create_meter(sequences, dimensions, arguments.seed)
+    meter = create_meter(sequences, arguments.seed)
     return Source(
-        sample_examples(sequences, dimensions, Random(arguments.seed)),
+        sample_examples(sequences, Random(arguments.seed)),
         lambda models: np.mean(list(map(meter, models))),
         lambda models: np.array(list(map(meter, models))),
     )
@@ -132,26 +125,25 @@ def parse_arguments():
     parser.add_argument("events", type=Path, nargs="?")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--uploads", type=int, default=60_000)
-    parser.add_argument("--dimensions", type=int, nargs=4, default=())
     parser.add_argument("--rules", nargs="+", choices=RULES, default=["shipped"])
     parser.add_argument("--attacks", action="store_true", help="instead of late uploads")
     parser.add_argument("--user-history", action="store_true", help="devices know their earlier sessions")
     parser.add_argument("--validation", action="store_true")
     arguments = parser.parse_args()
-    if (arguments.catalog or arguments.dimensions) and not arguments.events:
-        parser.error("catalog and --dimensions require events")
+    if arguments.catalog and not arguments.events:
+        parser.error("catalog requires events")
     return arguments
 
 
 def main():
     arguments = parse_arguments()
     source = open_log(arguments) if arguments.events else open_simulation(arguments.seed)
-    layout = get_layout(shape := ModelShape(2, tuple(arguments.dimensions)))
+    layout = get_layout(ModelShape(2))
     initial_quality = source.measure_quality([layout.priors])
 
     @cache
     def measure_training(rule, late_cohorts, attack):
-        federation = RULES[rule](DEFAULT_PRIVACY, BUFFER_SIZE, Random(arguments.seed), shape)
+        federation = RULES[rule](DEFAULT_PRIVACY, BUFFER_SIZE, Random(arguments.seed))
         buffer_sizes = plan_buffers(arguments.uploads, BUFFER_SIZE)
         models = train_versions(federation, source.sample, buffer_sizes, late_cohorts, attack)
         return source.measure_quality(models[-_FINAL_VERSION_COUNT:]) - initial_quality, models[-1]

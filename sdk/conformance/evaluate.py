@@ -12,10 +12,8 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import ImagePlanner, ImagePolicy, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.tiles import read_catalog_fields
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import Session
 from splitrank.model.history import EventKind, History, create_event, join_events
-from splitrank.model.personal_weights import PersonalWeights, personalize_weights
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.training import compare_models, train_session
 from splitrank.model.training_log import TrainingLog
@@ -23,7 +21,6 @@ from splitrank.model.weights import decode_weights
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyBudget
 from splitrank.privacy.codebook import compute_codeword_count, sum_codewords
 from splitrank.privacy.gaussian import compute_sigma
-from splitrank.privacy.item_codes import compute_item_alignments
 from splitrank.privacy.sampling import compute_keep_threshold
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
@@ -156,7 +153,6 @@ def create_case_event(pool, row, kind, dwell_ms, position, external=None):
 
 def evaluate_session(
     pool,
-    dimensions,
     weights,
     reference_weights,
     events,
@@ -166,10 +162,10 @@ def evaluate_session(
     image_rows,
 ):
     weights, reference_weights = (
-        decode_weights(bytes.fromhex(each), len(each) // 8) for each in (weights, reference_weights)
+        decode_weights(bytes.fromhex(each)) for each in (weights, reference_weights)
     )
     records = [create_case_event(pool, **event) for event in events]
-    dimensions, uploaded_events = Dimensions(*dimensions), join_events(*records[:vectorless_count]).copy()
+    uploaded_events = join_events(*records[:vectorless_count]).copy()
     uploaded_events["item"]["vector"] = 0
     log = TrainingLog().add_events(uploaded_events).count_upload()
     log = log.add_events(join_events(*records[vectorless_count:history_count]))
@@ -179,22 +175,14 @@ def evaluate_session(
     categories = pool.get_items(np.array(displayed_rows, np.intp))["category"].tolist()
     state = DisplayState(tuple(categories)).add_events(session.events)
     is_available = pool.is_listed & ~np.isin(rows, displayed_rows)
-    ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows), dimensions)
-    delta = train_session(weights, log.extend_session(session), dimensions)
-    offsets = [PersonalWeights().add_delta(delta + each * np.sign(weights), 0).offsets for each in (1, -60)]
-    report = log.add_events(session.events).create_item_report(0.9)
+    ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows))
+    delta = train_session(weights, log.extend_session(session))
     return {
         "retrieved_rows": ranked.rows.tolist(),
-        "scores": round_values(
-            score_candidates(weights, ranked.candidates, history, pool.library, dimensions)
-        ),
+        "scores": round_values(score_candidates(weights, ranked.candidates, history, pool.library)),
         "selected_rows": ranked.rows[ranked.selected_indexes].tolist(),
         "delta": round_values(delta),
-        "comparison": round_values(compare_models(weights, reference_weights, session, dimensions)),
-        "personal_weights": [
-            round_values(personalize_weights(weights, each)[: len(each)]) for each in offsets
-        ],
-        "item_alignments": round_values(compute_item_alignments(report, [(bytes(16), 0), (bytes(16), 1)], 7)),
+        "comparison": round_values(compare_models(weights, reference_weights, session)),
     }
 
 

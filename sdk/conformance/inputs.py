@@ -17,7 +17,6 @@ from fixtures.scripted_gateway import (
     create_vectors,
 )
 from splitrank.catalog.display_encoder import encode_displays
-from splitrank.model.shapes import get_layout
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
 from splitrank.protocol.compression import deflate
 from splitrank.protocol.displays import DisplayFields
@@ -25,7 +24,6 @@ from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.messages import SyncRequest, SyncResponse
 from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.tables import PRIOR_DTYPE, SALE_PERIOD_DTYPE, encode_table
-from splitrank.protocol.versions import ModelShape
 from splitrank.protocol.wire import encode_message
 
 SPACE_A, SPACE_B = b"A" * 16, b"B" * 16
@@ -169,11 +167,9 @@ def create_sync_sequence():
 
 def create_session(seed, row_count, event_count, kinds):
     random = Random(seed)
-    dimensions = [(8, 2, 1, 1), (3, 4, 4, 0), (8, 2, 1, 1), (2, 0, 1, 0), (), ()][seed]
-    priors = get_layout(ModelShape(2, dimensions)).priors
+    priors = create_initial_weights()
     weights, reference_weights = (
-        encode_weights(np.array([random.gauss(prior, 0.5) for prior in priors]), len(priors))
-        for _ in range(2)
+        encode_weights(np.array([random.gauss(prior, 0.5) for prior in priors])) for _ in range(2)
     )
     events = [
         {
@@ -193,7 +189,6 @@ def create_session(seed, row_count, event_count, kinds):
                 "price": "9.5",
             }
     return {
-        "dimensions": dimensions,
         "weights": weights.hex(),
         "reference_weights": reference_weights.hex(),
         "events": events,

@@ -18,7 +18,6 @@ from fixtures.cluster import create_items
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
-from splitrank.model.shapes import DEFAULT_SHAPE
 
 pytestmark = pytest.mark.slow
 
@@ -31,9 +30,6 @@ EXAMPLES = {
     "issue_token": {"body": {"device": "phone"}},
     "audit_version": {"version": 1},
     "roll_back": {"body": {"version": 1}},
-    "reshape_model": {
-        "body": {"feature_schema": DEFAULT_SHAPE.feature_schema, "dimensions": DEFAULT_SHAPE.dimensions}
-    },
     "create_credential": {"body": {"name": "example", "scopes": ["catalog"]}},
     "set_arm": {"name": "example", "arm": "a", "body": {"fraction": 0.5}},
     "stop_experiment": {"name": "example"},

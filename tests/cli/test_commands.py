@@ -18,7 +18,6 @@ from splitrank.cli.main import app
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.config.node import load_node_config
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
-from splitrank.model.weights import FEATURE_SCHEMA
 from splitrank.protocol.token_format import parse_token
 
 pytestmark = pytest.mark.slow
@@ -103,8 +102,6 @@ def test_operator_commands_on_a_running_cluster(tmp_path, base_port):
         status = read_json(tmp_path, "status")
         assert status["catalog"]["item_count"] == 49
         assert status["controls"] == {"is_training_enabled": False, "is_reranking_enabled": True}
-        assert read_json(tmp_path, "reshape", FEATURE_SCHEMA)["kind"] == "shape"
-        assert_one_line_error(run_command(tmp_path, "reshape", 99, 8), "feature schema 99")
     assert_one_line_error(run_command(tmp_path, "up", "--nodes", 3), "--directory")
 
 

@@ -8,7 +8,6 @@ from fixtures.cluster import run_cluster
 from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, SqliteStorage, create_tls_context
-from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.versions.audit import audit_version
 
@@ -21,7 +20,6 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         cluster,
         operator,
     ):
-        await operator.publish_shape(GROWN_SHAPE)
         tls_context = create_tls_context(cluster.secret_files.ca_certificate)
         arguments = {
             "gateways": cluster.gateways,
@@ -34,7 +32,6 @@ async def test_upload_is_counted_and_the_feed_outlives_the_server(tmp_path):
         with BackgroundRunner(device, tls_context, drain_timeout_seconds=120):
             device.start_session()
             assert await asyncio.to_thread(device.wait_for_slate, 120)
-            await wait_until(lambda: device.request_sync() or device.client.cache.dimensions.unit_count)
             device.record_tap(device.get_next_tiles(4)[0])
             device.end_session()
             await wait_until(

@@ -13,7 +13,6 @@ from fixtures.cluster import create_items, run_cluster
 from sdk.conformance.evaluate import evaluate_case
 from sdk.conformance.generate import VECTORS_PATH
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
-from splitrank.model.shapes import GROWN_SHAPE
 from splitrank.versions.audit import audit_version
 
 BUNDLE_PATH = STATIC_DIRECTORY / "splitrank.js"
@@ -50,7 +49,6 @@ async def test_retried_upload_of_the_typescript_sdk_is_counted_exactly_once(tmp_
     module_path = Path(shutil.copy(BUNDLE_PATH, tmp_path / "splitrank.mjs"))
     events = {}
     async with run_cluster(tmp_path / "cluster", node_count=3) as (cluster, operator):
-        await operator.publish_shape(GROWN_SHAPE)
         process = await asyncio.create_subprocess_exec(
             *["node", Path(__file__).with_name("typescript_client.mjs"), module_path.as_uri()],
             *[operator.issue_token("phone"), *cluster.gateway_urls],

@@ -192,20 +192,21 @@ def test_sessions_over_the_daily_budget_join_the_next_upload():
     dataset = create_dataset(range(10), range(10), users=[0] * 10)  # One session every 7 hours.
     sequences = UserSequences(dataset, Fleet(Server(dataset.items)), has_history=True)
     assert sequences.training_uploads[:, 1:].tolist() == [[0, 1], [1, 2], [2, 5], [5, 6]]
-    assert sequences.create_log(Span(0, 5, 6)).ages.tolist() == [3, 2, 1, 1, 1, 0]
     assert sequences.find_session(9) == Span(0, 9, 10)
 
 
 @pytest.mark.slow
-def test_projection_agrees_with_the_randomizer_on_impressions_that_only_item_reports_explain(tmp_path):
+def test_projection_agrees_with_the_randomizer_on_impressions_that_only_categories_explain(tmp_path):
     generator, rows = np.random.default_rng(0), []
-    (tmp_path / "catalog.csv").write_text("item_id\n" + "".join(f"{index}x{index}\n" for index in range(24)))
+    (tmp_path / "catalog.csv").write_text(
+        "item_id,category\n" + "".join(f"{index}x{index},C{index % 3}\n" for index in range(24))
+    )
     for session in range(6000):
         for index in generator.permutation(24)[:6]:
             events = ["impression", "tap"][: 1 + (generator.random() < (0.7 if index % 3 == 0 else 0.05))]
             rows += [f"{session % 2400},{session},{index}x{index},{event}\n" for event in events]
     (tmp_path / "events.csv").write_text("user_id,session_id,item_id,event\n" + "".join(rows))
-    options = ["--json", "--max-targets", 200, "--buffer-size", 100, "--dimensions", 2, 1, 1, 1]
+    options = ["--json", "--max-targets", 200, "--buffer-size", 100]
     real, projected = (
         json.loads(run_evaluate(tmp_path, *options, *each).stdout)
         for each in (["--user-history"], ["--uploads", 4800])
@@ -222,7 +223,6 @@ def test_projection_agrees_with_the_randomizer_on_impressions_that_only_item_rep
         ("1,A\n", [], "at least 2 sessions"),
         ("1,A\n2,A\n2,A\n", [], "taps on two items"),
         ("", ["--epsilon", "0"], "epsilon must be in"),
-        ("", ["--dimensions", "99", "0", "0", "0"], "unit_count up to"),
         ("", ["--event-column", "item"], "FIELD=NAME"),
         ("", ["--report", "missing/report.json"], "existing directory"),
         ("", ["--report", "events.csv"], "overwrite"),

@@ -71,26 +71,14 @@ def test_an_impression_list_has_the_features_that_ranking_saw_before_its_first_t
 
 @settings(max_examples=30)
 @given(generators, st.integers(0, 300), st.integers(0, 300), st.integers(0, 300))
-def test_uploaded_events_fill_a_short_session_up_to_192_events(
+def test_session_is_extended_only_by_events_that_no_upload_has_used(
     generator, uploaded_count, pending_count, count
 ):
     items, log = create_items(generator, 40), TrainingLog()
     log = log.add_events(create_events(generator, items, uploaded_count)).count_upload()
     log = log.add_events(create_events(generator, items, pending_count))
     session = log.extend_session(create_session(generator, tuple(EventKind), count))
-    new_count = min(pending_count, 192) + count
-    assert len(session.events) - session.reused_count == new_count
-    assert session.reused_count == min(max(192 - new_count, 0), uploaded_count)
-
-
-def test_reused_views_are_neither_targets_nor_excluded_from_retrieval_lists():
-    session = create_session(np.random.default_rng(0), (EventKind.VIEW,), 5)
-    log = TrainingLog().add_events(session.events).count_upload()
-    expected = Session(history=History().add_events(log.events), events=session.events, pool=session.pool)
-    deltas = [
-        train_session(create_initial_weights(), each) for each in (log.extend_session(session), expected)
-    ]
-    assert deltas[0].any() and np.array_equal(*deltas)
+    assert len(session.events) == min(pending_count, 192) + count
 
 
 @settings(max_examples=50)

@@ -20,7 +20,6 @@ from splitrank.cluster.deployment import merge_settings
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.model.weights import create_initial_weights, decode_weights
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH
-from splitrank.protocol.versions import ModelShape
 from splitrank.simulation import workload as schema
 from splitrank.simulation.checker.records import (
     Exchange,
@@ -625,7 +624,3 @@ async def test_release_events_publish_their_versions(tmp_path):
         log, _ = await run_operations(operator, "run.duration_s = 8", events)
         assert all(record.start_s >= 0.5 and not record.error for record in log.events)
         assert await operator.get_latest_version() == incompatible.version + 2  # The event races the second.
-
-        grown = await operator.publish_shape(ModelShape(2, (8, 2, 1, 1)))
-        (defective,) = await publish_models(format_event("release_defective", "", 0))
-        assert defective.dimensions == grown.model.dimensions and defective.weights != grown.model.weights

@@ -120,17 +120,6 @@ async def test_hostile_run_is_safe_and_reports_the_failed_bound_and_the_skipped_
     assert lifts[str(events[5]["version"])] < 0.8 < lifts[str(events[10]["version"])]
 
 
-@pytest.mark.covers("releases.growth_upload_count")
-async def test_model_grows_during_a_run_and_every_fold_and_order_is_reproduced(tmp_path):
-    text = SMALL_RUN.replace("full_client_count = 6", "full_client_count = 12")
-    text += "[behaviour]\nsession_median_sim_s = 25\n[releases]\ninterval_sim_s = 20\ngrowth_upload_count = 5"
-    status, output = await run_simulate(
-        write_workload(tmp_path, text), "--directory", tmp_path / "run", "--processes", 1
-    )
-    assert status == 0, output
-    assert any("(shape)" in path.read_text() for path in (tmp_path / "run").rglob("*.log"))
-
-
 async def test_single_node_keeps_its_uploads_and_releases_through_a_power_loss(tmp_path):
     events = """
     [behaviour]

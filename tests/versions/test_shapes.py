@@ -1,4 +1,4 @@
-"""Versions of different model shapes in one lineage, and the versions that release 0.1.0 stored."""
+"""Versions of different model shapes in one lineage, and the versions that earlier releases stored."""
 
 import zlib
 from pathlib import Path
@@ -11,7 +11,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fixtures.aggregation import create_upload, erase_stores
-from splitrank.aggregation.version_records import VersionError
 from splitrank.model import shapes
 from splitrank.model.shapes import ShapeError, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.weights import WeightSpec
@@ -19,13 +18,14 @@ from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import ModelShape, VersionKind
 from splitrank.versions.audit import audit_version
-from splitrank.versions.follower import VersionFollower
-from splitrank.versions.lineage import read_parent
-from splitrank.versions.publisher import publish_if_due, run_publisher
-from splitrank.versions.releases import publish_feature_space, publish_shape, roll_back
+from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
+from splitrank.versions.publisher import publish_if_due
+from splitrank.versions.releases import publish_feature_space, roll_back
 
 # Every record of a store of release 0.1.0 with one shard: versions 1 to 6 and 11, and 5 unfolded uploads.
 RELEASED_RECORDS_PATH = Path(__file__).with_name("records-0.1.0.msgpack")
+# The same for release 0.2.0: versions 1 to 6, which have a network and item reports from version 3 on.
+GROWN_RECORDS_PATH = Path(__file__).with_name("records-0.2.0.msgpack")
 MATRIX_SCHEMA = 1000
 LINEAR_SPECS = get_layout(shapes.DEFAULT_SHAPE).specs
 
@@ -40,6 +40,12 @@ def list_matrix_specs(dimensions):
 
 def create_shape(*dimensions):
     return ModelShape(MATRIX_SCHEMA, dimensions)
+
+
+async def publish_shape(config, stores, shape):
+    parent, record = await read_parent(config.aggregation, stores.control)
+    draft = Draft(create_reshaped_manifest(config.aggregation, parent, shape), record.upload_counts)
+    return await commit_version(config.aggregation, stores.control, draft, record)
 
 
 def get_weights_by_name(manifest):
@@ -105,7 +111,7 @@ async def test_random_lineage_of_shapes_and_rollbacks_is_audited_exactly(start_h
             case 0:
                 source = random.choice(manifests)
                 manifest = await roll_back(config, stores, source.model.version)
-                assert (manifest.shape, manifest.model.weights) == (source.shape, source.model.weights)
+                assert get_weights_by_name(manifest).items() <= get_weights_by_name(source).items()
             case 1:
                 manifest = await publish_feature_space(config, stores, random.randbytes(16))
             case 2 | 3:
@@ -124,54 +130,9 @@ async def test_random_lineage_of_shapes_and_rollbacks_is_audited_exactly(start_h
     assert {outcome.status for outcome in outcomes} == {OutcomeStatus.COUNTED, OutcomeStatus.STALE}
 
 
-@pytest.mark.slow
-async def test_publishers_and_rollbacks_replace_a_feature_schema_that_devices_lack(
-    start_harness, monkeypatch
-):
-    harness = await start_harness(time_scale=600)
-    position = await harness.submit(create_upload())
-    retired_shape = shapes.DEFAULT_SHAPE
-    monkeypatch.setattr(shapes, "DEFAULT_SHAPE", create_shape(2, 2))
-    follower = VersionFollower(harness.stores)
-    for coroutine in (follower.run(), *(run_publisher(harness.config, harness.stores) for _ in range(3))):
-        harness.start_task(coroutine)
-    assert (await follower.wait_for_version(3)).shape == create_shape(2, 2)
-    assert follower.get_outcome(position) == Outcome(OutcomeStatus.COUNTED, 3)
-    rollback = await roll_back(harness.config, harness.stores, 1)
-    assert rollback.shape == create_shape(2, 2)
-    assert (await audit_version(harness.stores, rollback.model.version)).is_match
-    with pytest.raises(VersionError, match=f"at least {MATRIX_SCHEMA}"):
-        await publish_shape(harness.config, harness.stores, retired_shape)
-
-
-async def test_model_grows_only_with_enough_uploads_in_one_day_and_not_against_the_operator(start_harness):
-    harness = await start_harness(growth_upload_count=30)
-    settings, stores = harness.config.aggregation, harness.stores
-
-    async def publish_after_uploads(upload_count, elapsed_seconds=0):
-        await harness.advance_cluster_time(elapsed_seconds)
-        version = (await harness.publish()).model.version
-        await harness.submit_all([create_upload(version) for _ in range(upload_count)])
-        await harness.publish()
-        await publish_if_due(settings, stores, 0)
-        return (await read_parent(settings, stores.control)).manifest
-
-    for _ in range(3):
-        assert (await publish_after_uploads(20, elapsed_seconds=90_000)).shape == shapes.DEFAULT_SHAPE
-    grown = await publish_after_uploads(20)
-    assert (grown.kind, grown.shape) == (VersionKind.SHAPE, shapes.GROWN_SHAPE)
-    for manifest in (grown, await publish_after_uploads(20)):
-        assert (await audit_version(stores, manifest.model.version)).is_match
-    linear = await publish_shape(harness.config, stores, ModelShape(2, (0, 0, 0, 0)))
-    assert (await publish_after_uploads(40)).shape == linear.shape
-    rollback = await roll_back(harness.config, stores, 1)
-    assert (linear.model.reset_version, rollback.model.reset_version) == (1, rollback.model.version)
-
-
-async def test_unknown_shape_is_refused(start_harness):
-    harness = await start_harness(with_aggregator=False)
+def test_unknown_shape_is_refused():
     with pytest.raises(ShapeError, match="lacks feature schema 99"):
-        await publish_shape(harness.config, harness.stores, ModelShape(99))
+        get_layout(ModelShape(99))
     with pytest.raises(ShapeError, match="no dimensions"):
         get_layout(ModelShape(1, (8,)))
 
@@ -180,13 +141,16 @@ def test_schema_of_the_first_release_is_unchanged():
     assert zlib.crc32(repr(list(map(tuple, get_layout(ModelShape(1)).specs))).encode()) == 0x186C57CB
 
 
-async def test_versions_of_the_first_release_are_audited_and_continued(start_harness):
+async def open_released_store(start_harness, path):
     harness = await start_harness(with_aggregator=False, shard_count=1)
     await erase_stores(harness.stores)
-    await harness.stores.control.commit(
-        expected={}, puts=msgspec.msgpack.decode(RELEASED_RECORDS_PATH.read_bytes())
-    )
+    await harness.stores.control.commit(expected={}, puts=msgspec.msgpack.decode(path.read_bytes()))
     harness.start_aggregator()
+    return harness
+
+
+async def test_versions_of_the_first_release_are_audited_and_continued(start_harness):
+    harness = await open_released_store(start_harness, RELEASED_RECORDS_PATH)
     await publish_shape(harness.config, harness.stores, create_shape(2, 3))
     await harness.submit(create_upload(11))
     await harness.publish()
@@ -195,3 +159,20 @@ async def test_versions_of_the_first_release_are_audited_and_continued(start_har
     assert [report.mismatches for report in reports] == [[]] * 10
     assert {report.kind for report in reports} == set(VersionKind)
     assert [report.counted_upload_count for report in reports] == [0, 5, 0, 0, 0, 5, 5, 0, 6, 0]
+
+
+async def test_model_with_a_network_becomes_linear_and_its_uploads_are_counted(start_harness):
+    harness = await open_released_store(start_harness, GROWN_RECORDS_PATH)
+    settings, stores = harness.config.aggregation, harness.stores
+    grown = (await read_parent(settings, stores.control)).manifest
+    await publish_if_due(settings, stores, 0)
+    linear = (await read_parent(settings, stores.control)).manifest
+    assert (grown.shape.dimensions, linear.shape) == ((8, 2, 1, 1), shapes.DEFAULT_SHAPE)
+    expected = decode_manifest_weights(grown)[: len(LINEAR_SPECS)]
+    np.testing.assert_allclose(decode_manifest_weights(linear), expected, atol=1e-3)
+    await harness.submit(create_upload(6))
+    await harness.publish()
+    assert (await roll_back(harness.config, stores, 4)).shape == shapes.DEFAULT_SHAPE
+    reports = [await audit_version(stores, version) for version in range(1, 10)]
+    assert [report.mismatches for report in reports] == [[]] * 9
+    assert [report.counted_upload_count for report in reports] == [0, 8, 0, 16, 9, 0, 0, 9, 0]

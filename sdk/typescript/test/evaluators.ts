@@ -16,11 +16,10 @@ import { ImagePlanner } from "../src/device/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/protocol/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/protocol/messages.js";
 import { Scorer } from "../src/model/scoring.js";
-import { countUpload, createItemReport, extendLog, extendSession } from "../src/model/training-log.js";
+import { countUpload, extendLog, extendSession } from "../src/model/training-log.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/device/candidates.js";
 import {
   type Budget,
-  alignItemReport,
   canSpend,
   computeCodewordCount,
   computeKeepThreshold,
@@ -36,12 +35,7 @@ import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
 import { decodeSyncBody } from "../src/protocol/tables.js";
 import { runSteps } from "../src/device/timing.js";
 import { compareModels, trainSession } from "../src/model/training.js";
-import {
-  NO_PERSONAL_WEIGHTS,
-  addPersonalDelta,
-  decodeWeights,
-  personalizeWeights,
-} from "../src/model/weights.js";
+import { decodeWeights } from "../src/model/weights.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>
@@ -65,9 +59,8 @@ function listItems(cache: Cache, unixTime: number) {
 
 function evaluateSession(pool: Pool, input: any) {
   const { columns } = pool;
-  const { dimensions } = input;
   const [weights, referenceWeights] = [input.weights, input.reference_weights].map((hex) =>
-    decodeWeights(fromHex(hex), hex.length / 8),
+    decodeWeights(fromHex(hex)),
   );
   const events: BehaviourEvent[] = input.events.map(
     ({ row, kind, dwell_ms, position, external }: any, index: number) => {
@@ -92,7 +85,7 @@ function evaluateSession(pool: Pool, input: any) {
     history.interests,
     (row) => pool.isListed[row] === 1 && !input.displayed_rows.includes(row),
   );
-  const scorer = new Scorer(weights, dimensions, history, pool);
+  const scorer = new Scorer(weights, history, pool);
   const scores = scorer.scoreRows(rows);
   scorer.release();
   const values = Float64Array.from(
@@ -104,25 +97,13 @@ function evaluateSession(pool: Pool, input: any) {
     countUpload(extendLog([], events.slice(0, input.vectorless_count))),
     events.slice(input.vectorless_count, input.history_count),
   );
-  const delta = trainSession(weights, dimensions, extendSession(log, session));
-  const personal = [1, -60].map((factor) =>
-    addPersonalDelta(
-      NO_PERSONAL_WEIGHTS,
-      delta.map((value, index) => value + factor * Math.sign(weights[index])),
-      0,
-    ),
-  );
-  const report = createItemReport(extendLog(log, session.events), 0.9);
+  const delta = trainSession(weights, extendSession(log, session));
   return {
     retrieved_rows: [...rows],
     scores: [...scores],
     selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),
     delta,
-    comparison: compareModels(weights, referenceWeights, dimensions, session),
-    personal_weights: personal.map((each) =>
-      personalizeWeights(weights, each, 0).slice(0, each.offsets.length),
-    ),
-    item_alignments: [0, 1].map((row) => alignItemReport(report, new Uint8Array(16), 7, row)),
+    comparison: compareModels(weights, referenceWeights, session),
   };
 }
 

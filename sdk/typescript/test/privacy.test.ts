@@ -3,7 +3,6 @@ import { expect, test } from "vitest";
 import { computeDotProduct } from "../src/model/features.js";
 import {
   type RandomSource,
-  alignItemReport,
   computeKeepThreshold,
   computeSigma,
   generateRow,
@@ -47,25 +46,6 @@ test.each([
   },
   60_000,
 );
-
-test.each([0, 1, 2, 3, 4])("device %i adds an item report only if it is a reporter", (deviceByte) => {
-  const deviceId = new Uint8Array(16).fill(deviceByte);
-  const createReport = (maxNorm: number) => new Map([[7, maxNorm]]);
-  const deltaNorm = deviceByte % 4 ? 1 / 3 : 1;
-  const report = createReport(Math.sqrt(1 - deltaNorm ** 2));
-  const keepValue: RandomSource = (array) => array.fill(2 ** 31);
-  for (let version = 1; version <= 30; version++) {
-    const alignments = [...Array(8).keys()]
-      .map(
-        (row) =>
-          deltaNorm * generateRow(deviceId, version, row, 1)[0] +
-          alignItemReport(report, deviceId, version, row),
-      )
-      .flatMap((alignment) => [alignment, -alignment]);
-    const [index] = randomizeDelta([50], CODEBOOK, deviceId, version, keepValue, createReport);
-    expect(alignments[index]).toBeCloseTo(Math.max(...alignments));
-  }
-});
 
 test.each([0, NaN, Infinity])(
   "a delta of %f gives a uniform codeword",

@@ -5,7 +5,6 @@ import { EMPTY_CACHE, applySyncResponse } from "../src/device/cache.js";
 import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/model/history.js";
 import { getItem } from "../src/protocol/items.js";
 import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model/features.js";
-import { Network } from "../src/model/attention.js";
 import { decodeOrders, encodeOrders } from "../src/device/sort-indexes.js";
 import { type Pool, createPool } from "../src/device/candidates.js";
 import { retrieveRows } from "../src/model/retrieval.js";
@@ -83,7 +82,7 @@ test.each(SEEDS)(
       const history = drawHistory(draw, pool, eventCount);
       const weights = createRange(0, WEIGHT_COUNT).map(() => (seed === 1 ? 64 : draw(129) - 64));
       const features = computeFeatures(candidates, history, pool);
-      const scorer = new Scorer(weights, [], history, pool);
+      const scorer = new Scorer(weights, history, pool);
       const errors = scorer.scoreRows(candidates.rows).map((score, row) => {
         const bias = CATEGORY_BIAS_SCALE * weights[getBiasIndex(pool.columns.category[row])];
         return Math.abs(
@@ -117,18 +116,6 @@ test("only the first row of an item is listed, also among numbers with equal low
   const numbers = SLOTS.map(() => draw(32) * 2 ** 27 + draw(16));
   const expected = SLOTS.map((slot) => Number(numbers.indexOf(numbers[slot]) === slot));
   expect([...drawPool(draw, numbers).isListed.subarray(0, SLOTS.length)]).toEqual(expected);
-});
-
-test("the shortlist has the scores above the 33rd best, with or without ties", () => {
-  const draw = createRandom(1);
-  const candidates = { columns: drawPool(draw).columns, rows: Int32Array.from(SLOTS) };
-  const network = new Network([], [0, 0, 0], EMPTY_HISTORY);
-  for (const length of createRange(0, 200)) {
-    const scores = Float64Array.from({ length }, () => draw([1, 7, 1e6][length % 3]));
-    const cutoff = scores.slice().sort().at(-33) ?? -Infinity;
-    const expected = createRange(0, length).filter((index) => scores[index] > cutoff);
-    expect(network.runPass(scores, candidates).shortlist.reverse()).toEqual(expected);
-  }
 });
 
 test("stored orders are used only if they are intact and belong to the blocks", () => {

@@ -11,20 +11,13 @@ from splitrank.admin.routes import RouteTable, Scope
 from splitrank.admin.status import VersionSummary, read_recent_manifests, summarize_version
 from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.membership.heartbeats import Controls
-from splitrank.protocol.versions import ModelShape
 from splitrank.versions import audit
 
 _Version = Annotated[int, Meta(ge=1, le=MAX_VERSION)]
-_Size = Annotated[int, Meta(ge=0, le=2**32 - 1)]
 
 
 class RollbackBody(msgspec.Struct, forbid_unknown_fields=True):
     version: _Version
-
-
-class ShapeBody(msgspec.Struct, forbid_unknown_fields=True):
-    feature_schema: _Size
-    dimensions: tuple[_Size, ...] = ()
 
 
 class SwitchesBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -54,13 +47,6 @@ def create_operation_routes(operator: Operator) -> RouteTable:
     async def roll_back(body: RollbackBody) -> VersionSummary:
         """Publish an earlier version's weights under a new number."""
         return summarize_version(await operator.roll_back(body.version))
-
-    @routes.add("POST", "/v1/reshape")
-    async def reshape_model(body: ShapeBody) -> VersionSummary:
-        """Publish the latest weights in another model shape."""
-        return summarize_version(
-            await operator.publish_shape(ModelShape(body.feature_schema, body.dimensions))
-        )
 
     @routes.add("POST", "/v1/reencode")
     async def reencode_catalog() -> VersionSummary:

@@ -28,7 +28,7 @@ from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS, issue_token
-from splitrank.protocol.versions import Manifest, ModelShape
+from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.interface import StoreUnavailableError
@@ -148,10 +148,6 @@ class Operator:
     async def publish_weights(self, weights: NDArray[np.floating]) -> Manifest:
         async with self.run_command("publish weights") as (stores, _, _):
             return await releases.publish_weights(self.config, stores, weights)
-
-    async def publish_shape(self, shape: ModelShape) -> Manifest:
-        async with self.run_command("reshape", str(shape)) as (stores, _, _):
-            return await releases.publish_shape(self.config, stores, shape)
 
     async def roll_back(self, version: int) -> Manifest:
         async with self.run_command("rollback", f"to version {version}") as (stores, _, _):

@@ -46,10 +46,6 @@ def evaluate_log(
             "--uploads", min=1, max=10**12, help="Project the result of this many uploads in one day."
         ),
     ] = None,
-    dimensions: Annotated[
-        tuple[int, int, int, int] | None,
-        typer.Option(help="The model's dimensions, as for `reshape`.  [default: by the number of uploads]"),
-    ] = None,
     has_user_history: Annotated[
         bool,
         typer.Option("--user-history", help="Also score devices that know their user's earlier sessions."),
@@ -84,9 +80,8 @@ def evaluate_log(
     from splitrank.evaluation.dataset import build_dataset
     from splitrank.evaluation.evaluation import Evaluator
     from splitrank.evaluation.event_log import EventLogOptions, read_events
-    from splitrank.model.shapes import DEFAULT_SHAPE, GROWN_SHAPE, get_layout
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
-    from splitrank.protocol.versions import Mechanism, ModelShape
+    from splitrank.protocol.versions import Mechanism
 
     privacy = msgspec.structs.replace(
         DEFAULT_PRIVACY,
@@ -94,10 +89,6 @@ def evaluate_log(
         epsilon=DEFAULT_PRIVACY.epsilon if epsilon is None else epsilon,
     )
     validate_privacy(privacy)
-    is_grown = (projected_upload_count or 0) >= AggregationConfig().growth_upload_count
-    shape = GROWN_SHAPE if is_grown else DEFAULT_SHAPE
-    shape = ModelShape(shape.feature_schema, dimensions or shape.dimensions)
-    get_layout(shape)  # Validates the dimensions.
     if report_path and (report_path.is_dir() or not report_path.parent.is_dir()):
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
@@ -117,7 +108,6 @@ def evaluate_log(
             seed=seed,
             privacy=privacy,
             buffer_size=buffer_size,
-            shape=shape,
             has_user_history=has_user_history,
             projected_upload_count=projected_upload_count,
             report_progress=report_progress,
@@ -128,7 +118,6 @@ def evaluate_log(
         "mechanism": mechanism,
         "epsilon": privacy.epsilon,
         "buffer_size": buffer_size,
-        "dimensions": shape.dimensions,
         "user_history": has_user_history,
         "seed": seed,
         "validation": is_validation,

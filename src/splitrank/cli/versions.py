@@ -94,25 +94,6 @@ def roll_back(
     _print_publication(run_operator(config, lambda operator: operator.roll_back(version)), as_json)
 
 
-@app.command("reshape")
-def reshape_model(
-    feature_schema: Annotated[int, typer.Argument(min=1, help="The feature schema of the new model.")],
-    dimensions: Annotated[
-        list[int] | None, typer.Argument(min=0, help="The sizes that the schema leaves open, if any.")
-    ] = None,
-    as_json: JsonOption = False,
-    config: ConfigOption = DEFAULT_CONFIG_PATH,
-) -> None:
-    """Publish the latest weights in another model shape. New weights start at their prior.
-
-    Example: splitrank reshape 2
-    """
-    from splitrank.protocol.versions import ModelShape
-
-    shape = ModelShape(feature_schema, tuple(dimensions or ()))
-    _print_publication(run_operator(config, lambda operator: operator.publish_shape(shape)), as_json)
-
-
 @app.command("audit")
 def audit_published_version(
     version: Annotated[int | None, typer.Argument(min=1, help="Default: the latest.")] = None,

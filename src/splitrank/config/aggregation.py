@@ -23,8 +23,7 @@ class AggregationConfig(Section, frozen=True):
     # so select it only for a comparison or where a policy requires it.
     mechanism: Literal["codebook", "gaussian"] = "codebook"
     epsilon: Annotated[float, msgspec.Meta(ge=0.1, le=16)] = 4.0  # Devices send none above their own limit.
-    # With this many uploads within `staleness_limit_seconds`, the model gains its network and item signals.
-    growth_upload_count: PositiveInt = 5_000_000
+    growth_upload_count: PositiveInt = 5_000_000  # Without effect. A file of release 0.2.0 may have it.
 
     def __post_init__(self) -> None:
         if self.min_publish_interval_seconds > self.max_publish_interval_seconds:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import groupby, islice
+from itertools import groupby
 from random import Random
 from typing import TypeVar
 
@@ -13,7 +13,7 @@ from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
-from splitrank.evaluation.projection import plan_buffers, project_item_scores, sample_examples
+from splitrank.evaluation.projection import plan_buffers, sample_examples
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
 from splitrank.evaluation.scoring import (
     Ranks,
@@ -23,22 +23,18 @@ from splitrank.evaluation.scoring import (
     rank_by_item_knn,
 )
 from splitrank.evaluation.sequences import Span, UserSequences
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.model.history import EventKind
-from splitrank.model.personal_weights import personalize_weights
-from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
 from splitrank.model.training import score_batch, train_session
-from splitrank.model.weights import FEATURE_INDEXES, Weights
+from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.versions import ModelShape, PrivacyParameters
+from splitrank.protocol.versions import PrivacyParameters
 
 # The latest training sessions upload, up to about this many taps. The learning curve is nearly flat by then.
 MAX_TRAINING_TAP_COUNT = 150_000
 _IMPRESSION_COST = 0.25  # In taps.
 MAX_CURVE_TARGET_COUNT = 4000
 _MAX_CURVE_POINT_COUNT = 7
-_SIGNAL_UPDATE_COUNT = 4
 
 ElementT = TypeVar("ElementT")
 
@@ -79,7 +75,6 @@ class Evaluator:
     seed: int = 0
     privacy: PrivacyParameters = DEFAULT_PRIVACY
     buffer_size: int = AggregationConfig().buffer_size
-    shape: ModelShape = DEFAULT_SHAPE
     projected_upload_count: int | None = None
     has_user_history: bool = False
     report_progress: Callable[[str, float], None] = lambda *_: None
@@ -91,7 +86,7 @@ class Evaluator:
             yield element
 
     def create_server(self, dataset: Dataset) -> Server:
-        return Server(dataset.items, dataset.training_purchases, shape=self.shape)
+        return Server(dataset.items, dataset.training_purchases)
 
     def create_sequences(self, dataset: Dataset, fleet: Fleet) -> UserSequences:
         """Training sees earlier sessions if scoring does."""
@@ -100,7 +95,7 @@ class Evaluator:
 
     def train_model(self, dataset: Dataset, server: Server) -> Federation:
         """Train on the uploads of the training sessions, and publish the last version."""
-        federation = Federation(self.privacy, self.buffer_size, Random(self.seed), self.shape)
+        federation = Federation(self.privacy, self.buffer_size, Random(self.seed))
         if self.projected_upload_count:
             self._project_uploads(dataset, server, federation, self.projected_upload_count)
         else:
@@ -119,27 +114,15 @@ class Evaluator:
             .searchsorted(MAX_TRAINING_TAP_COUNT, "right")
         )
         spans = map(Span._make, self._track_progress("Training", uploads[-upload_count:].tolist()))
-        for _ in range(_SIGNAL_UPDATE_COUNT):
-            for upload in islice(spans, 1 + int(upload_count) // _SIGNAL_UPDATE_COUNT):
-                delta = train_session(
-                    federation.weights, sequences.create_upload_session(upload), federation.dimensions
-                )
-                federation.upload_delta(
-                    delta, federation.version, sequences.create_log(upload).create_item_report
-                )
-            if variance := federation.item_sketch.variance:
-                server.apply_item_signals(federation.item_sketch.compute_sums() / variance**0.5)
-                sequences = self.create_sequences(dataset, Fleet(server))
+        for upload in spans:
+            delta = train_session(federation.weights, sequences.create_session(upload))
+            federation.upload_delta(delta, federation.version)
         federation.publish_version()
 
     def _project_uploads(self, dataset: Dataset, server: Server, federation: Federation, count: int) -> None:
         sequences = self.create_sequences(dataset, Fleet(server))
-        if federation.has_item_reports:
-            self.report_progress("Summing item reports", 0)
-            server.apply_item_signals(project_item_scores(federation, sequences, count))
-            sequences = self.create_sequences(dataset, Fleet(server))
         self.report_progress("Sampling sessions", 0)
-        sample = sample_examples(sequences, federation.dimensions, federation.random)
+        sample = sample_examples(sequences, federation.random)
         for size in self._track_progress("Training", plan_buffers(count, self.buffer_size)):
             mean_delta = sample.estimate_mean_delta(federation, federation.version)
             federation.project_uploads(mean_delta, size, federation.version)
@@ -152,7 +135,7 @@ class Evaluator:
             return {}
         self.report_progress("Scoring impressions", 0)
         sequences = self.create_sequences(dataset, fleet)
-        lists = ImpressionLists(sequences, Dimensions(*self.shape.dimensions), max_count, self.seed)
+        lists = ImpressionLists(sequences, max_count, self.seed)
         if not lists.pair_count:
             return {}
         tap_rates = compute_tap_rates(sequences, dataset.training_row_count, len(dataset.items))
@@ -176,7 +159,7 @@ class Evaluator:
         self, dataset: Dataset, fleet: Fleet, targets: Sequence[Target], weights: Weights
     ) -> dict[str, Sequence[Ranks]]:
         """Return the ranks on devices that have also recorded their user's earlier sessions."""
-        sequences, shared_ranks, personal_ranks = self.create_sequences(dataset, fleet), [], []
+        sequences, ranks = self.create_sequences(dataset, fleet), []
         for index, group in groupby(
             self._track_progress("Scoring", targets), lambda each: each.session_index
         ):
@@ -185,13 +168,8 @@ class Evaluator:
                 fleet.get_device(index, dataset.recent_orders[index]),
             )
             history = sequences.create_history(session)
-            personal = personalize_weights(
-                weights, sequences.train_personal_weights(session, weights).offsets
-            )
-            for target in group:
-                shared_ranks.append(device.rank_target(target, weights, history=history))
-                personal_ranks.append(device.rank_target(target, personal, history=history))
-        return {"returning_user_shared_weights": shared_ranks, "returning_user": personal_ranks}
+            ranks += [device.rank_target(target, weights, history=history) for target in group]
+        return {"returning_user": ranks}
 
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
         server = self.create_server(dataset)
@@ -202,7 +180,7 @@ class Evaluator:
         targets = dataset.sample_targets(max_target_count, self.seed)
         shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
         server = self.create_server(dataset)
-        fleet, weights = Fleet(server), get_layout(self.shape).priors
+        fleet, weights = Fleet(server), create_initial_weights()
         (initial_ranks,), _ = self.rank_targets(fleet, targets, [weights])
         tap_auc = self.score_impressions(dataset, fleet, max_target_count, "initial_weights", weights)
         federation = self.train_model(dataset, server)

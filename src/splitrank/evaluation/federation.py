@@ -1,55 +1,34 @@
 """Federated training in one process: the product's randomizer and update rule, without the network."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.attention import Dimensions
-from splitrank.model.shapes import DEFAULT_SHAPE, get_layout, has_item_reports
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
-from splitrank.model.weights import Weights
-from splitrank.privacy.codebook import compute_codebook_scale
-from splitrank.privacy.item_codes import (
-    FULL_DELTA_COEFFICIENT,
-    MEAN_DELTA_COEFFICIENT,
-    REPORTER_FRACTION,
-    ItemReport,
-    ItemSketch,
-)
+from splitrank.model.weights import Weights, create_initial_weights
 from splitrank.privacy.randomizer import (
     clip_delta,
-    clip_with_report,
     compute_delta_scale,
     compute_noise_variance,
     randomize_delta,
     sum_payloads,
 )
 from splitrank.protocol.digests import DIGEST_SIZE
-from splitrank.protocol.versions import ModelShape, PrivacyParameters
+from splitrank.protocol.versions import PrivacyParameters
 
 
 class Federation:
     """Publishes a version whenever `buffer_size` uploads have arrived. Each upload is from a new device."""
 
-    def __init__(
-        self,
-        privacy: PrivacyParameters,
-        buffer_size: int,
-        random: Random,
-        shape: ModelShape = DEFAULT_SHAPE,
-    ) -> None:
+    def __init__(self, privacy: PrivacyParameters, buffer_size: int, random: Random) -> None:
         self.privacy = privacy
         self.rule = create_update_rule(buffer_size)
         self.random = random
-        self.shape = shape
-        self.weights_by_version = {1: get_layout(shape).priors}
-        self.dimensions = Dimensions(*shape.dimensions)
-        self.has_item_reports = has_item_reports(shape, privacy)
+        self.weights_by_version = {1: create_initial_weights()}
         self.upload_counts = {1: 0}  # By version: the uploads folded into it and its ancestors.
-        self.item_sketch = ItemSketch()
         self._optimizer_state = INITIAL_OPTIMIZER_STATE
         self._buffer: defaultdict[int, list[tuple[bytes, bytes]]] = defaultdict(list)
         self._projected_sums: list[DeltaSum] = []
@@ -63,17 +42,9 @@ class Federation:
     def weights(self) -> Weights:
         return self.weights_by_version[self.version]
 
-    def upload_delta(
-        self,
-        delta: NDArray[np.floating],
-        base_version: int,
-        create_report: Callable[[float], ItemReport] = lambda _: {},
-    ) -> None:
+    def upload_delta(self, delta: NDArray[np.floating], base_version: int) -> None:
         device_id = self.random.randbytes(DIGEST_SIZE)
-        delta, report = clip_with_report(
-            delta, self.privacy.clip_norm, device_id, create_report if self.has_item_reports else None
-        )
-        payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random, report)
+        payload = randomize_delta(delta, self.privacy, device_id, base_version, self.random)
         self.upload_payload(device_id, payload, base_version)
 
     def upload_payload(self, device_id: bytes, payload: bytes, base_version: int) -> None:
@@ -88,12 +59,9 @@ class Federation:
     def project_uploads(self, mean_delta: NDArray[np.floating], count: int, base_version: int) -> None:
         """Buffer the normal approximation of the sum of `count` uploads with that mean clipped delta."""
         variance = compute_noise_variance(self.privacy)
-        if self.has_item_reports:
-            mean_square = (1 - REPORTER_FRACTION) * FULL_DELTA_COEFFICIENT**2 + REPORTER_FRACTION
-            variance *= mean_square / MEAN_DELTA_COEFFICIENT**2
         deviation = self.privacy.clip_norm * (count * variance) ** 0.5
         total = np.random.default_rng(self.random.getrandbits(64)).normal(count * mean_delta, deviation)
-        scale = compute_delta_scale(self.privacy, has_item_reports=self.has_item_reports)
+        scale = compute_delta_scale(self.privacy)
         integer_sum = np.rint(total / scale).astype(np.int64)
         self._projected_sums.append(DeltaSum(self.version - base_version, count, integer_sum, scale))
         self._upload_count += count
@@ -103,14 +71,8 @@ class Federation:
             DeltaSum(
                 lag=self.version - base_version,
                 delta_count=len(uploads),
-                integer_sum=sum_payloads(
-                    uploads,
-                    self.privacy,
-                    base_version,
-                    len(self.weights),
-                    has_item_reports=self.has_item_reports,
-                ),
-                scale=compute_delta_scale(self.privacy, has_item_reports=self.has_item_reports),
+                integer_sum=sum_payloads(uploads, self.privacy, base_version, len(self.weights)),
+                scale=compute_delta_scale(self.privacy),
             )
             for base_version, uploads in self._buffer.items()
         ]
@@ -120,10 +82,8 @@ class Federation:
         if not self._buffer and not self._projected_sums:
             return
         weights, self._optimizer_state = fold_deltas(
-            self.weights, self._optimizer_state, self.sum_buffer(), self.rule, self.shape
+            self.weights, self._optimizer_state, self.sum_buffer(), self.rule
         )
-        for base_version, uploads in self._buffer.items() if self.has_item_reports else ():
-            self.item_sketch.add_uploads(uploads, base_version, compute_codebook_scale(self.privacy.epsilon))
         self._buffer.clear()
         self._projected_sums = []
         self.weights_by_version[self.version + 1] = weights

@@ -4,7 +4,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.evaluation.sequences import Span, UserSequences
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import ExampleBatch, Session, build_examples
 from splitrank.model.history import EventKind
 
@@ -12,7 +11,7 @@ from splitrank.model.history import EventKind
 class ImpressionLists:
     """The product's impression lists of a sample of the test sessions that have both kinds of impression."""
 
-    def __init__(self, sequences: UserSequences, dimensions: Dimensions, max_count: int, seed: int) -> None:
+    def __init__(self, sequences: UserSequences, max_count: int, seed: int) -> None:
         events, spans = sequences.events, sequences.test_sessions
         for kind in (EventKind.TAP, EventKind.DWELL):
             counts = np.concatenate([[0], np.cumsum(events["kind"] == kind)])
@@ -21,7 +20,7 @@ class ImpressionLists:
         for span in np.random.default_rng(seed).permutation(spans)[:max_count].tolist():
             session = sequences.create_session(Span(*span))
             if (session.events["kind"] == EventKind.DWELL).any():
-                batches.append(build_examples(session, dimensions)[0])
+                batches.append(build_examples(session)[0])
                 tap_masks.append(_find_taps(session, batches[-1]))
         self.pair_count = 0
         if batches:

@@ -13,19 +13,14 @@ from numpy.typing import NDArray
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.sequences import Span, UserSequences
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import Examples, build_examples
 from splitrank.model.training import train_examples
 from splitrank.privacy.budget import DAY_SECONDS
-from splitrank.privacy.item_codes import REPORTER_DELTA_FACTOR, REPORTER_FRACTION
-from splitrank.privacy.randomizer import compute_noise_variance
-from splitrank.protocol.items import REPORT_KEY_COUNT
 
 _MAX_VERSION_COUNT = int(DAY_SECONDS / AggregationConfig().min_publish_interval_seconds)
 _MAX_SAMPLE_LIST_COUNT = 30_000  # About 22 KB each.
 _MAX_SAMPLE_UPLOAD_COUNT = 100_000
 _SESSIONS_PER_VERSION = 300
-_MIN_REPORT_NORM = (1 - REPORTER_DELTA_FACTOR**2) ** 0.5  # A zero delta would leave 6% more.
 
 
 class ExampleSample(NamedTuple):
@@ -55,14 +50,13 @@ def _sample_uploads(sequences: UserSequences, max_count: int, random: Random) ->
 
 def sample_examples(
     sequences: UserSequences,
-    dimensions: Dimensions,
     random: Random,
     max_list_count: int = _MAX_SAMPLE_LIST_COUNT,
 ) -> ExampleSample:
     sample, list_count, upload_count = [], 0, 0
     for upload in _sample_uploads(sequences, _MAX_SAMPLE_UPLOAD_COUNT, random):
         upload_count += 1
-        examples = build_examples(sequences.create_upload_session(upload), dimensions)
+        examples = build_examples(sequences.create_session(upload))
         if any((batch.labels.any(axis=1) & (batch.is_present.sum(axis=1) > 1)).any() for batch in examples):
             sample.append(convert_features(examples, np.float16))
             if (list_count := list_count + sum(len(batch.labels) for batch in examples)) >= max_list_count:
@@ -74,16 +68,3 @@ def plan_buffers(upload_count: int, buffer_size: int) -> list[int]:
     """Return the size of each version's buffer if `upload_count` uploads arrive evenly within a day."""
     version_count = min(max(upload_count // buffer_size, 1), _MAX_VERSION_COUNT)
     return [(upload_count + index) // version_count for index in range(version_count)]
-
-
-def project_item_scores(
-    federation: Federation, sequences: UserSequences, upload_count: int
-) -> NDArray[np.float64]:
-    """Return each key's sum of the reports in `upload_count` uploads, in standard deviations of its noise."""
-    sums, uploads = np.zeros(REPORT_KEY_COUNT), sequences.training_uploads
-    for upload in map(Span._make, uploads.tolist()):
-        report = sequences.create_log(upload).create_item_report(_MIN_REPORT_NORM)
-        sums[list(report)] += list(report.values())
-    report_count = upload_count * REPORTER_FRACTION
-    scale = (report_count / compute_noise_variance(federation.privacy)) ** 0.5 / len(uploads)
-    return np.asarray(np.random.default_rng(federation.random.getrandbits(64)).normal(scale * sums))

@@ -6,7 +6,6 @@ from functools import lru_cache
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
@@ -15,7 +14,6 @@ from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
 from splitrank.model.arrays import IndexArray, MaskArray
-from splitrank.model.attention import Dimensions
 from splitrank.model.history import (
     MAX_INTEREST_COUNT,
     EventArray,
@@ -25,15 +23,14 @@ from splitrank.model.history import (
     join_events,
 )
 from splitrank.model.ranking import DisplayState, rank_pool
-from splitrank.model.shapes import DEFAULT_SHAPE, get_layout
-from splitrank.model.weights import FEATURE_SCHEMA, Weights, encode_weights
+from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.items import ItemArray, create_external_item
 from splitrank.protocol.messages import MAX_BLOCK_COUNT, MIN_BLOCK_COUNT, SyncRequest
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tokens import TokenClaims
-from splitrank.protocol.versions import Model, ModelShape
+from splitrank.protocol.versions import Model
 
 NEW_DEVICE_SYNC_COUNT = 3
 _EMPTY_HISTORY = History()
@@ -54,40 +51,24 @@ class Server:
         items: Sequence[CatalogItem],
         purchases: Sequence[tuple[int, int]] = (),
         slot_count: int | None = None,
-        shape: ModelShape = DEFAULT_SHAPE,
     ) -> None:
         self.items = items
-        self.shape = shape
         orders = [(str(buyer), items[item].item_id) for buyer, item in purchases]
         self._catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
         self.item_numbers = self.get_records()["item_number"].copy()
-        self._model = self._create_model(1, get_layout(shape).priors)
+        self._model = self._create_model(1, create_initial_weights())
 
     def get_records(self) -> ItemArray:
         return self._catalog.get_records(item.item_id for item in self.items)
-
-    def apply_item_signals(self, z_scores: NDArray[np.floating]) -> None:
-        """Make at once the changes that a cluster spreads over hours or days to limit downloads."""
-        self._catalog.apply_item_signals(z_scores, len(self.items))
-        self._catalog.plan_libraries(len(self.items))
 
     def publish_weights(self, weights: Weights) -> None:
         self._model = self._create_model(self._model.version + 1, weights)
         self._catalog.apply_model(self._model)
 
     def _create_model(self, version: int, weights: Weights) -> Model:
-        encoded, tag = encode_weights(weights, len(weights)), self._catalog.feature_space
+        encoded, tag = encode_weights(weights), self._catalog.feature_space
         return Model(
-            version,
-            tag,
-            FEATURE_SCHEMA,
-            encoded,
-            compute_digest(encoded),
-            DEFAULT_PRIVACY,
-            0,
-            b"",
-            0.0,
-            self.shape.dimensions,
+            version, tag, FEATURE_SCHEMA, encoded, compute_digest(encoded), DEFAULT_PRIVACY, 0, b"", 0.0
         )
 
     def sync_cache(self, cache: Cache, claims: TokenClaims, max_block_count: int) -> Cache:
@@ -182,8 +163,7 @@ class ReplayDevice:
             return np.asarray(pool.slate_rows[is_available[pool.slate_rows]][:TILE_COUNT])
         events = self.create_events(target.earlier_taps[-MAX_INTEREST_COUNT:])
         history, state = history.add_events(events), DisplayState().add_events(events)
-        dimensions = Dimensions(*self.server.shape.dimensions)
-        ranked = rank_pool(weights, pool, history, is_available, state, TILE_COUNT, has_image, dimensions)
+        ranked = rank_pool(weights, pool, history, is_available, state, TILE_COUNT, has_image)
         return ranked.rows[ranked.selected_indexes]
 
     def rank_target(

@@ -11,13 +11,8 @@ from splitrank.evaluation.replay import Fleet
 from splitrank.model.arrays import IndexArray
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT, Session
 from splitrank.model.history import EventKind, History, compute_strength
-from splitrank.model.personal_weights import PersonalWeights
-from splitrank.model.training import train_session
-from splitrank.model.training_log import MAX_AGE, MAX_LOG_LENGTH, MAX_PENDING_COUNT, TrainingLog
-from splitrank.model.weights import WEIGHT_COUNT, Weights
+from splitrank.model.training_log import MAX_LOG_LENGTH, MAX_PENDING_COUNT
 from splitrank.privacy.budget import DAY_SECONDS, DEFAULT_LIMITS
-
-_MAX_PERSONAL_UPLOAD_COUNT = 8  # Earlier deltas have decayed to a sixth.
 
 
 class Span(NamedTuple):
@@ -78,8 +73,7 @@ class UserSequences:
         self._test_spans = dict(
             zip(activity["session"][self.test_sessions[:, 1]].tolist(), self.test_sessions, strict=True)
         )
-        self._upload_ends = self.uploads[:, 2].copy()
-        upload_rows = self.rows[self._upload_ends - 1]
+        upload_rows = self.rows[self.uploads[:, 2] - 1]
         training_count = np.count_nonzero(upload_rows < dataset.training_row_count)
         self.training_uploads = self.uploads[upload_rows.argsort()[:training_count]]  # In time order.
 
@@ -93,16 +87,6 @@ class UserSequences:
         start = max(span.user_start, span.start - MAX_LOG_LENGTH * self._has_history)
         return History().add_events(self.events[start : span.start])
 
-    def train_personal_weights(self, session: Span, weights: Weights) -> PersonalWeights:
-        """Return those at the start of `session`, as if the user's uploads had all been on `weights`."""
-        first, end = self._upload_ends.searchsorted([session.user_start, session.start], "right")
-        personal = PersonalWeights()
-        for upload in self.uploads[first:end][-_MAX_PERSONAL_UPLOAD_COUNT:].tolist():
-            personal = personal.add_delta(
-                train_session(weights[:WEIGHT_COUNT], self.create_upload_session(Span(*upload))), 0
-            )
-        return personal
-
     def create_session(self, span: Span) -> Session:
         events = self.events[span.start : span.end][:MAX_SESSION_EVENT_COUNT]
         return Session(
@@ -110,21 +94,6 @@ class UserSequences:
             events=events,
             pool=self.fleet.get_device(span.end).candidates.pool,
         )
-
-    def create_upload_session(self, upload: Span) -> Session:
-        """Return what `upload` trains on, with the events that it reuses."""
-        session = self.create_session(upload)
-        if not self._has_history:
-            return session
-        log, end = self.create_log(upload), upload.start - upload.end
-        return TrainingLog(log.events[:end], log.ages[:end].clip(1)).extend_session(session)
-
-    def create_log(self, upload: Span) -> TrainingLog:
-        """Return the device's log when it makes `upload`."""
-        start = max(upload.user_start, upload.end - MAX_LOG_LENGTH)
-        upload_indexes = self._upload_ends.searchsorted(np.arange(start, upload.end), "right")
-        ages = np.minimum(upload_indexes[-1] - upload_indexes, MAX_AGE)
-        return TrainingLog(self.events[start : upload.end], ages.astype(np.uint8))
 
 
 def _plan_uploads(sessions: IndexArray, end_times: NDArray[np.float64]) -> IndexArray:

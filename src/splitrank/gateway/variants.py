@@ -12,7 +12,7 @@ from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
 from splitrank.feed_settings.records import SETTINGS_KEY, FeedSettings, decode_settings, list_frozen_versions
 from splitrank.membership.heartbeats import Controls
-from splitrank.model.shapes import convert_weights, decode_manifest_weights, get_layout, upgrade_shape
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
 from splitrank.model.weights import carry_over_weights, encode_weights
 from splitrank.protocol.digests import compute_digest, compute_name_code
 from splitrank.protocol.messages import SyncResponse
@@ -76,17 +76,16 @@ class SettingsFollower:
 
 def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
     """Return the weights of `manifest` for `feature_space`. They may differ, so they have no version."""
-    shape = upgrade_shape(manifest.shape)
-    weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, shape)
+    weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, DEFAULT_SHAPE)
     if manifest.model.feature_space != feature_space:
-        weights = carry_over_weights(weights, get_layout(shape).specs)
-    encoded = encode_weights(weights, len(weights))
+        weights = carry_over_weights(weights)
+    encoded = encode_weights(weights)
     return replace(
         manifest.model,
         version=0,
         feature_space=feature_space,
-        feature_schema=shape.feature_schema,
-        dimensions=shape.dimensions,
+        feature_schema=DEFAULT_SHAPE.feature_schema,
+        dimensions=DEFAULT_SHAPE.dimensions,
         weights=encoded,
         weights_digest=compute_digest(encoded),
         reference_version=0,

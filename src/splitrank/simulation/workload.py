@@ -240,8 +240,6 @@ class ConnectivityConfig(Section, frozen=True):
 class ReleaseConfig(Section, frozen=True):
     # Sets both the minimum and the maximum publication interval. Default: the server's own policy.
     interval_sim_s: PositiveFloat | None = None
-    # Lower it to have the model grow during the run. Default: the server's own setting.
-    growth_upload_count: PositiveInt | None = None
 
 
 class MisbehaviourConfig(Section, frozen=True):

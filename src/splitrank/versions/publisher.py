@@ -5,12 +5,11 @@ import logging
 
 from splitrank.aggregation import metrics
 from splitrank.aggregation.heads import count_pending_uploads, read_heads
-from splitrank.aggregation.version_records import RecordCache, read_latest_record
+from splitrank.aggregation.version_records import read_latest_record
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.shapes import DEFAULT_SHAPE, GROWN_SHAPE, upgrade_shape
-from splitrank.protocol.versions import ModelShape
+from splitrank.model.shapes import DEFAULT_SHAPE
 from splitrank.store.fencing import fence_store
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
@@ -34,23 +33,13 @@ def compute_required_count(settings: AggregationConfig, age_seconds: float) -> i
     return 1 if age_seconds < settings.staleness_limit_seconds else 0
 
 
-async def select_shape(settings: AggregationConfig, stores: Stores, parent: Version) -> ModelShape:
-    """Return the shape of the next version. One with dimensions, even all 0, is the operator's and stays."""
-    shape, record = parent.manifest.shape, parent.record
-    upload_count = sum(record.upload_counts)
-    if shape != DEFAULT_SHAPE or upload_count < settings.growth_upload_count:
-        return upgrade_shape(shape)
-    if record.aged_version:
-        aged = await RecordCache(stores.control).require_record(record.aged_version)
-        upload_count -= sum(aged.upload_counts)
-    return GROWN_SHAPE if upload_count >= settings.growth_upload_count else shape
-
-
 async def _replace_outdated_shape(settings: AggregationConfig, stores: Stores, parent: Version) -> bool:
-    """Return whether `parent` is due for another shape, after trying to supersede it."""
-    if (shape := await select_shape(settings, stores, parent)) == parent.manifest.shape:
+    """Return whether `parent` has the shape of an earlier release, after trying to supersede it."""
+    if parent.manifest.shape == DEFAULT_SHAPE:
         return False
-    draft = Draft(create_reshaped_manifest(settings, parent.manifest, shape), parent.record.upload_counts)
+    draft = Draft(
+        create_reshaped_manifest(settings, parent.manifest, DEFAULT_SHAPE), parent.record.upload_counts
+    )
     await commit_version(settings, stores.control, draft, parent.record)
     return True
 

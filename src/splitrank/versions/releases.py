@@ -18,10 +18,9 @@ from splitrank.model.shapes import (
     convert_weights,
     decode_manifest_weights,
     get_layout,
-    upgrade_shape,
 )
 from splitrank.model.weights import carry_over_weights
-from splitrank.protocol.versions import Manifest, ModelShape, VersionKind
+from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
 from splitrank.versions.lineage import (
@@ -30,7 +29,6 @@ from splitrank.versions.lineage import (
     Version,
     commit_version,
     create_manifest,
-    create_reshaped_manifest,
     read_parent,
 )
 from splitrank.versions.manifests import require_manifest
@@ -90,17 +88,6 @@ async def publish_feature_space(
     return await _publish_successor(config, stores, create_successor, read_space_condition)
 
 
-async def publish_shape(config: NodeConfig, stores: Stores, shape: ModelShape) -> Manifest:
-    """Convert the latest weights to `shape`. Uploads on earlier versions are still counted."""
-    if (upgraded := upgrade_shape(shape)) != shape:
-        raise VersionError(
-            f"feature_schema must be at least {upgraded.feature_schema}, got {shape.feature_schema}"
-        )
-    return await _publish_successor(
-        config, stores, lambda parent: create_reshaped_manifest(config.aggregation, parent, shape)
-    )
-
-
 async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[np.floating]) -> Manifest:
     """Publish the operator's `weights`, which are for the current feature space and shape."""
     current = (await read_parent(config.aggregation, stores.control)).manifest
@@ -120,9 +107,9 @@ async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[n
 async def roll_back(
     config: NodeConfig, stores: Stores, version: int, read_space_condition: SpaceConditionReader | None = None
 ) -> Manifest:
-    """Publish the weights, the shape and the feature space of `version` under a new number."""
+    """Publish the weights and the feature space of `version` under a new number."""
     source = await require_manifest(stores.control, version)
-    shape = upgrade_shape(source.shape)
+    shape = DEFAULT_SHAPE
     weights = convert_weights(decode_manifest_weights(source), source.shape, shape)
 
     def create_successor(parent: Manifest) -> Manifest:

@@ -103,9 +103,6 @@ class Process:
     async def publish_weights(self):
         self.ledger.manifests.add(await self.operator.publish_weights(WEIGHTS))
 
-    async def publish_shape(self):
-        self.ledger.manifests.add(await self.operator.publish_shape(DEFAULT_SHAPE))
-
     async def roll_back(self):
         self.ledger.manifests.add(await self.operator.roll_back(1))
 

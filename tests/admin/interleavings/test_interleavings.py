@@ -29,7 +29,7 @@ LOG_OPERATIONS = ["append_uploads", "append_to_empty_log", "publish_now", "publi
 LOG_OPERATIONS += ["erase_device"]
 OPERATIONS = [
     *LOG_OPERATIONS,
-    *("publish_weights", "publish_shape", "roll_back", "disable_training", "disable_reranking"),
+    *("publish_weights", "roll_back", "disable_training", "disable_reranking"),
     *("set_arm", "stop_experiment", "set_campaign", "delete_campaign"),
     *("import_delta", "import_snapshot", "remove_item", "reencode_catalog"),
     *("compact_catalog", "plan_pages", "import_orders", "drop_spaces", "collect_blobs"),

@@ -17,9 +17,7 @@ from splitrank.device.storage import BUDGET_KEY
 from splitrank.device.trainers import LearningState
 from splitrank.device.uploads import UPLOADS_KEY, UploadQueue
 from splitrank.model.history import EVENT_DTYPE, History, decode_history, encode_history
-from splitrank.model.personal_weights import PersonalWeights
 from splitrank.model.training_log import TrainingLog
-from splitrank.model.weights import FEATURE_COUNT, decode_weights, encode_weights
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, decode_frame, encode_frame, read_frame
 
 BEHAVIOUR_KEY = "history"
@@ -56,8 +54,9 @@ class _LearningRecord(Message, frozen=True):
     feature_space: bytes
     events: bytes
     ages: bytes
-    reset_version: UInt32
-    offsets: bytes
+    # Release 0.2.0 stored personal weights in these fields.
+    reset_version: UInt32 = 0
+    offsets: bytes = b""
 
 
 class _BehaviourRecord(Message, frozen=True):
@@ -76,11 +75,8 @@ def _limit_tag(feature_space: bytes) -> bytes:
 
 
 def _encode_learning(state: LearningState) -> _LearningRecord:
-    feature_space, (events, ages), (reset_version, offsets) = state
-    encoded_offsets = encode_weights(offsets, FEATURE_COUNT)
-    return _LearningRecord(
-        _limit_tag(feature_space), events.tobytes(), ages.tobytes(), reset_version, encoded_offsets
-    )
+    feature_space, (events, ages) = state
+    return _LearningRecord(_limit_tag(feature_space), events.tobytes(), ages.tobytes())
 
 
 def _decode_learning(record: _LearningRecord) -> LearningState:
@@ -89,7 +85,6 @@ def _decode_learning(record: _LearningRecord) -> LearningState:
     return LearningState(
         record.feature_space,
         TrainingLog(np.frombuffer(record.events, EVENT_DTYPE), np.frombuffer(record.ages, np.uint8)),
-        PersonalWeights(record.reset_version, decode_weights(record.offsets, FEATURE_COUNT)),
     )
 
 

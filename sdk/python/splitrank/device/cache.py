@@ -7,8 +7,7 @@ import msgspec
 
 from splitrank.device.library import Library, create_library
 from splitrank.device.slate import Slate, create_slate
-from splitrank.model.attention import LINEAR_DIMENSIONS, Dimensions
-from splitrank.model.shapes import ShapeError, convert_weights, get_layout
+from splitrank.model.shapes import DEFAULT_SHAPE, ShapeError, convert_weights, get_layout
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
@@ -16,7 +15,7 @@ from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, LibraryId
 from splitrank.protocol.rules import NO_RULES, FeedRules
 from splitrank.protocol.sync_body import SyncBody, decode_promoted_updates
 from splitrank.protocol.tables import ItemTable
-from splitrank.protocol.versions import Model, ModelShape
+from splitrank.protocol.versions import Model
 
 EMPTY_LIBRARY = create_library()
 EMPTY_SLATE = create_slate((), b"", EMPTY_LIBRARY)
@@ -62,17 +61,6 @@ class Cache:
         return self.state.feature_space
 
     @property
-    def dimensions(self) -> Dimensions:
-        """Those of `weights`."""
-        model = self.state.rules.frozen_model or self.model
-        return LINEAR_DIMENSIONS if self.weights is None or not model else Dimensions(*model.dimensions)
-
-    @property
-    def reset_version(self) -> int:
-        """Identifies the personal weights that apply. None apply to a frozen model."""
-        return self.model.reset_version if self.model and not self.state.rules.frozen_model else -1
-
-    @property
     def reported_feature_space(self) -> bytes:
         """The tag for a sync request. An empty one asks for both a model and a slate."""
         is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
@@ -102,9 +90,8 @@ def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_sc
     if model.feature_schema > min(max_feature_schema, FEATURE_SCHEMA):
         return None
     try:
-        shape = ModelShape(model.feature_schema, model.dimensions)
-        weights = decode_weights(model.weights, get_layout(shape).weight_count)
-        return convert_weights(weights, shape, ModelShape(FEATURE_SCHEMA, model.dimensions))
+        weights = decode_weights(model.weights, get_layout(model.shape).weight_count)
+        return convert_weights(weights, model.shape, DEFAULT_SHAPE)
     except (ProtocolError, ShapeError) as error:
         _logger.warning("falling back to server order: cannot run version %d: %s", model.version, error)
         return None

@@ -6,9 +6,6 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 
-import numpy as np
-from numpy.typing import NDArray
-
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.exchange import Request, Response
 from splitrank.device.installer import Installer
@@ -77,7 +74,6 @@ class ProtocolClient:
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore
         self.on_install: Callable[[Cache], None] = _ignore
-        self.on_delta: Callable[[NDArray[np.float64]], None] = _ignore
         self.has_fixed_training_time = False  # Set by a runner whose thread also serves connections.
         self._observer = guard_observer(options.observer)
         self._options = options
@@ -122,7 +118,7 @@ class ProtocolClient:
         if self.can_train():
             if self.has_fixed_training_time:
                 trainer = TimeLimitedTrainer(trainer, _TRAINING_TIMEOUT_SECONDS)
-            self._run_logged(lambda: self._queue_session(trainer))
+            self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
             if self.has_fixed_training_time:
                 # A server can measure how long this thread leaves a connection unread or open.
                 remaining_seconds = self.policy.quiet_until - self.clock.get_monotonic_time()
@@ -132,10 +128,6 @@ class ProtocolClient:
     def can_train(self) -> bool:
         """Return whether a session that ends now would upload. That does not depend on behaviour."""
         return self.has_consent and self.uploader.can_queue_session(self.cache)
-
-    def _queue_session(self, trainer: Trainer) -> None:
-        if (delta := self.uploader.queue_session(trainer, self.cache)) is not None:
-            self.on_delta(delta)
 
     def allow_background_upload(self) -> None:
         """Send the queued uploads, without a sync. Call it at times that do not depend on behaviour."""

@@ -4,9 +4,6 @@ import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
 
-import numpy as np
-from numpy.typing import NDArray
-
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
 from splitrank.device.client import ProtocolClient, validate_consent
@@ -80,8 +77,6 @@ class Device:
         self._has_slate = threading.Event()
         self._install_cache(self.client.cache)
         self.client.on_install = self._handle_install
-        self.client.on_delta = self._train_personal_weights
-        self._set_learning(self._learning)
         if not has_consent:
             self._learning = self._learning._replace(log=TrainingLog())
 
@@ -229,15 +224,8 @@ class Device:
             self._replace_learning(self._learning._replace(log=self._learning.log.count_upload()))
         self.client.end_session(examples)
 
-    def _train_personal_weights(self, delta: NDArray[np.float64]) -> None:
-        personal_weights = self._learning.personal_weights.add_delta(delta, self.client.cache.reset_version)
-        self._set_learning(self._learning._replace(personal_weights=personal_weights))
-
-    def _set_learning(self, learning: LearningState) -> None:
-        self._learning, self._feed.personal_weights = learning, learning.personal_weights
-
     def _replace_learning(self, learning: LearningState, *, must_replace: bool = False) -> None:
-        self._set_learning(learning)
+        self._learning = learning
         self._save_behaviour(must_replace=must_replace)
 
     def _install_cache(self, cache: Cache) -> None:

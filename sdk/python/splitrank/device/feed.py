@@ -19,10 +19,8 @@ from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray, has_true_element
 from splitrank.model.examples import MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventArray, EventKind, create_event
-from splitrank.model.personal_weights import PersonalWeights, personalize_weights
 from splitrank.model.ranking import DisplayState, RankedPool, Scorer, rank_rows
 from splitrank.model.retrieval import retrieve_rows
-from splitrank.model.weights import Weights
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
 
@@ -41,8 +39,6 @@ class Feed:
     def __init__(self, behaviour: Behaviour, images: ImagePlanner, observer: Observer, clock: Clock) -> None:
         self.behaviour = behaviour
         self.candidates = self._adopted = NO_CANDIDATES
-        self.personal_weights = PersonalWeights()
-        self._personalized = (self.personal_weights.offsets,) * 3  # Shared weights, offsets, and their sum.
         self._lock = threading.Lock()
         self._images = images
         self._observer = observer
@@ -67,7 +63,6 @@ class Feed:
         with self._lock:
             self._reset_count += 1
             self._adopted.pool.library.clear_caches()
-            self.personal_weights = PersonalWeights()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
 
@@ -128,13 +123,12 @@ class Feed:
             server_time = (
                 self._clock.get_unix_time() + self._adopt_candidates().cache.state.clock_offset_seconds
             )
-            offsets = self.personal_weights.get_offsets(self._adopted.cache.reset_version)
-            scorer = self._create_scorer(offsets)
+            scorer = self._create_scorer()
             while len(tiles) < count and has_true_element(self._is_available):
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
                 placement = self._campaigns.plan_placement(default, self._is_available, *context)
-                ranking = self._rank_candidates(placement, scorer, offsets)
+                ranking = self._rank_candidates(placement, scorer)
                 rows, rule = ranking.selected_rows, placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
                 if excluded_rows := self._find_excluded_rows(rows, selected):
@@ -247,7 +241,7 @@ class Feed:
             is_unrepeated[slots] = True
             self._repeatable_numbers += library.items["item_number"][slots].tolist()
 
-    def _create_scorer(self, offsets: Weights) -> Scorer | None:
+    def _create_scorer(self) -> Scorer | None:
         """Return None if the tiles must be in server order."""
         cache, behaviour = self._adopted.cache, self.behaviour
         is_compatible = (
@@ -256,11 +250,9 @@ class Feed:
         )
         if not is_compatible or cache.weights is None or not cache.state.is_reranking_enabled:
             return None
-        if self._personalized[0] is not cache.weights or self._personalized[1] is not offsets:
-            self._personalized = cache.weights, offsets, personalize_weights(cache.weights, offsets)
-        return Scorer(self._personalized[2], behaviour.history, self._adopted.pool.library, cache.dimensions)
+        return Scorer(cache.weights, behaviour.history, self._adopted.pool.library)
 
-    def _rank_candidates(self, placement: Placement, scorer: Scorer | None, offsets: Weights) -> Ranking:
+    def _rank_candidates(self, placement: Placement, scorer: Scorer | None) -> Ranking:
         cache, pool, behaviour = self._adopted.cache, self._adopted.pool, self.behaviour
         is_available, count, _, rows = placement
         state, has_image = self._display_state, self._images.get_image_mask(self._adopted)
@@ -282,7 +274,6 @@ class Feed:
             is_available=is_available,
             has_image=has_image,
             display_state=state,
-            personal_offsets=offsets,
             result=result,
         )
 

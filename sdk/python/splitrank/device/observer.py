@@ -14,8 +14,6 @@ from splitrank.model.arrays import MaskArray
 from splitrank.model.history import History
 from splitrank.model.ranking import DisplayState, RankedPool
 from splitrank.model.retrieval import Pool
-from splitrank.model.weights import Weights
-from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.messages import Outcome
 from splitrank.protocol.refusals import Refusal
 
@@ -34,7 +32,6 @@ class Ranking:
     is_available: MaskArray  # The rows of `pool` that could be selected.
     has_image: MaskArray | None
     display_state: DisplayState  # Before the selection.
-    personal_offsets: Weights
     result: RankedPool
 
     @property
@@ -50,9 +47,6 @@ class Observer:
 
     def on_rank(self, ranking: Ranking) -> None:
         """`get_next_tiles` selected tiles."""
-
-    def on_item_report(self, report: ItemReport) -> None:
-        """Precedes each `on_train`, with the upload's item report before noise. It may be empty."""
 
     def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
         """`upload`, trained from the weights in `cache`, is durably queued. A comparison has no delta."""

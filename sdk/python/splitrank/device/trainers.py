@@ -8,15 +8,12 @@ from typing import NamedTuple, Protocol, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.attention import Dimensions
 from splitrank.model.examples import Session
 from splitrank.model.history import EventArray, History, join_events
-from splitrank.model.personal_weights import PersonalWeights
 from splitrank.model.retrieval import EMPTY_POOL, Pool
 from splitrank.model.training import compare_models, train_session
 from splitrank.model.training_log import TrainingLog
 from splitrank.model.weights import Weights
-from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.versions import Model
 
 ResultT = TypeVar("ResultT")
@@ -27,7 +24,6 @@ class LearningState(NamedTuple):
 
     feature_space: bytes = b""  # Of `log`.
     log: TrainingLog = TrainingLog()
-    personal_weights: PersonalWeights = PersonalWeights()
 
 
 class Trainer(Protocol):
@@ -36,8 +32,6 @@ class Trainer(Protocol):
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]: ...
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float: ...
-
-    def create_item_report(self, max_norm: float) -> ItemReport: ...
 
 
 @dataclass(slots=True, eq=False)
@@ -51,16 +45,12 @@ class SessionExamples:
     def compute_delta(self, weights: Weights, model: Model) -> NDArray[np.float64]:
         if model.feature_space != self.feature_space:
             return np.zeros(len(weights))
-        return train_session(weights, self._create_session(), Dimensions(*model.dimensions))
+        return train_session(weights, self._create_session())
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         if model.feature_space != self.feature_space:
             return 0.0
-        session = self._create_session()
-        return compare_models(weights, reference_weights, session, Dimensions(*model.dimensions))
-
-    def create_item_report(self, max_norm: float) -> ItemReport:
-        return self.extend_log().create_item_report(max_norm)
+        return compare_models(weights, reference_weights, self._create_session())
 
     def extend_log(self) -> TrainingLog:
         return self.log.add_events(join_events(*self.events))
@@ -81,9 +71,6 @@ class TimeLimitedTrainer(NamedTuple):
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return self._run_with_timeout(lambda: self.trainer.compare_weights(weights, reference_weights, model))
-
-    def create_item_report(self, max_norm: float) -> ItemReport:
-        return self.trainer.create_item_report(max_norm)  # No response can make it slow.
 
     def _run_with_timeout(self, train: Callable[[], ResultT]) -> ResultT:
         executor = ThreadPoolExecutor(1, "splitrank-training")

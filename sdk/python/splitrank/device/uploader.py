@@ -7,7 +7,6 @@ from random import Random
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitrank.device.cache import Cache
 from splitrank.device.clock import Clock
@@ -16,11 +15,10 @@ from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
 from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
-from splitrank.model.shapes import has_item_reports
 from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
 from splitrank.privacy.randomizer import (
-    clip_with_report,
+    clip_delta,
     randomize_comparison,
     randomize_delta,
     validate_privacy,
@@ -86,8 +84,8 @@ class Uploader:
             or self.queue.is_full
         ):
             return False
-        if model.feature_schema != FEATURE_SCHEMA:  # Its weights were converted, so a delta would not fit it.
-            return False
+        if model.feature_schema != FEATURE_SCHEMA or any(model.dimensions):
+            return False  # Its weights were converted, so a delta would not fit it.
         if not self._limits.allows_parameters(model.privacy):
             _logger.warning(
                 "no upload: %r of version %d is outside PrivacyLimits", model.privacy, model.version
@@ -95,11 +93,8 @@ class Uploader:
             return False
         return self.budget.can_spend(model.privacy.epsilon, self._limits)
 
-    def queue_session(self, trainer: Trainer, cache: Cache) -> NDArray[np.float64] | None:
-        """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`.
-
-        Return the unclipped delta, if the upload has one.
-        """
+    def queue_session(self, trainer: Trainer, cache: Cache) -> None:
+        """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
         model, weights = cache.model, cache.weights
         assert model is not None and weights is not None
         is_comparison = self._random.random() < model.comparison_fraction and model.reference_version > 0
@@ -109,23 +104,16 @@ class Uploader:
                 decode_weights(model.reference_weights, len(weights)) if is_comparison else None
             )
         except ProtocolError:
-            return None
+            return
         if reference_weights is None:
             kind = UploadKind.DELTA
             unclipped = _train_or_default(
                 lambda: trainer.compute_delta(weights, model), np.zeros(len(weights))
             )
-            create_report = (
-                trainer.create_item_report if has_item_reports(model.shape, model.privacy) else None
-            )
-            delta, report = clip_with_report(
-                unclipped, model.privacy.clip_norm, self.queue.device_id, create_report
-            )
-            payload = randomize_delta(
-                delta, model.privacy, self.queue.device_id, model.version, item_report=report
-            )
+            delta = clip_delta(unclipped, model.privacy.clip_norm)
+            payload = randomize_delta(delta, model.privacy, self.queue.device_id, model.version)
         else:
-            kind, unclipped, delta, report = UploadKind.COMPARISON, None, None, {}
+            kind, delta = UploadKind.COMPARISON, None
             difference = _train_or_default(
                 lambda: trainer.compare_weights(weights, reference_weights, model), 0.0
             )
@@ -133,9 +121,7 @@ class Uploader:
         upload = QueuedUpload(os.urandom(UPLOAD_ID_SIZE), model.version, kind, payload)
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
         self.save(self.queue.add_upload(upload), budget)
-        self._observer.on_item_report(report)
         self._observer.on_train(upload, cache, delta)
-        return unclipped
 
     def apply_sync(
         self,

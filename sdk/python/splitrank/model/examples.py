@@ -1,9 +1,8 @@
 """Turning one session into ranking examples: lists of candidates with features and labels.
 
 Training uses the history from the start of the session, and the session's first 512 events. If earlier
-sessions ended without an upload, their last 192 events come first. If that makes fewer than 192 events, the
-newest events of the last 4 uploads precede them, up to that total. These reused events enter only impression
-lists. Whenever events are prepended, the training log before them gives the history.
+sessions ended without an upload, their last 192 events come first. The training log before them then gives
+the history.
 
 Impression lists exist if any event is a skip or a dwell. Take the first event in the feed on each item, in
 order, and cut that sequence into lists of 8. The features of a list use the history before its first event. A
@@ -23,7 +22,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
-from splitrank.model.attention import LINEAR_DIMENSIONS, Dimensions, select_context
 from splitrank.model.features import (
     POSITION_SCALE,
     compute_bias_indexes,
@@ -52,7 +50,6 @@ class Session:
     history: History  # Before the first event.
     events: EventArray
     pool: Pool  # As at the end of the session.
-    reused_count: int = 0  # The number of leading `events` that an earlier upload has trained on.
 
 
 class ExampleBatch(NamedTuple):
@@ -63,7 +60,6 @@ class ExampleBatch(NamedTuple):
     labels: FloatArray
     is_present: NDArray[np.bool_]  # False for padding.
     items: ItemArray
-    contexts: EventArray  # By list and event: what the network attends to.
 
 
 Examples = list[ExampleBatch]
@@ -74,22 +70,18 @@ def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
     return indexes[np.sort(np.unique(events["item"]["item_number"][indexes], return_index=True)[1])]
 
 
-def build_examples(session: Session, dimensions: Dimensions = LINEAR_DIMENSIONS) -> Examples:
+def build_examples(session: Session) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
     is_view = events["kind"] == EventKind.VIEW
     if (is_view | (events["kind"] == EventKind.TAP)).all():
-        return _build_retrieval_lists(session, dimensions, events, np.ones_like(is_view))
+        return _build_retrieval_lists(session, events, np.ones_like(is_view))
     return [
-        _build_impression_lists(
-            session, dimensions, events, _find_first_events(events, np.flatnonzero(~is_view))
-        ),
-        *_build_retrieval_lists(session, dimensions, events, is_view),
+        _build_impression_lists(session, events, _find_first_events(events, np.flatnonzero(~is_view))),
+        *_build_retrieval_lists(session, events, is_view),
     ]
 
 
-def _build_impression_lists(
-    session: Session, dimensions: Dimensions, events: EventArray, tile_indexes: IndexArray
-) -> ExampleBatch:
+def _build_impression_lists(session: Session, events: EventArray, tile_indexes: IndexArray) -> ExampleBatch:
     """Compare consecutive displayed tiles with each other, given the history before the first of them."""
     indexes = np.pad(tile_indexes, (0, -len(tile_indexes) % TILES_PER_LIST), constant_values=-1)
     indexes = indexes.reshape(-1, TILES_PER_LIST)
@@ -104,22 +96,14 @@ def _build_impression_lists(
             for candidates, history in zip(lists, histories, strict=True)
         ]
     )
-    contexts = np.array([select_context(history, dimensions) for history in histories])
     # Zero when ranking; here it absorbs position bias.
     features[:, FEATURE_INDEXES["position"]] = -POSITION_SCALE * np.log1p(tiles["position"].astype(float))
     return ExampleBatch(
-        features,
-        np.array(list(map(compute_bias_indexes, lists))),
-        labels,
-        indexes >= 0,
-        tiles["item"],
-        contexts,
+        features, np.array(list(map(compute_bias_indexes, lists))), labels, indexes >= 0, tiles["item"]
     )
 
 
-def _build_retrieval_lists(
-    session: Session, dimensions: Dimensions, events: EventArray, is_eligible: MaskArray
-) -> Examples:
+def _build_retrieval_lists(session: Session, events: EventArray, is_eligible: MaskArray) -> Examples:
     """Compare each target with what retrieval would have offered just before it.
 
     A target that retrieval misses forms no list. Adding it would teach that whatever causes an item to
@@ -128,16 +112,14 @@ def _build_retrieval_lists(
     pool, item_numbers = session.pool, events["item"]["item_number"]
     # A target without history shows where sessions start, which misleads about what follows an interest.
     interest_counts = len(session.history.interests) + np.cumsum(events["strength"] > 0)
-    is_eligible, start, lists = is_eligible & (interest_counts > 1), session.reused_count, []
-    first_indexes = _find_first_events(events, start + np.flatnonzero(item_numbers[start:] != NO_ITEM_NUMBER))
+    is_eligible, lists = is_eligible & (interest_counts > 1), []
+    first_indexes = _find_first_events(events, np.flatnonzero(item_numbers != NO_ITEM_NUMBER))
     for index in first_indexes[is_eligible[first_indexes]][:MAX_RETRIEVAL_LIST_COUNT]:
         history = session.history.add_events(events[:index])
         candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)
-            is_present = (item_numbers[start:index, None] != candidates.item_numbers).all(axis=0)
-            labels, context = is_target.astype(np.float32), select_context(history, dimensions)
-            lists.append(
-                (features, compute_bias_indexes(candidates), labels, is_present, candidates.items, context)
-            )
+            is_present = (item_numbers[:index, None] != candidates.item_numbers).all(axis=0)
+            labels = is_target.astype(np.float32)
+            lists.append((features, compute_bias_indexes(candidates), labels, is_present, candidates.items))
     return [ExampleBatch(*map(np.array, zip(*lists, strict=True)))] if lists else []

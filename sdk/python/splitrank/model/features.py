@@ -106,7 +106,6 @@ _FIXED_TERM_NAMES = (
     *(f"{attention}_similarity" for attention in _ATTENTION_NAMES),
     *(f"{attention}_price" for attention in _ATTENTION_NAMES[_INTEREST_ROWS]),
 )
-REPEATED_SKIPS_TERM = _FIXED_TERM_NAMES.index("repeated_skips")
 _TERM_FACTORS = {  # By feature and term, where it is not 1 for equal names and 0 otherwise.
     ("popularity", "popularity"): 1 / POPULARITY_UNIT,
     ("group_score", "group_score"): 1 / SERVER_SCORE_UNIT,

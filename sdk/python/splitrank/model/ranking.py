@@ -1,7 +1,6 @@
 """Scoring candidates and selecting a varied set of next tiles.
 
-A candidate's score is its linear score plus the network's adjustment, plus 0.25 if its image can be
-displayed. A candidate with the feature `repeated_skips` gets the lowest adjustment of all candidates.
+A candidate's score is its linear score, plus 0.25 if its image can be displayed.
 
 Tiles are chosen one at a time. Each choice maximizes score - n^2 / 32, where `n` is the number of the
 session's preceding 8 tiles, displayed or just chosen, that have the candidate's known category. This penalty
@@ -18,18 +17,11 @@ from typing import NamedTuple
 import numpy as np
 
 from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
-from splitrank.model.attention import LINEAR_DIMENSIONS, Dimensions, NetworkContext, find_context, run_network
-from splitrank.model.features import (
-    CATEGORY_BIAS_SCALE,
-    REPEATED_SKIPS_TERM,
-    Candidates,
-    HistorySummary,
-    prepare_candidates,
-)
+from splitrank.model.features import CATEGORY_BIAS_SCALE, Candidates, HistorySummary, prepare_candidates
 from splitrank.model.history import MIN_ANCHOR_STRENGTH, EventArray, History
 from splitrank.model.library_index import EMPTY_LIBRARY, LibraryIndex
 from splitrank.model.retrieval import CANDIDATE_COUNT, Pool, retrieve_rows
-from splitrank.model.weights import FEATURE_COUNT, WEIGHT_COUNT, Weights
+from splitrank.model.weights import FEATURE_COUNT, Weights
 from splitrank.protocol.items import ItemArray
 
 DIVERSITY_WINDOW = 8
@@ -75,42 +67,22 @@ class RankedPool(NamedTuple):
 class Scorer:
     """Scores any number of candidate lists for one history."""
 
-    def __init__(
-        self,
-        weights: Weights,
-        history: History,
-        library: LibraryIndex = EMPTY_LIBRARY,
-        dimensions: Dimensions = LINEAR_DIMENSIONS,
-    ) -> None:
+    def __init__(self, weights: Weights, history: History, library: LibraryIndex = EMPTY_LIBRARY) -> None:
         self._weights = weights
         self._summary = HistorySummary(history, library)
         self._term_weights = self._summary.compute_term_weights(weights)
-        self._biases = CATEGORY_BIAS_SCALE * weights[FEATURE_COUNT:WEIGHT_COUNT]  # Their number divides 256.
-        self._context = None
-        if dimensions.unit_count:
-            indexes, strengths = find_context(history, dimensions)
-            self._context = NetworkContext(self._summary.events.take_items(indexes), strengths)
+        self._biases = CATEGORY_BIAS_SCALE * weights[FEATURE_COUNT:]  # Their number divides 256.
 
     def score_candidates(self, candidates: Candidates) -> FloatArray:
-        terms = self._summary.compute_terms(candidates)
-        scores: FloatArray = self._term_weights.dot(terms)
+        scores: FloatArray = self._term_weights.dot(self._summary.compute_terms(candidates))
         scores += self._biases.take(candidates.categories.astype(np.uint8), mode="wrap")
-        if self._context and len(scores):
-            adjustments = run_network(self._weights, scores, candidates.columns, self._context).adjustments
-            # Whatever the network has learned, it cannot lift a category that was skipped three times.
-            adjustments[terms[REPEATED_SKIPS_TERM] > 0] = adjustments[adjustments.argmin()]
-            scores += adjustments
         return scores
 
 
 def score_candidates(
-    weights: Weights,
-    candidates: Candidates,
-    history: History,
-    library: LibraryIndex = EMPTY_LIBRARY,
-    dimensions: Dimensions = LINEAR_DIMENSIONS,
+    weights: Weights, candidates: Candidates, history: History, library: LibraryIndex = EMPTY_LIBRARY
 ) -> FloatArray:
-    return Scorer(weights, history, library, dimensions).score_candidates(candidates)
+    return Scorer(weights, history, library).score_candidates(candidates)
 
 
 def compute_item_priors(weights: Weights, items: ItemArray) -> FloatArray:
@@ -174,8 +146,7 @@ def rank_pool(
     state: DisplayState,
     count: int,
     has_image: MaskArray | None = None,
-    dimensions: Dimensions = LINEAR_DIMENSIONS,
 ) -> RankedPool:
     """Retrieve, score and select the next `count` tiles. Both masks have one element for each row."""
     rows = retrieve_rows(pool, history, is_available, max(count, CANDIDATE_COUNT))
-    return rank_rows(Scorer(weights, history, pool.library, dimensions), pool, rows, state, count, has_image)
+    return rank_rows(Scorer(weights, history, pool.library), pool, rows, state, count, has_image)

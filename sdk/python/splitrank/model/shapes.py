@@ -1,5 +1,6 @@
 """Model shapes: the weights that each one has, and how values move from one shape to another."""
 
+import hashlib
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import NamedTuple, TypeVar
@@ -8,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.errors import SplitRankError
-from splitrank.model.attention import MAX_DIMENSIONS, Dimensions, list_network_specs
 from splitrank.model.weights import (
     FEATURE_COUNT,
     FEATURE_INDEXES,
@@ -22,8 +22,7 @@ from splitrank.model.weights import (
 )
 from splitrank.protocol.versions import Manifest, Mechanism, ModelShape, PrivacyParameters
 
-DEFAULT_SHAPE = ModelShape(FEATURE_SCHEMA)  # Of a new cluster. Devices run no earlier feature schema.
-GROWN_SHAPE = ModelShape(FEATURE_SCHEMA, (8, 2, 1, 1))  # Replaces it once there are enough uploads.
+DEFAULT_SHAPE = ModelShape(FEATURE_SCHEMA)  # Of a new cluster. Devices convert any other to it.
 
 _Scalar = TypeVar("_Scalar", bound=np.generic)
 
@@ -63,12 +62,39 @@ def _list_schema_1_specs(dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
     return _SCHEMA_1_SPECS
 
 
+class Dimensions(NamedTuple):
+    """The sizes of the network of release 0.2.0, whose versions are still audited."""
+
+    unit_count: int = 0
+    anchor_count: int = 0
+    skip_count: int = 0
+    reports_items: int = 0
+
+
+_MAX_DIMENSIONS = Dimensions(32, 4, 4, 1)
+_INPUT_COUNT = 12
+
+
+def _list_network_specs(dimensions: Dimensions) -> list[WeightSpec]:
+    units = range(dimensions.unit_count)
+    events = [f"anchor_{index}" for index in range(dimensions.anchor_count)]
+    events += [f"skip_{index}" for index in range(dimensions.skip_count)]
+    return [
+        *(
+            WeightSpec(f"unit_{unit}_input_{index}", (byte - 127.5) / 192)
+            for unit in units
+            for index, byte in enumerate(hashlib.shake_128(b"splitrank unit%c" % unit).digest(_INPUT_COUNT))
+        ),
+        *(WeightSpec(f"{event}_unit_{unit}") for event in events for unit in units),
+    ]
+
+
 def _list_schema_2_specs(dimensions: tuple[int, ...]) -> Sequence[WeightSpec]:
-    is_in_range = all(0 <= size <= limit for size, limit in zip(dimensions, MAX_DIMENSIONS, strict=False))
-    if len(dimensions) not in (0, len(MAX_DIMENSIONS)) or not is_in_range:
-        limits = ", ".join(f"{name} up to {limit}" for name, limit in MAX_DIMENSIONS._asdict().items())
+    is_in_range = all(0 <= size <= limit for size, limit in zip(dimensions, _MAX_DIMENSIONS, strict=False))
+    if len(dimensions) not in (0, len(_MAX_DIMENSIONS)) or not is_in_range:
+        limits = ", ".join(f"{name} up to {limit}" for name, limit in _MAX_DIMENSIONS._asdict().items())
         raise ShapeError(f"feature schema 2 has no dimensions or four ({limits}), got {list(dimensions[:8])}")
-    return (*WEIGHT_SPECS, *list_network_specs(Dimensions(*dimensions)))
+    return (*WEIGHT_SPECS, *_list_network_specs(Dimensions(*dimensions)))
 
 
 # Stored versions are audited with these, so an entry never changes: other features, priors or bounds take a
@@ -96,13 +122,8 @@ def get_layout(shape: ModelShape) -> WeightLayout:
     )
 
 
-def upgrade_shape(shape: ModelShape) -> ModelShape:
-    """Return `shape`, or its replacement if devices no longer run its feature schema."""
-    return DEFAULT_SHAPE if shape.feature_schema < DEFAULT_SHAPE.feature_schema else shape
-
-
 def has_item_reports(shape: ModelShape, privacy: PrivacyParameters) -> bool:
-    """Return whether the deltas of reporters on a version also carry an item report."""
+    """Return whether devices of release 0.2.0 spent part of their uploads on a version on item reports."""
     is_supported = shape.feature_schema == FEATURE_SCHEMA and privacy.mechanism == Mechanism.CODEBOOK
     return is_supported and bool(Dimensions(*shape.dimensions).reports_items)
 

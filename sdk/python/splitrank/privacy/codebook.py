@@ -9,7 +9,6 @@ from statistics import NormalDist
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.privacy.item_codes import ItemReport, compute_item_alignments
 from splitrank.privacy.sampling import PROBABILITY_BITS, compute_keep_threshold, randomize_response
 
 _SEED_PREFIX = b"splitrank codebook 1"
@@ -52,14 +51,9 @@ def _generate_rows(rows: Sequence[tuple[bytes, int]], base_version: int, dimensi
 
 
 def encode_codeword(
-    unit_delta: NDArray[np.float64],
-    epsilon: float,
-    device_id: bytes,
-    base_version: int,
-    random: Random,
-    item_report: ItemReport | None = None,
+    unit_delta: NDArray[np.float64], epsilon: float, device_id: bytes, base_version: int, random: Random
 ) -> bytes:
-    """Return the 1-byte payload for a delta and an item report whose joint norm is at most 1.
+    """Return the 1-byte payload for a delta whose norm is at most 1.
 
     The privacy guarantee rests on the final randomized response alone, not on floating-point arithmetic.
     """
@@ -67,9 +61,6 @@ def encode_codeword(
     rows = [(device_id, row) for row in range(codeword_count // 2)]
     alignments = _generate_rows(rows, base_version, len(unit_delta)) @ unit_delta
     norm = float(np.linalg.norm(unit_delta))
-    if item_report:
-        alignments += compute_item_alignments(item_report, rows, base_version)
-        norm = math.hypot(norm, *item_report.values())
     best_row = int(np.argmax(np.abs(alignments)))
     is_flipped = random.random() < (1 - norm) / 2
     index = 2 * best_row + int((alignments[best_row] < 0) != is_flipped)

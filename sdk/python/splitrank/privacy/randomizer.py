@@ -1,20 +1,13 @@
 """Both ends of an upload's payload: randomizing on the device, validating and summing on the server."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.privacy import codebook, gaussian
-from splitrank.privacy.item_codes import (
-    FULL_DELTA_COEFFICIENT,
-    MEAN_DELTA_COEFFICIENT,
-    REPORTER_DELTA_FACTOR,
-    ItemReport,
-    is_item_reporter,
-)
 from splitrank.privacy.sampling import OS_RANDOM, randomize_response
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -27,6 +20,9 @@ MAX_EPSILON = 16.0
 MIN_CLIP_NORM = 1e-6
 MAX_CLIP_NORM = 1e6
 COMPARISON_MARGIN = 0.25
+# On a version with item reports, a device sent a third of its delta unless its first byte is a multiple of 4.
+_FULL_DELTA_COEFFICIENT = 31  # That of any other device is 1.
+_MEAN_DELTA_COEFFICIENT = 8  # 31 / 4 + 3 / 4 / 3.
 
 
 def validate_privacy(privacy: PrivacyParameters) -> None:
@@ -46,33 +42,19 @@ def clip_delta(delta: NDArray[np.floating], clip_norm: float) -> NDArray[np.floa
     return delta.astype(np.float64) * (clip_norm / max(norm, clip_norm))
 
 
-def clip_with_report(
-    delta: NDArray[np.floating],
-    clip_norm: float,
-    device_id: bytes,
-    create_report: Callable[[float], ItemReport] | None,
-) -> tuple[NDArray[np.float64], ItemReport]:
-    """Return the clipped delta, and an item report that gets the norm which the delta leaves unused."""
-    if create_report is None or not is_item_reporter(device_id):
-        return clip_delta(delta, clip_norm), {}
-    clipped = REPORTER_DELTA_FACTOR * clip_delta(delta, clip_norm)
-    return clipped, create_report(math.sqrt(1 - clipped @ clipped / clip_norm**2))
-
-
 def randomize_delta(
     delta: NDArray[np.floating],
     privacy: PrivacyParameters,
     device_id: bytes,
     base_version: int,
     random: Random = OS_RANDOM,
-    item_report: ItemReport | None = None,
 ) -> bytes:
     """Clip `delta` and return its payload. Only tests and offline replay pass `random`."""
     validate_privacy(privacy)
     unit_delta = clip_delta(delta, privacy.clip_norm) / privacy.clip_norm
     if privacy.mechanism == Mechanism.GAUSSIAN:
         return gaussian.add_gaussian_noise(unit_delta, privacy.epsilon, random)
-    return codebook.encode_codeword(unit_delta, privacy.epsilon, device_id, base_version, random, item_report)
+    return codebook.encode_codeword(unit_delta, privacy.epsilon, device_id, base_version, random)
 
 
 def randomize_comparison(difference: float, privacy: PrivacyParameters, random: Random = OS_RANDOM) -> bytes:
@@ -114,13 +96,13 @@ def sum_payloads(
     if has_item_reports:
         full_sum, reporter_sum = (
             codebook.sum_codewords(
-                [each for each in uploads if is_item_reporter(each[0]) == is_reporter],
+                [each for each in uploads if bool(each[0][0] % 4) == is_reporter],
                 base_version,
                 dimension,
             )
             for is_reporter in (False, True)
         )
-        return FULL_DELTA_COEFFICIENT * full_sum + reporter_sum
+        return _FULL_DELTA_COEFFICIENT * full_sum + reporter_sum
     if privacy.mechanism == Mechanism.CODEBOOK:
         return codebook.sum_codewords(uploads, base_version, dimension)
     levels = np.frombuffer(b"".join(payload for _, payload in uploads), np.int8)
@@ -132,7 +114,7 @@ def compute_delta_scale(privacy: PrivacyParameters, *, has_item_reports: bool = 
     if privacy.mechanism == Mechanism.GAUSSIAN:
         return privacy.clip_norm * gaussian.compute_gaussian_scale(privacy.epsilon)
     scale = privacy.clip_norm * codebook.compute_codebook_scale(privacy.epsilon)
-    return scale / MEAN_DELTA_COEFFICIENT if has_item_reports else scale
+    return scale / _MEAN_DELTA_COEFFICIENT if has_item_reports else scale
 
 
 def compute_noise_variance(privacy: PrivacyParameters) -> float:

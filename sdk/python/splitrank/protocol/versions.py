@@ -41,7 +41,7 @@ class Model(Message, frozen=True):
     comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
     # The manifests of release 0.1.0 lack these fields.
     dimensions: tuple[UInt32, ...] = ()
-    reset_version: UInt32 = 0  # The manifest's `min_base_version`. A change drops personal weights.
+    reset_version: UInt32 = 0  # The manifest's `min_base_version`. Only clients of release 0.2.0 use it.
 
     @property
     def shape(self) -> ModelShape:

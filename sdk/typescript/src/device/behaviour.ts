@@ -29,15 +29,13 @@ import {
   decodeEvent,
   encodeEvent,
 } from "../model/training-log.js";
-import { FEATURE_COUNT, NO_PERSONAL_WEIGHTS, type PersonalWeights } from "../model/weights.js";
 
 export const MAX_HIDDEN_COUNT = 256;
 export const MAX_ORDERED_COUNT = 16;
 export const TILE_BITMAP_LENGTH = 65536 / 32;
 
-// Offsets in the record's 32-bit words, which start with three identifiers and two numbers of events.
-const PERSONAL_OFFSET = 5;
-const HIDDEN_OFFSET = PERSONAL_OFFSET + FEATURE_COUNT;
+// Offsets in the record's 32-bit words. Words 0 and 1 are identifiers, and 3 and 4 are numbers of events.
+const HIDDEN_OFFSET = 48;
 const ORDERED_OFFSET = HIDDEN_OFFSET + MAX_HIDDEN_COUNT;
 const IMPRESSIONS_OFFSET = ORDERED_OFFSET + MAX_ORDERED_COUNT;
 const TILES_OFFSET = IMPRESSIONS_OFFSET + 3 * MAX_RULE_COUNT;
@@ -60,7 +58,6 @@ export interface Behaviour {
   previousTiles: Int32Array; // A bitmap of the previous session's tiles, by item number modulo 65,536.
   log: TrainingLog;
   trainingId: number; // Of the account under which `log` was recorded.
-  personalWeights: PersonalWeights;
 }
 
 export const NO_BEHAVIOUR: Behaviour = {
@@ -73,7 +70,6 @@ export const NO_BEHAVIOUR: Behaviour = {
   previousTiles: new Int32Array(TILE_BITMAP_LENGTH),
   log: [],
   trainingId: 0,
-  personalWeights: NO_PERSONAL_WEIGHTS,
 };
 
 /** Return a name of fixed length for `tag`, whose own length the server chooses. */
@@ -94,9 +90,8 @@ function applyMask(buffer: ArrayBuffer, seed: Uint8Array): ArrayBuffer {
 export function encodeBehaviour(behaviour: Behaviour): Uint8Array {
   const events = listEvents(behaviour.history);
   const words = new Uint32Array(WORD_COUNT);
-  const { historyId, trainingId, log, personalWeights } = behaviour;
-  words.set([historyId, trainingId, personalWeights.resetVersion, events.length, log.length]);
-  new Float32Array(words.buffer).set(personalWeights.offsets, PERSONAL_OFFSET);
+  const { historyId, trainingId, log } = behaviour;
+  words.set([historyId, trainingId, 0, events.length, log.length]);
   words.set([...behaviour.hiddenItems], HIDDEN_OFFSET);
   words.set([...behaviour.orderedItems], ORDERED_OFFSET);
   words.set(behaviour.impressions.flat(), IMPRESSIONS_OFFSET);
@@ -134,12 +129,11 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     );
   }
   const words = new Uint32Array(applyMask(new Uint8Array(record.words).buffer, record.seed));
-  const [historyId, trainingId, resetVersion, eventCount, logLength] = words;
+  const [historyId, trainingId, , eventCount, logLength] = words;
   const readEvents = (offset: number, length: number) =>
     Array.from({ length }, (_, index) =>
       words.subarray(offset + index * EVENT_LENGTH, offset + (index + 1) * EVENT_LENGTH),
     );
-  const offsets = new Float32Array(words.buffer, 4 * PERSONAL_OFFSET, FEATURE_COUNT);
   const impressions = Array.from(
     { length: MAX_RULE_COUNT },
     (_, index) => [...words.subarray(IMPRESSIONS_OFFSET + 3 * index).subarray(0, 3)] as ImpressionCount,
@@ -150,7 +144,6 @@ export function decodeBehaviour(encoded: Uint8Array): Behaviour | undefined {
     history: createHistory(readEvents(EVENTS_OFFSET, Math.min(eventCount, MAX_EVENT_COUNT)).map(decodeEvent)),
     log: readEvents(LOG_OFFSET, Math.min(logLength, MAX_LOG_LENGTH)),
     trainingId,
-    personalWeights: { resetVersion, offsets: offsets.map((offset) => offset || 0) },
     hiddenItems: new Set(words.subarray(HIDDEN_OFFSET, ORDERED_OFFSET).filter(Boolean)),
     orderedItems: new Set(words.subarray(ORDERED_OFFSET, IMPRESSIONS_OFFSET).filter(Boolean)),
     impressions: impressions.filter(([, , tileCount]) => tileCount > 0),

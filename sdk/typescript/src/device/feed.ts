@@ -21,7 +21,6 @@ import { CACHED_IMAGE_BONUS, TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
 import { getUnixTime, runSteps } from "./timing.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
-import { type PersonalWeights, personalizeWeights } from "../model/weights.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.
 const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of the previous one.
@@ -60,7 +59,6 @@ export class Feed {
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
-  private personalized?: { shared: number[]; personal: PersonalWeights; weights: number[] };
   private selector = new TileSelector();
   private readonly displayed = new Set<number>();
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
@@ -318,21 +316,10 @@ export class Feed {
     return rows;
   }
 
-  private getPersonalWeights(shared: number[]): number[] {
-    if (this.pool.cache.cursor.rules?.frozenModel) return shared;
-    const personal = this.behaviour.personalWeights;
-    if (this.personalized?.shared !== shared || this.personalized.personal !== personal) {
-      const weights = personalizeWeights(shared, personal, this.pool.cache.model?.resetVersion ?? 0);
-      this.personalized = { shared, personal, weights };
-    }
-    return this.personalized.weights;
-  }
-
   /** Return undefined if the tiles must be in server order. */
   private createScorer(): Scorer | undefined {
     const { pool, weights } = this;
-    const dimensions = (pool.cache.cursor.rules?.frozenModel ?? pool.cache.model)?.dimensions ?? [];
-    return weights && new Scorer(this.getPersonalWeights(weights), dimensions, this.behaviour.history, pool);
+    return weights && new Scorer(weights, this.behaviour.history, pool);
   }
 
   private rankRows(scorer: Scorer, rows: Int32Array, count: number): number[] {

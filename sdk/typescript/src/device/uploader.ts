@@ -14,7 +14,6 @@ import { type TrainingLog, countUpload, extendLog } from "../model/training-log.
 import type { Session } from "../model/training.js";
 import type { GatewayResponse } from "./transport.js";
 import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
-import { addPersonalDelta } from "../model/weights.js";
 
 const MIN_TAB_SESSION_MS = 10_000; // Each reload of a page is a session.
 const MAX_RECEIPT_BYTES = 128;
@@ -65,13 +64,13 @@ export class Uploader {
     const { isSessionTooShort } = this;
     return this.runner.enqueue(async () => {
       const mayTrain = !isSessionTooShort && this.canTrain(trainingId);
-      const logs = this.logSession(session, trainingId, mayTrain);
+      const log = this.logSession(session, trainingId, mayTrain);
       // The log is stored before the upload, so that no crash leads to training on its events again.
       const saving = this.runner.saveHistory();
       // A closing tab runs no callback, so there the second commit cannot wait for the first.
       if (!this.state.store.shared || !mayTrain) await saving;
       if (mayTrain)
-        await this.queueUpload(session, logs, trainingId).finally(() =>
+        await this.queueUpload(session, log, trainingId).finally(() =>
           saving.then(() => this.runner.saveHistory()),
         );
     });
@@ -92,40 +91,28 @@ export class Uploader {
     return this.state.account.trainingId === trainingId && !this.findUploadBlocker();
   }
 
-  /** Return the log before and after `session`. Without an upload, its events wait there for the next one. */
-  private logSession(
-    { events, pool }: Session,
-    trainingId: number,
-    hasUpload: boolean,
-  ): [TrainingLog, TrainingLog] {
+  /** Return the log before `session`. Without an upload, its events wait there for the next one. */
+  private logSession({ events, pool }: Session, trainingId: number, hasUpload: boolean): TrainingLog {
     const { account } = this.state;
-    if (!account.hasConsent || account.trainingId !== trainingId) return [[], []];
+    if (!account.hasConsent || account.trainingId !== trainingId) return [];
     const featureSpace = hashFeatureSpace(pool.cache.featureSpace);
-    let logs: [TrainingLog, TrainingLog] = [[], []];
+    let previous: TrainingLog = [];
     this.state.feed.changeBehaviour((behaviour) => {
-      const previous = behaviour.trainingId === trainingId ? behaviour.log : [];
-      logs = [previous, extendLog(previous, behaviour.featureSpace === featureSpace ? events : [])];
-      return { trainingId, log: hasUpload ? countUpload(logs[1]) : logs[1] };
+      previous = behaviour.trainingId === trainingId ? behaviour.log : [];
+      const log = extendLog(previous, behaviour.featureSpace === featureSpace ? events : []);
+      return { trainingId, log: hasUpload ? countUpload(log) : log };
     });
-    return logs;
+    return previous;
   }
 
-  private async queueUpload(
-    session: Session,
-    logs: [TrainingLog, TrainingLog],
-    trainingId: number,
-  ): Promise<void> {
+  private async queueUpload(session: Session, log: TrainingLog, trainingId: number): Promise<void> {
     const { state } = this;
-    const { privacy, resetVersion = 0 } = state.cache.model ?? {};
+    const privacy = state.cache.model?.privacy;
     const isAllowed = () => this.canTrain(trainingId);
     if (!privacy || !isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
-    const upload = createUpload(state.cache, session, logs, state.queue.deviceId, random, (delta) =>
-      this.state.feed.changeBehaviour(({ personalWeights }) => ({
-        personalWeights: addPersonalDelta(personalWeights, delta, resetVersion),
-      })),
-    );
+    const upload = createUpload(state.cache, session, log, state.queue.deviceId, random);
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     const update = await state.update(() =>

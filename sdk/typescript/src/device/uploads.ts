@@ -13,7 +13,7 @@ import {
   uint32,
 } from "../protocol/framing.js";
 import { runInFixedTime } from "./timing.js";
-import { type TrainingLog, createItemReport, extendSession } from "../model/training-log.js";
+import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
 import { decodeWeights } from "../model/weights.js";
 
@@ -31,23 +31,19 @@ export const UploadQueue = defineRecord({
 export type UploadQueue = Parsed<typeof UploadQueue>;
 export type QueuedUpload = UploadQueue["queued"][number];
 
-/**
- * Return the session's upload, if the model is usable. Only its payload depends on `session` and on `logs`, which are
- * from before and after the session. `onDelta` receives the unclipped delta, if the upload has one.
- */
+/** Return the session's upload, if the model is usable. Only its payload depends on `session` and the `log` before it. */
 export function createUpload(
   { model, weights }: Cache,
   session: Session,
-  logs: [TrainingLog, TrainingLog],
+  log: TrainingLog,
   deviceId: Uint8Array,
   random: RandomSource,
-  onDelta: (delta: number[]) => void,
 ): QueuedUpload | undefined {
   if (!model?.privacy || !weights) return undefined;
-  const { privacy, version, dimensions } = model;
+  const { privacy, version } = model;
   const getExamples = () =>
     areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
-      ? extendSession(logs[0], session)
+      ? extendSession(log, session)
       : { ...session, events: [] };
   const isComparison = model.referenceVersion > 0 && Math.random() < model.comparisonFraction;
   const reference = isComparison
@@ -60,15 +56,11 @@ export function createUpload(
     kind: reference ? COMPARISON_UPLOAD : DELTA_UPLOAD,
     payload: runInFixedTime((isExpired) => {
       if (reference) {
-        const difference = compareModels(weights, reference, dimensions, getExamples(), isExpired);
+        const difference = compareModels(weights, reference, getExamples(), isExpired);
         return randomizeComparison(difference, privacy.epsilon, random);
       }
-      const delta = trainSession(weights, dimensions, getExamples(), isExpired);
-      const createReport = dimensions[3]
-        ? (maxNorm: number) => createItemReport(logs[1], maxNorm)
-        : undefined;
-      onDelta(delta);
-      return randomizeDelta(delta, privacy, deviceId, version, random, createReport);
+      const delta = trainSession(weights, getExamples(), isExpired);
+      return randomizeDelta(delta, privacy, deviceId, version, random);
     }),
   };
 }

@@ -1,6 +1,6 @@
 /**
- * Scores for ranking: the weighted sum of features.ts's features, plus the network's adjustments. The weights are
- * applied to the events first, so one loop reads each candidate once. See journal/event-latency.md.
+ * Scores for ranking: the weighted sum of features.ts's features. The weights are applied to the events first, so
+ * one loop reads each candidate once. See journal/event-latency.md.
  */
 
 import { type BehaviourEvent, type History, findAnchors, listEvents } from "./history.js";
@@ -25,7 +25,6 @@ import {
   listRepeatedSkips,
   sumVectors,
 } from "./features.js";
-import { Network } from "./attention.js";
 import type { Pool } from "../device/candidates.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
@@ -73,11 +72,9 @@ export class Scorer {
   private readonly views: BehaviourEvent[];
   private readonly dotProduct: ReturnType<typeof createDotProduct>;
   private readonly latestScale: number; // From the packed dot product to one with the latest unit vector.
-  private readonly network?: Network;
 
   constructor(
     private readonly weights: number[],
-    dimensions: number[],
     private readonly history: History,
     private readonly pool: Pool,
   ) {
@@ -85,7 +82,6 @@ export class Scorer {
     const { interests } = history;
     const prices = new KernelSum();
     const popularities = new KernelSum();
-    if (dimensions[0]) this.network = new Network(weights, dimensions, history);
     interests.forEach(({ item }) => itemScores.set(item.itemNumber, 2 * weights[3]));
     findAnchors(interests).forEach((anchor, age) => {
       const score = weights[42] * computeAnchorShare(anchor, age);
@@ -119,7 +115,6 @@ export class Scorer {
   scoreRows(rows: Int32Array): Float64Array {
     const scores = this.computeLinearScores(rows);
     this.views.forEach((view, age) => this.addViewScores(scores, rows, view, computeAnchorShare(view, age)));
-    if (this.network) this.addAdjustments(scores, rows, this.network);
     return scores;
   }
 
@@ -262,21 +257,5 @@ export class Scorer {
           weights[38] * priceKernel[prices[row]] +
           (excess > 0 ? (weights[39] * excess) / POPULARITY_UNIT : 0));
     }
-  }
-
-  private addAdjustments(scores: Float64Array, rows: Int32Array, network: Network): void {
-    const { skippedCategories } = this;
-    const { columns } = this.pool;
-    const { category } = columns;
-    const { shortlist, adjustments } = network.runPass(scores, { columns, rows });
-    // Whatever the network has learned, it cannot lift a category that was skipped three times.
-    const minAdjustment = Math.min(Math.min.apply(null, adjustments), 0);
-    shortlist.forEach((index, position) => {
-      if (!skippedCategories.includes(category[rows[index]])) scores[index] += adjustments[position];
-    });
-    skippedCategories.forEach((skipped) => {
-      for (let index = rows.length - 1; index >= 0; index--)
-        if (category[rows[index]] === skipped) scores[index] += minAdjustment;
-    });
   }
 }

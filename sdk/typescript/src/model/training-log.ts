@@ -1,13 +1,7 @@
-/** The events that a device keeps for its next uploads, and the item report that follows from them. */
+/** The events that a device keeps for its next upload. */
 
 import { type BehaviourEvent, EMPTY_HISTORY, addEvents, createEvent } from "./history.js";
-import {
-  type Item,
-  NO_ITEM_NUMBER,
-  SCALAR_NAMES,
-  VECTOR_SIZE,
-  createExternalItem,
-} from "../protocol/items.js";
+import { type Item, SCALAR_NAMES, VECTOR_SIZE, createExternalItem } from "../protocol/items.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "./training.js";
 
 export const MAX_LOG_LENGTH = 256;
@@ -15,9 +9,6 @@ export const MAX_LOG_LENGTH = 256;
 export const EVENT_LENGTH = 2 + SCALAR_NAMES.length + VECTOR_SIZE / 4;
 
 const MAX_PENDING_COUNT = 192;
-const MAX_AGE = 255;
-const MAX_REUSE_AGE = 4;
-const MAX_BASELINE = 0.5;
 const STRENGTH_SCALE = 2 ** 31;
 const AGE_SHIFT = 24;
 const KINDS = ["skip", "tap", "dwell", "view"] as const;
@@ -25,9 +16,8 @@ const PADDING_EVENT = createEvent(createExternalItem("", "", "", ""), "skip", 0)
 
 /** The latest encoded events that were recorded with consent, oldest first. Only training decodes them. */
 export type TrainingLog = Uint32Array[];
-export type ItemReport = Map<number, number>;
 
-/** Return the number of uploads since the event. */
+/** Return 0 unless an upload has used the event. */
 const getAge = (words: Uint32Array) => words[EVENT_LENGTH - 1] >>> AGE_SHIFT;
 const getVectorBytes = ({ buffer, byteOffset }: Uint32Array) =>
   new Uint8Array(buffer, byteOffset + 4 * (1 + SCALAR_NAMES.length), VECTOR_SIZE);
@@ -58,59 +48,20 @@ export function extendLog(log: TrainingLog, events: BehaviourEvent[]): TrainingL
 }
 
 export const countUpload = (log: TrainingLog): TrainingLog =>
-  log
-    .filter((words) => getAge(words) < MAX_AGE)
-    .map((words) => {
-      const aged = words.slice();
-      aged[EVENT_LENGTH - 1] += 1 << AGE_SHIFT;
-      return aged;
-    });
+  log.map((words) => {
+    const aged = words.slice();
+    aged[EVENT_LENGTH - 1] |= 1 << AGE_SHIFT;
+    return aged;
+  });
 
-/** Prepend the sessions that ended without an upload, and fill a short result with earlier events. */
+/** Prepend the sessions that ended without an upload. */
 export function extendSession(log: TrainingLog, session: Session): Session {
-  const countEvents = (maxAge: number) => log.filter((words) => getAge(words) <= maxAge).length;
-  const pendingCount = Math.min(countEvents(0), MAX_PENDING_COUNT);
-  const count = Math.max(
-    pendingCount,
-    Math.min(countEvents(MAX_REUSE_AGE), MAX_PENDING_COUNT - session.events.length),
-  );
+  const count = Math.min(log.filter((words) => getAge(words) === 0).length, MAX_PENDING_COUNT);
   if (count === 0) return session;
   const events = log.map(decodeEvent);
   return {
     history: addEvents(EMPTY_HISTORY, events.slice(0, -count)),
     events: events.slice(-count).concat(session.events).slice(0, MAX_SESSION_EVENT_COUNT),
     pool: session.pool,
-    reusedCount: count - pendingCount,
   };
-}
-
-/** Return the item's number, or a hash of its identifier code if it has none. */
-const computeReportKey = ({ 1: itemNumber, 2: identifierCode }: Uint32Array) =>
-  itemNumber === NO_ITEM_NUMBER
-    ? 2 ** 23 + (Math.imul(identifierCode, 2654435761) >>> 9)
-    : itemNumber % 2 ** 23;
-
-/** Return, by report key, how much more interest the item drew than the average one. */
-export function createItemReport(log: TrainingLog, maxNorm: number): ItemReport {
-  const strongest = new Map<number, Uint32Array>();
-  for (const words of log)
-    if (words[0] >= (strongest.get(computeReportKey(words))?.[0] ?? 0))
-      strongest.set(computeReportKey(words), words);
-  const events = [...strongest.values()];
-  const strengths = events.map((words) => words[0] / STRENGTH_SCALE);
-  const baseline = Math.min(
-    strengths.reduce((sum, strength) => sum + strength, 0) / events.length,
-    MAX_BASELINE,
-  );
-  const scale =
-    maxNorm / Math.max(Math.hypot(...strengths.map((strength) => strength - baseline)), MAX_BASELINE);
-  return new Map(
-    events.map((words, index) => {
-      const limit = 2 / (2 + getAge(words));
-      return [
-        computeReportKey(words),
-        Math.min(Math.max(scale * (strengths[index] - baseline), -limit), limit),
-      ];
-    }),
-  );
 }

@@ -10,7 +10,6 @@ import {
   computeFeatures,
   getBiasIndex,
 } from "./features.js";
-import { Network } from "./attention.js";
 import type { Pool } from "../device/candidates.js";
 import { retrieveRows } from "./retrieval.js";
 import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
@@ -29,7 +28,6 @@ export interface Session {
   history: History; // Before the first event.
   events: BehaviourEvent[];
   pool: Pool; // As at the end of the session.
-  reusedCount?: number; // The number of leading `events` that an earlier upload has trained on.
 }
 
 /** Every innermost array is indexed by candidate. */
@@ -37,16 +35,12 @@ interface List {
   features: Float64Array[];
   biasIndexes: number[];
   labels: number[];
-  candidates: Candidates;
-  history: History;
 }
 
 const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
   features: computeFeatures(candidates, history, pool),
   biasIndexes: Array.from(candidates.rows, (row) => getBiasIndex(candidates.columns.category[row])),
   labels,
-  candidates,
-  history,
 });
 
 function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
@@ -55,10 +49,7 @@ function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
 }
 
 /** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
-function* generateLists(
-  { history, events, pool, reusedCount = 0 }: Session,
-  isExpired: () => boolean,
-): Generator<List> {
+function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<List> {
   const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
   const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
   const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
@@ -81,18 +72,14 @@ function* generateLists(
     yield list;
   }
   const firstInterest = history.interests[0] ?? events.find(({ strength }) => strength > 0);
-  const targets = findFirstEvents(events.slice(reusedCount)).filter(
+  const targets = findFirstEvents(events).filter(
     (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
   );
   for (const target of targets.slice(0, MAX_RETRIEVAL_LIST_COUNT)) {
     if (isExpired()) return;
     const { columns, isListed } = pool;
     const earlierHistory = addEvents(history, listEarlier(target));
-    const earlierNumbers = new Set(
-      listEarlier(target)
-        .slice(reusedCount)
-        .map(({ item }) => item.itemNumber),
-    );
+    const earlierNumbers = new Set(listEarlier(target).map(({ item }) => item.itemNumber));
     const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
     const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
@@ -102,22 +89,13 @@ function* generateLists(
 
 const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
 
-function computeLinearScores(weights: number[], { features, biasIndexes }: List): number[] {
+function computeScores(weights: number[], { features, biasIndexes }: List): number[] {
   const scores = biasIndexes.map((biasIndex) => CATEGORY_BIAS_SCALE * weights[biasIndex]);
   features.forEach((values, feature) => {
     for (let index = scores.length - 1; index >= 0; index--)
       scores[index] += weights[feature] * values[index];
   });
   return scores;
-}
-
-/** Add the adjustments of the model's network, if it has one, to `scores`. Return its `addSteps` for this pass. */
-function runNetwork(weights: number[], dimensions: number[], scores: number[], list: List) {
-  if (!dimensions[0]) return undefined;
-  const network = new Network(weights, dimensions, list.history);
-  const pass = network.runPass(new Float64Array(scores), list.candidates);
-  pass.shortlist.forEach((index, position) => (scores[index] += pass.adjustments[position]));
-  return (steps: number[], scoreGradients: number[]) => network.addSteps(steps, pass, scoreGradients);
 }
 
 function computeLogProbabilities(scores: number[]): number[] {
@@ -140,35 +118,19 @@ function solveLinearSystem(matrix: number[][], values: number[]): number[] {
 }
 
 /** Return the unclipped weight delta. It is zero without an example. */
-export function trainSession(
-  weights: number[],
-  dimensions: number[],
-  session: Session,
-  isExpired = () => false,
-): number[] {
+export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
   const gradient: number[] = Array(weights.length).fill(0);
-  let networkCurvature = DAMPING;
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
   for (const list of generateLists(session, isExpired)) {
     const { features, biasIndexes, labels } = list;
-    const scores = computeLinearScores(weights, list);
+    const scores = computeScores(weights, list);
     const probabilities = computeLogProbabilities(scores).map(Math.exp);
     const labelSum = computeSum(labels);
     const expectedLabels = probabilities.map((probability) => labelSum * probability);
     const residuals = labels.map((label, index) => label - expectedLabels[index]);
-    networkCurvature += labelSum;
-    runNetwork(
-      weights,
-      dimensions,
-      scores,
-      list,
-    )?.(
-      gradient,
-      computeLogProbabilities(scores).map((value, index) => labels[index] - labelSum * Math.exp(value)),
-    );
     biasIndexes.forEach((biasIndex, index) => {
       gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
       biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
@@ -183,31 +145,22 @@ export function trainSession(
     });
   }
   const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
-  return gradient.map(
-    (value, index) =>
-      DELTA_SCALE * (featureDelta[index] ?? value / (biasCurvature[index] ?? networkCurvature)),
-  );
+  return gradient.map((value, index) => DELTA_SCALE * (featureDelta[index] ?? value / biasCurvature[index]));
 }
 
-function computeLogLikelihood(weights: number[], dimensions: number[], list: List): number {
-  const scores = computeLinearScores(weights, list);
-  runNetwork(weights, dimensions, scores, list);
-  return computeDotProduct(list.labels, computeLogProbabilities(scores));
-}
+const computeLogLikelihood = (weights: number[], list: List) =>
+  computeDotProduct(list.labels, computeLogProbabilities(computeScores(weights, list)));
 
 /** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
 export const compareModels = (
   weights: number[],
   referenceWeights: number[],
-  dimensions: number[],
   session: Session,
   isExpired = () => false,
 ) =>
   computeSum(
     Array.from(
       generateLists(session, isExpired),
-      (list) =>
-        computeLogLikelihood(weights, dimensions, list) -
-        computeLogLikelihood(referenceWeights, dimensions, list),
+      (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
     ),
   );

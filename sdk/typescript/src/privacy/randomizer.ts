@@ -12,7 +12,6 @@ import {
   encodeText,
   float,
 } from "../protocol/framing.js";
-import type { ItemReport } from "../model/training-log.js";
 
 export const DAY_SECONDS = 86400;
 
@@ -24,9 +23,6 @@ const COMPARISON_MARGIN = 0.25;
 const GAUSSIAN_DELTA = 1e-8;
 const SIGMA_RESOLUTION = 1024;
 const MAX_LEVEL = 127;
-const ITEM_SEED_PREFIX = "splitrank items 1";
-const ITEM_KEY_LIMIT = 1 << 24;
-const REPORTER_DELTA_FACTOR = 1 / 3;
 const SEED_PREFIX = "splitrank codebook 1";
 
 /** Set by the app. No server response changes them. */
@@ -171,36 +167,11 @@ function randomizeResponse(
 
 let gaussianQuantiles: Int8Array | undefined;
 
-function createSeed(prefix: string, deviceId: Uint8Array, baseVersion: number, row: number): Uint8Array {
-  const seed = Uint8Array.of(...encodeText(prefix), 0, 0, 0, 0, ...deviceId, row);
-  createView(seed).setUint32(prefix.length, baseVersion, true);
-  return seed;
-}
-
-/** Return the dot product of `report` with the item coordinates of codeword `2 * row`. */
-export function alignItemReport(
-  report: ItemReport,
-  deviceId: Uint8Array,
-  baseVersion: number,
-  row: number,
-): number {
-  const masks = createView(computeDigest(createSeed(ITEM_SEED_PREFIX, deviceId, baseVersion, row), 16));
-  let alignment = 0;
-  for (let offset = 0; offset < masks.byteLength; offset += 4) {
-    const mask = masks.getInt32(offset, true);
-    report.forEach((value, itemNumber) => {
-      for (let bits = mask & ((itemNumber % ITEM_KEY_LIMIT) | ITEM_KEY_LIMIT); bits !== 0; bits &= bits - 1)
-        value = -value;
-      alignment += 16 * value;
-    });
-  }
-  return alignment;
-}
-
 /** Return codeword `2 * row`. Codeword `2 * row + 1` is its negation. */
 export function generateRow(deviceId: Uint8Array, baseVersion: number, row: number, dimension: number) {
   const quantiles = (gaussianQuantiles ??= computeGaussianQuantiles());
-  const seed = createSeed(SEED_PREFIX, deviceId, baseVersion, row);
+  const seed = Uint8Array.of(...encodeText(SEED_PREFIX), 0, 0, 0, 0, ...deviceId, row);
+  createView(seed).setUint32(SEED_PREFIX.length, baseVersion, true);
   return Array.from(computeDigest(seed, dimension), (byte) => quantiles[byte]);
 }
 
@@ -211,16 +182,11 @@ export function randomizeDelta(
   deviceId: Uint8Array,
   baseVersion: number,
   random: RandomSource,
-  createReport?: (maxNorm: number) => ItemReport,
 ): Uint8Array {
   const { epsilon, clipNorm } = privacy;
   const isGaussian = MECHANISMS[privacy.mechanism] === "gaussian";
   const norm = Math.hypot(...delta);
-  const isReporter = createReport !== undefined && !isGaussian && deviceId[0] % 4 !== 0;
-  const factor = isReporter ? REPORTER_DELTA_FACTOR : 1;
-  const unitDelta = delta.map((value) =>
-    Number.isFinite(norm) ? (factor * value) / Math.max(norm, clipNorm) : 0,
-  );
+  const unitDelta = delta.map((value) => (Number.isFinite(norm) ? value / Math.max(norm, clipNorm) : 0));
   if (isGaussian) {
     const sigma = computeSigma(epsilon);
     const step = (1 + 5 * sigma) / MAX_LEVEL;
@@ -229,16 +195,10 @@ export function randomizeDelta(
     );
   }
   const codewordCount = computeCodewordCount(epsilon);
-  const report: ItemReport = isReporter
-    ? createReport(Math.sqrt(1 - Math.hypot(...unitDelta) ** 2))
-    : new Map();
-  const alignments = Array.from(
-    { length: codewordCount / 2 },
-    (_, row) =>
-      computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta) +
-      alignItemReport(report, deviceId, baseVersion, row),
+  const alignments = Array.from({ length: codewordCount / 2 }, (_, row) =>
+    computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta),
   ).flatMap((alignment) => [alignment, -alignment]);
-  const unitNorm = Math.hypot(...unitDelta, ...report.values());
+  const unitNorm = Math.hypot(...unitDelta);
   const isNegated = drawUniform(random) < (1 - unitNorm) / 2;
   const bestIndex = alignments.indexOf(Math.max(...alignments)) ^ Number(isNegated);
   return randomizeResponse(

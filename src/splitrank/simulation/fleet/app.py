@@ -20,7 +20,6 @@ from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
 from splitrank.gateway.directory import MAX_LISTED_GATEWAYS
 from splitrank.model.weights import FEATURE_SCHEMA, Weights
 from splitrank.privacy.budget import PrivacyBudget
-from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.token_format import get_device_id, parse_token
@@ -85,9 +84,6 @@ class SampledTrainer:
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return 0.0
-
-    def create_item_report(self, max_norm: float) -> ItemReport:
-        return {}
 
 
 class _CountingTransport(SimulatedTransport):

@@ -10,7 +10,6 @@ import numpy as np
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.library import Library
-from splitrank.model.attention import Dimensions
 from splitrank.model.history import History, join_events
 from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_candidates
 from splitrank.model.shapes import decode_manifest_weights
@@ -32,11 +31,9 @@ def _scroll_session(
 ) -> Iterator[tuple[float, History, RankedPool]]:
     """Yield each viewport's summed tap probability, and the history and the ranking after it."""
     pool, history = candidates.pool, History()
-    weights, dimensions = decode_manifest_weights(manifest), Dimensions(*manifest.shape.dimensions)
+    weights = decode_manifest_weights(manifest)
     is_available = pool.is_listed.copy()
-    ranked = rank_pool(
-        weights, pool, history, is_available, DisplayState(), VIEWPORT_TILE_COUNT, None, dimensions
-    )
+    ranked = rank_pool(weights, pool, history, is_available, DisplayState(), VIEWPORT_TILE_COUNT)
     # A session that displays its whole pool collects the same taps in any order.
     tile_limit = _MAX_DISPLAYED_FRACTION * np.count_nonzero(is_available)
     for _ in range(min(_VIEWPORT_COUNT, math.ceil(tile_limit / VIEWPORT_TILE_COUNT))):
@@ -54,7 +51,7 @@ def _scroll_session(
             )
         )
         history, state = history.add_events(events), ranked.display_state.add_events(events)
-        ranked = rank_pool(weights, pool, history, is_available, state, VIEWPORT_TILE_COUNT, None, dimensions)
+        ranked = rank_pool(weights, pool, history, is_available, state, VIEWPORT_TILE_COUNT)
         yield sum(reaction.tap_probability for reaction in reactions), history, ranked
 
 
@@ -95,7 +92,7 @@ def evaluate_versions(
     chance, so every version also ranks the same situations, sampled from the first's and the last's.
     """
     statistics, versions = context.statistics, {each.model.version: each for each in manifests}
-    models = [(decode_manifest_weights(each), Dimensions(*each.shape.dimensions)) for each in manifests]
+    models = list(map(decode_manifest_weights, manifests))
     session_qualities = statistics.late_cohort_qualities if is_late_cohort else statistics.session_qualities
     stride = min(max(_MIN_SITUATION_STRIDE, len(versions) // 10), _VIEWPORT_COUNT // 2)
     gains = []
@@ -115,10 +112,7 @@ def evaluate_versions(
                     continue
                 library = candidates.pool.library
                 scores = np.stack(
-                    [
-                        score_candidates(weights, ranked.candidates, history, library, dimensions)
-                        for weights, dimensions in models
-                    ]
+                    [score_candidates(weights, ranked.candidates, history, library) for weights in models]
                 )
                 count = min(VIEWPORT_TILE_COUNT, len(ranked.rows))
                 probabilities = shopper.compute_tap_probabilities(

@@ -7,7 +7,6 @@ import numpy as np
 from splitrank.device.observer import Ranking
 from splitrank.device.tiles import Tile
 from splitrank.model.history import EventArray, EventKind, History, create_event, join_events
-from splitrank.model.personal_weights import personalize_weights
 from splitrank.model.ranking import compute_diversity_penalties, score_candidates
 from splitrank.simulation.shop.shoppers import LONG_DWELL_FACTOR, Reaction
 
@@ -52,16 +51,12 @@ def check_reaction(
     signal_tile, signal = viewport[signals[-1]]
     direction = -1 if signal.kind == "skip" else 1
     candidates = ranking.result.candidates
-    personal_weights = personalize_weights(weights, ranking.personal_offsets)
     is_related = candidates.categories == signal_tile.item["category"]
     penalties = compute_diversity_penalties(candidates, ranking.display_state.categories)
 
     def sum_related_ranks(history: History) -> int:
         scores = direction * (
-            score_candidates(
-                personal_weights, candidates, history, ranking.pool.library, ranking.cache.dimensions
-            )
-            - penalties
+            score_candidates(weights, candidates, history, ranking.pool.library) - penalties
         )
         return int(np.flatnonzero(is_related[np.argsort(-scores, kind="stable")]).sum())
 

@@ -111,7 +111,6 @@ def _create_server_settings(workload: Workload, *, is_pooled: bool, is_pinned: b
     aggregation = {
         "min_publish_interval_seconds": interval,
         "max_publish_interval_seconds": interval,
-        "growth_upload_count": workload.releases.growth_upload_count,
     }
     return {
         "time_scale": workload.run.time_scale,
