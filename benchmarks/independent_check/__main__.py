@@ -52,7 +52,6 @@ def _create_settings(node_count, worker_count):
         "gateway": {"sync_interval_seconds": 3600, "worker_count": worker_count},
         "aggregation": {
             "buffer_size": 40,
-            "growth_upload_count": 300,
             "min_publish_interval_seconds": 3600,
             "max_publish_interval_seconds": 7200,
             "max_daily_uploads_per_device": 24,

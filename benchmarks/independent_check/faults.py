@@ -259,7 +259,7 @@ class Nemesis:
                 async with asyncio.timeout(_SUSPENSION_TIMEOUT_SECONDS):
                     for _ in range(2):
                         await self._operators.perform_action("reencode")
-                    await self._operators.perform_action("reshape")
+                    await self._operators.perform_action("publish")
         await self._kill_nodes(1)
 
     async def _remove_node(self, node):

@@ -19,12 +19,10 @@ from benchmarks.independent_check.history import CatalogWrite, Erasure, Settings
 from benchmarks.independent_check.library_checks import DEFAULT_VALUES
 from splitrank.admin.operator import open_operator
 from splitrank.errors import SplitRankError
-from splitrank.protocol.versions import ModelShape
 
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
 _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the others get partial changes.
-_DIMENSIONS = [(0, 0, 0, 0), (8, 2, 1, 1), (3, 4, 0, 0), (32, 4, 4, 1)]
 _MAX_SUSPENSION_SECONDS = 120
 _SALE_END = 4_000_000_000
 
@@ -294,8 +292,6 @@ class Operators:
                     return
                 if name == "publish":
                     manifest = await operator.publish()
-                elif name == "reshape":
-                    manifest = await operator.publish_shape(ModelShape(2, self._random.choice(_DIMENSIONS)))
                 elif name == "rollback":
                     version = await operator.get_latest_version() - self._random.randrange(10)
                     manifest = await operator.roll_back(max(version, 1))
@@ -343,7 +339,7 @@ class Operators:
 
     async def run_operator(self, is_stopping):
         while not is_stopping.is_set():
-            name = self._random.choice(["publish", "rollback", "reencode", "reshape", "orders", "import"])
+            name = self._random.choice(["publish", "rollback", "reencode", "orders", "import"])
             async with self.slots:
                 await (self.run_command if name == "import" else self.perform_action)(name)
             with contextlib.suppress(TimeoutError):

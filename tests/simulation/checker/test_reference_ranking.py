@@ -2,7 +2,6 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from splitrank.model.attention import Dimensions
 from splitrank.model.history import EventKind, History, create_event
 from splitrank.model.library_index import LibraryIndex
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
@@ -35,9 +34,7 @@ def test_reference_retrieval_and_scores_equal_those_of_the_device(seed, event_co
     rows["item"] = items
     rows["related_slots"] = generator.integers(2 * SLOT_COUNT, size=(ROW_COUNT, 1)) + 7 * np.arange(8)
     slate_rows, slate_scores = generator.permutation(ROW_COUNT)[:300], np.arange(400, 100, -1)
-    dimensions = Dimensions(*generator.integers(5, size=3).tolist())
-    weights = np.float32(generator.normal(size=WEIGHT_COUNT + dimensions[0] * (12 + sum(dimensions[1:]))))
-    weights[WEIGHT_COUNT:] /= 4
+    weights = np.float32(generator.normal(size=WEIGHT_COUNT))
     is_available, history = generator.random(ROW_COUNT) < 0.8, History()
     for index in range(event_count):
         kind, dwell_ms = EventKind(generator.integers(4)), generator.uniform(0, 9000)
@@ -54,8 +51,6 @@ def test_reference_retrieval_and_scores_equal_those_of_the_device(seed, event_co
     assert retrieve_rows(reference, items, history.interests, is_available, 4) == ranked.rows.tolist()
     candidates = ranked.candidates
     scores = compute_scores(
-        weights.astype(np.float64), candidates.items, candidates.server_scores, history, reference, dimensions
+        weights.astype(np.float64), candidates.items, candidates.server_scores, history, reference
     )
-    np.testing.assert_allclose(
-        scores, score_candidates(weights, candidates, history, library, dimensions), atol=1e-4
-    )
+    np.testing.assert_allclose(scores, score_candidates(weights, candidates, history, library), atol=1e-4)

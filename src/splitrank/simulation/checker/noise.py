@@ -20,7 +20,7 @@ def add_noise_sample(
     statistics: NoiseStatistics, train: Train, privacy: PrivacyParameters, device_id: bytes
 ) -> None:
     unit_delta = reference.read_weights(train.clipped_delta) / privacy.clip_norm
-    norm = math.hypot(*unit_delta, *(value for _, value in train.item_report))
+    norm = math.hypot(*unit_delta)
     if privacy.mechanism == Mechanism.GAUSSIAN:
         estimate = (
             np.frombuffer(train.payload, np.int8) * reference.compute_scale(privacy) / privacy.clip_norm
@@ -36,10 +36,7 @@ def add_noise_sample(
         rows = reference.generate_rows(
             device_id, train.base_version, range(codeword_count // 2), len(unit_delta)
         )
-        alignments = rows @ unit_delta + [
-            reference.align_item_report(train.item_report, device_id, train.base_version, index)
-            for index in range(len(rows))
-        ]
+        alignments = rows @ unit_delta
         best_row = int(np.argmax(np.abs(alignments)))
         statistics.upload_count += 1
         if train.payload[0] // 2 != best_row:

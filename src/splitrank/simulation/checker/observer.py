@@ -11,7 +11,6 @@ from splitrank.device.observer import Observer, Ranking
 from splitrank.device.tiles import Tile
 from splitrank.device.uploads import QueuedUpload, UploadQueue
 from splitrank.model.history import encode_history
-from splitrank.privacy.item_codes import ItemReport
 from splitrank.protocol.digests import compute_digest
 from splitrank.simulation.checker.libraries import compute_item_checksums
 from splitrank.simulation.checker.part import PartChecker
@@ -47,7 +46,6 @@ def _create_sample(ranking: Ranking, tiles: Sequence[Tile]) -> RankSample:
         tuple(ranking.result.candidates.items["item_number"].tolist()),
         tuple(DisplayedTile(tile.item_number, tile.item_id, tile.price) for tile in tiles),
         *compute_item_checksums(items),
-        ranking.personal_offsets.astype("<f4").tobytes(),
     )
 
 
@@ -57,7 +55,6 @@ class DeviceRecorder(Observer):
         self._get_time = get_time
         self._device = device
         self._unrecorded_rankings: list[Ranking] = []
-        self._item_report: ItemReport = {}
 
     def on_install(self, cache: Cache) -> None:
         state = cache.state
@@ -100,9 +97,6 @@ class DeviceRecorder(Observer):
             )
             tiles = tiles[tile_count:]
 
-    def on_item_report(self, report: ItemReport) -> None:
-        self._item_report = report
-
     def on_train(self, upload: QueuedUpload, cache: Cache, clipped_delta: NDArray[np.float64] | None) -> None:
         self._checker.record(
             Train(
@@ -115,7 +109,6 @@ class DeviceRecorder(Observer):
                 weights_digest=describe_model(cache)[1],
                 example_feature_space=cache.feature_space,
                 clipped_delta=b"" if clipped_delta is None else clipped_delta.astype("<f4").tobytes(),
-                item_report=tuple(self._item_report.items()),
             )
         )
 

@@ -183,12 +183,6 @@ class OutcomeResolver:
             findings.expect(
                 Check.D1, is_compatible, "upload %s was trained across feature spaces", train.upload_id
             )
-        if train.item_report:
-            unit_delta = reference.read_weights(train.clipped_delta) / model.privacy.clip_norm
-            norm = math.hypot(*unit_delta, *(value for _, value in train.item_report))
-            findings.expect(
-                Check.P3, norm <= _NORM_TOLERANCE, "a delta and its item report have norm %g", norm
-            )
         if train.clipped_delta and upload.content is not None:
             device_id = upload.content.device_id
             is_valid = reference.decode_payload(train.payload, model, device_id) is not None

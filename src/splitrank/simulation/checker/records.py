@@ -110,7 +110,6 @@ class Train(Record):
     weights_digest: bytes = b""  # Of the weights that training started from; empty if it did not train.
     example_feature_space: bytes = b""
     clipped_delta: bytes = b""  # Little-endian float32, before noise.
-    item_report: tuple[tuple[int, float], ...] = ()  # Item numbers and values, before noise.
 
 
 class Install(Record):
@@ -146,7 +145,6 @@ class RankSample(Record):
     tiles: tuple[DisplayedTile, ...]
     vector_checksum: int  # These two are from `compute_item_checksums`, over all that the device holds.
     field_checksum: int
-    personal_offsets: bytes = b""  # Little-endian float32.
 
 
 class Rank(Record):

@@ -41,18 +41,6 @@ def generate_rows(
     return np.asarray(_CODEWORD_LEVELS[np.frombuffer(stream, np.uint8)].reshape(-1, weight_count))
 
 
-def align_item_report(
-    report: Iterable[tuple[int, float]], device_id: bytes, base_version: int, row_index: int
-) -> float:
-    seed = b"splitrank items 1" + base_version.to_bytes(4, "little") + device_id + bytes([row_index])
-    masks = struct.unpack("<4I", hashlib.shake_128(seed).digest(16))
-    return math.fsum(
-        16 * value * (-1) ** (mask & (number % 2**24 + 2**24)).bit_count()
-        for number, value in report
-        for mask in masks
-    )
-
-
 def decode_payload(payload: bytes, base: Model, device_id: bytes) -> NDArray[np.int64] | None:
     """Return the integer vector of a delta's payload, or None if the randomizer cannot produce it."""
     privacy, weight_count = base.privacy, len(base.weights) // 4

@@ -105,49 +105,12 @@ def _compute_anchor_features(
     return features
 
 
-def _compute_adjustments(
-    weights: Vector, dimensions: tuple[int, ...], scores: Vector, items: ItemArray, history: History
-) -> Vector:
-    unit_count, anchor_count, skip_count, _ = dimensions
-    hidden, output = (
-        weights[: 12 * unit_count].reshape(-1, 12),
-        weights[12 * unit_count :].reshape(-1, unit_count),
-    )
-    outputs = np.zeros(len(items))
-    for event, output_weights in (
-        *zip(list_anchors(history.interests), output[:anchor_count], strict=False),
-        *zip(history.skips[::-1][:skip_count], output[anchor_count:], strict=False),
-    ):
-        item, kernels = event["item"], _compute_kernels(items, _unpack_vectors(items), event)
-        prices, popularity = items["price_bucket"].astype(int), int(item["popularity"])
-        price_gaps = np.clip((prices - item["price_bucket"]) / 16, -1.5, 1.5) * (
-            prices * item["price_bucket"] > 0
-        )
-        popularity_gaps = (items["popularity"].astype(int) - popularity) / 32
-        inputs = np.broadcast_arrays(
-            *(
-                kernels["category"],
-                kernels["department"],
-                kernels["brand"],
-                compute_closeness(items, item) / 8,
-            ),
-            *(price_gaps, popularity_gaps, abs(price_gaps), abs(popularity_gaps), kernels["similarity"]),
-            *((popularity - 160) / 48, item["category"] == 0, 1),
-        )
-        outputs += (
-            (float(event["strength"]) or 1.0) * output_weights @ np.maximum(hidden @ np.array(inputs), 0)
-        )
-    ramps = np.clip(8 * (scores - np.sort(scores)[-33]), 0, 1) if len(scores) > 32 else np.ones(len(scores))
-    return np.asarray(ramps * (outputs - np.average(outputs, weights=ramps)) if ramps.any() else ramps)
-
-
 def compute_scores(
     weights: Vector,
     items: ItemArray,
     server_scores: NDArray[np.integer],
     history: History,
     pool: ReferencePool,
-    dimensions: tuple[int, ...] = (),
 ) -> Vector:
     skipped_categories = history.skips["item"]["category"][-12:]
     popularity = items["popularity"].astype(np.float64)
@@ -176,23 +139,10 @@ def compute_scores(
         features[f"{rate}_department"] = features[f"{rate}_department"] - features[f"{rate}_category"]
     for name in ("revisit", "recent_category", "lasting_category"):
         features[name] = 2.0 * features[name]
-    feature_weights, biases, network_weights = np.split(weights, [len(FEATURE_SPECS), WEIGHT_COUNT])
+    feature_weights, biases = np.split(weights[:WEIGHT_COUNT], [len(FEATURE_SPECS)])
     feature_scores = feature_weights @ np.array([features[spec.name] for spec in FEATURE_SPECS])
     scores: Vector = feature_scores + biases[items["category"] % len(biases)] / 2
-    if len(network_weights) and len(items):
-        adjustments = _compute_adjustments(network_weights, dimensions, scores, items, history)
-        scores += np.where(features["repeated_skips"], adjustments.min(), adjustments)
     return scores
-
-
-def _personalize_weights(model: Model, offsets: Vector) -> Vector:
-    weights = read_weights(model.weights)
-    for index, (offset, spec) in enumerate(zip(offsets, FEATURE_SPECS, strict=False)):
-        shared = weights[index]
-        weights[index] = np.clip(
-            shared + offset, min(spec.lower_bound, shared), max(spec.upper_bound, shared)
-        )
-    return weights
 
 
 def is_order_reproduced(
@@ -212,11 +162,8 @@ def is_order_reproduced(
     if not has_valid_weights(model) or not is_retrieved or not set(selected_rows) <= set(rows):
         return False
     server_scores = np.array(list(map(pool.slate_scores.get, rows, items["popularity"].tolist())))
-    weights, categories = (
-        _personalize_weights(model, read_weights(sample.personal_offsets)),
-        items["category"],
-    )
-    scores = compute_scores(weights, items, server_scores, history, pool, model.dimensions)
+    categories = items["category"]
+    scores = compute_scores(read_weights(model.weights), items, server_scores, history, pool)
     displayed_categories, reserved_count = list(sample.displayed_categories), sample.reserved_count
     for index in map(rows.index, selected_rows):
         repeat_counts = np.zeros(len(scores))
