@@ -15,26 +15,30 @@ from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.wire import decode_request
 
 
-def simulate_reports(trial_count, fraction, sigma, gain=0.0, device_count=20_000):
-    """5% of devices buy, and their revenue is log-normal. `gain` raises the arm's conversion."""
+def simulate_reports(trial_count, fraction, sigma, gain=0.0, order_gain=0.0, device_count=20_000):
+    """5% of devices buy, and their revenue is log-normal.
+
+    `gain` raises the arm's conversion, and `order_gain` the size of its orders.
+    """
     rng, outcomes = np.random.default_rng(1), []
     for _ in range(trial_count):
         arm_size = rng.binomial(device_count, fraction)
         sizes = np.array([device_count - arm_size, arm_size])
         indexes = np.repeat([0, 1], rng.binomial(sizes, [0.05, 0.05 * (1 + gain)]))
-        revenues = rng.lognormal(3, sigma, len(indexes))
+        revenues = rng.lognormal(3, sigma, len(indexes)) * (1 + order_gain * indexes)
         conversion, revenue = (
             estimate_metric(indexes, values, sizes.astype(float), device_count, True)[1]
             for values in (np.ones(len(indexes)), revenues)
         )
         samples = [np.pad(revenues[indexes == arm], (0, sizes[arm]))[: sizes[arm]] for arm in (0, 1)]
-        mean = 0.05 * (1 + gain) * np.exp(3 + sigma**2 / 2)
+        lift = (1 + gain) * (1 + order_gain) - 1
+        mean = 0.05 * (1 + lift) * np.exp(3 + sigma**2 / 2)
         outcomes.append(
             {
                 "conversion": conversion.is_significant,
                 "revenue": revenue.is_significant,
                 "welch_revenue": ttest_ind(*samples, equal_var=False).pvalue < 0.05,
-                "lift_coverage": revenue.lift.lower_bound <= gain <= revenue.lift.upper_bound,
+                "lift_coverage": revenue.lift.lower_bound <= lift <= revenue.lift.upper_bound,
                 "mean_coverage": revenue.per_device.lower_bound <= mean <= revenue.per_device.upper_bound,
             }
         )
@@ -73,5 +77,9 @@ def measure_sync(experiment_count, promoted_count):
 if __name__ == "__main__":
     for counts in [(0, 0), (1, 16), (4, 512)]:
         measure_sync(*counts)
-    for case in [(0.5, 1), (0.5, 2), (0.1, 1), (0.1, 2), (0.01, 1), (0.01, 2), (0.5, 1, 0.3)]:
-        print("fraction, sigma, gain:", case, simulate_reports(2000, *case))
+    cases = [(fraction, sigma) for fraction in (0.5, 0.1, 0.01) for sigma in (1, 2)]
+    cases += [(0.5, 1, 0.3)] + [
+        (0.1, sigma, *gains) for sigma in (1, 2) for gains in ((0.3, 0), (0, 0.3), (0, 1))
+    ]
+    for case in cases:
+        print("fraction, sigma, gain, order gain:", case, simulate_reports(2000, *case))

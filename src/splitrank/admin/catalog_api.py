@@ -50,6 +50,7 @@ class UpsertBody(OfferBody, kw_only=True):
     sales_rank: int | UnsetType | None = UNSET
     vector: bytes | UnsetType | None = UNSET
     regions: tuple[str, ...] | UnsetType | None = UNSET
+    skus: tuple[str, ...] | UnsetType | None = UNSET
     attributes: dict[str, str | int | float | None] | UnsetType | None = UNSET
     offers: dict[str, OfferBody | None] | UnsetType | None = UNSET
 

@@ -10,10 +10,11 @@ from msgspec.structs import asdict
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import RouteTable, Scope
 from splitrank.feed_settings.campaigns import Campaign
-from splitrank.feed_settings.experiment_report import ExperimentReport, Orders, create_report
+from splitrank.feed_settings.experiment_report import ExperimentReport, create_report
 from splitrank.feed_settings.experiments import CandidateSource, ExperimentSummary, Fraction
 from splitrank.feed_settings.records import require_name
 from splitrank.protocol.framing import UInt32
+from splitrank.tables.orders import Revenues
 
 
 class ArmBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -70,9 +71,22 @@ def create_experiment_routes(operator: Operator) -> RouteTable:
         experiments = (await operator.feed.read_settings()).experiments
         require_name(experiments, name, "experiment")
         return await asyncio.to_thread(
-            create_report, experiments[name], Orders(body.revenues, []), body.devices, body.device_count
+            create_report,
+            experiments[name],
+            Revenues(body.revenues, []),
+            body.devices,
+            body.device_count,
+            has_token_arms=await operator.feed.has_token_arms(name),
         )
 
+    backend_routes = RouteTable(Scope.TOKENS)
+
+    @backend_routes.add("GET", "/v1/experiment-arms")
+    async def get_arms(device: list[str]) -> dict[str, dict[str, str]]:
+        """Get each device's arm by running experiment. For a token with an experiment unit, pass that."""
+        return (await operator.feed.read_settings()).find_arms(device)
+
+    routes.extend(backend_routes)
     return routes
 
 

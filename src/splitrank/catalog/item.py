@@ -45,6 +45,7 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     available: bool = True  # An unavailable item is stored, but not served.
     attributes: tuple[tuple[str, str], ...] = ()  # Free-form names and values, sorted by name.
     offers: tuple[Offer, ...] = ()  # Regional exceptions, sorted by region.
+    skus: tuple[str, ...] = ()  # Other identifiers, by which orders name the variants. No device gets them.
 
     @property
     def is_listed(self) -> bool:

@@ -1,5 +1,6 @@
 """The rows that follow from an order history, or from the shop's own table of related items."""
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
@@ -7,18 +8,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.demand import compute_popularities, estimate_demand
+from splitrank.catalog.identifiers import find_item_indexes
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.related_items import find_related_items
 from splitrank.catalog.segments import Segment, create_table, merge_tables
 from splitrank.catalog.source import SourceEntry
 from splitrank.catalog.view import PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView, ItemNumbers
-from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
 Orders = Iterable[tuple[str, str]]  # A buyer (or an order) and an item identifier, in time order.
 RelatedItems = Mapping[str, Sequence[str]]  # By item identifier, best first.
 
 _MAX_REPORTED_ID_COUNT = 100
+_LIST_ELEMENT = re.compile(r"[^,;|]+")
 
 
 class RelationCounts(msgspec.Struct, frozen=True):
@@ -28,13 +30,18 @@ class RelationCounts(msgspec.Struct, frozen=True):
 
 
 def _find_numbers(stored: Mapping[str, SourceEntry], item_ids: Iterable[str]) -> dict[str, int | None]:
-    entries = {item_id: stored.get(normalize_text(item_id)) for item_id in dict.fromkeys(item_ids)}
-    if entries and not any(entries.values()):
+    items = [entry.item for entry in stored.values() if entry.item]
+    item_ids = list(dict.fromkeys(item_ids))
+    indexes = find_item_indexes(items, item_ids).tolist()
+    if indexes and max(indexes) < 0:
         raise CatalogError(
-            f"none of the {len(entries)} item identifiers, such as {next(iter(entries))[:80]!r}, is in the "
-            "catalog; use the identifiers that `splitrank catalog check` shows"
+            f"none of the {len(item_ids)} item identifiers, such as {item_ids[0][:80]!r}, is in the "
+            "catalog; use the identifiers that `splitrank catalog check` shows, or import a catalog with SKUs"
         )
-    return {item_id: entry.item_number if entry else None for item_id, entry in entries.items()}
+    return {
+        item_id: None if index < 0 else stored[items[index].item_id].item_number
+        for item_id, index in zip(item_ids, indexes, strict=True)
+    }
 
 
 def _replace_related_rows(
@@ -92,14 +99,19 @@ def index_related_items(
     related_items: RelatedItems, view: CatalogView, stored: Mapping[str, SourceEntry]
 ) -> tuple[Segment, RelationCounts]:
     """Replace the previous table. An item's row in it takes precedence over the order history."""
+    related_items = {  # A cell may hold a list.
+        key: [each for text in others for each in ([text] if text in stored else _LIST_ELEMENT.findall(text))]
+        for key, others in related_items.items()
+    }
     item_ids = (item_id for key, others in related_items.items() for item_id in (key, *others))
     numbers_by_id = _find_numbers(stored, item_ids)
-    rows = {}
+    rows: dict[int, dict[int, None]] = {}  # The rows of a product's variants are joined.
     for item_id, others in related_items.items():
         if (number := numbers_by_id[item_id]) is not None:
-            other_numbers = dict.fromkeys(numbers_by_id[other] for other in others)
-            row = [other + 1 for other in other_numbers if other is not None and other != number]
-            rows[number] = (row + [0] * MAX_RELATED_COUNT)[:MAX_RELATED_COUNT]
-    references = np.array(list(rows.values()), np.uint32).reshape(-1, MAX_RELATED_COUNT)
+            for other in map(numbers_by_id.get, others):
+                if other is not None and other != number:
+                    rows.setdefault(number, {})[other + 1] = None
+    padded_rows = [[*row, *[0] * MAX_RELATED_COUNT][:MAX_RELATED_COUNT] for row in rows.values()]
+    references = np.array(padded_rows, np.uint32).reshape(-1, MAX_RELATED_COUNT)
     item_numbers = np.fromiter(rows, np.uint32)
     return _replace_related_rows(view, RELATED + SUPPLIED, item_numbers, references, numbers_by_id)

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from splitrank.catalog.identifiers import normalize_sku
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.patches import ItemPatch, apply_patch
 from splitrank.protocol.digests import normalize_text
@@ -17,6 +18,7 @@ from splitrank.protocol.tokens import MAX_REGION_BYTES
 
 MAX_TEXT_LENGTHS = {
     "item_id": MAX_ITEM_ID_LENGTH,
+    "sku": 255,
     "title": 500,
     "category": 750,
     "brand": 255,
@@ -27,6 +29,7 @@ MAX_TEXT_LENGTHS = {
 }
 MAX_ITEM_DISPLAY_BYTES = 3000  # Keeps a slate of the largest items within the response size limit.
 MAX_ATTRIBUTE_COUNT = 16
+MAX_SKU_COUNT = 4096
 MAX_SALES_RANK = 2**31 - 1
 MAX_SALE_TIME = 2**32 - 1
 MAX_VECTOR_DIMENSION = 4096
@@ -124,6 +127,13 @@ def clean_regions(regions: tuple[str, ...]) -> tuple[str, ...]:
     return codes
 
 
+def clean_skus(texts: Iterable[str]) -> tuple[str, ...]:
+    skus = {clean_text("sku", normalize_sku(text)) for text in texts} - {""}
+    if len(skus) > MAX_SKU_COUNT:
+        raise CatalogError(f"skus must have at most {MAX_SKU_COUNT} values, got {len(skus)}")
+    return tuple(sorted(skus))
+
+
 def clean_attributes(attributes: Mapping[str, object]) -> dict[str, str]:
     """An empty value clears the attribute."""
     cleaned = {
@@ -155,6 +165,7 @@ _CLEANERS: dict[str, Callable[[Any], Any]] = {
     "regions": clean_regions,
     "image": clean_image,
     "url": clean_url,
+    "skus": clean_skus,
     "currency": clean_currency,
     "sale_price": clean_sale_price,
     "available": bool,

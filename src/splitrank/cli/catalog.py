@@ -13,6 +13,8 @@ from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
     ColumnsOption,
     EncodingOption,
+    ValidStatusesOption,
+    VoidStatusesOption,
     add_catalog_options,
     parse_columns,
     read_catalog_file,
@@ -250,6 +252,8 @@ def import_orders(
         Path, typer.Argument(help="One row for each purchase: item_id, and user_id or order_id.")
     ],
     columns: ColumnsOption = None,
+    valid_statuses: ValidStatusesOption = None,
+    void_statuses: VoidStatusesOption = None,
     encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
@@ -257,9 +261,15 @@ def import_orders(
 
     Example: splitrank catalog import-orders orders.csv
     """
-    from splitrank.catalog.readers.relations import read_orders
+    from splitrank.tables.orders import OrderOptions, read_purchases
 
-    orders = read_orders(path, parse_columns("--column", columns), encoding)
+    options = OrderOptions(
+        columns=parse_columns("--column", columns),
+        encoding=encoding,
+        valid_statuses=valid_statuses or (),
+        void_statuses=void_statuses or (),
+    )
+    orders = read_purchases(path, options)
     _print_relation_counts(run_operator(config, lambda operator: operator.import_orders(orders)))
 
 
@@ -274,9 +284,12 @@ def import_related_items(
 
     Example: splitrank catalog import-related related.csv
     """
-    from splitrank.catalog.readers.relations import read_related_items
+    from splitrank.tables.related_items import read_related_items
+    from splitrank.tables.rows import TableOptions
 
-    related_items = read_related_items(path, parse_columns("--column", columns), encoding)
+    related_items = read_related_items(
+        path, TableOptions(columns=parse_columns("--column", columns), encoding=encoding)
+    )
     _print_relation_counts(
         run_operator(config, lambda operator: operator.import_related_items(related_items))
     )

@@ -5,6 +5,7 @@ import inspect
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
+from zoneinfo import ZoneInfo
 
 import typer
 
@@ -22,6 +23,27 @@ ColumnsOption = Annotated[
 EncodingOption = Annotated[
     str, typer.Option("--encoding", help="Text encoding, such as cp1252 or shift_jis.")
 ]
+TimeZoneOption = Annotated[
+    str | None, typer.Option(help="Of the file's dates, such as Europe/Berlin.  [default: UTC]")
+]
+TimestampFormatOption = Annotated[
+    str | None, typer.Option(help="A strptime pattern, such as '%d/%m/%Y %H:%M'.")
+]
+ValidStatusesOption = Annotated[
+    list[str] | None, typer.Option("--valid-status", help="A status of orders that count. Repeatable.")
+]
+VoidStatusesOption = Annotated[
+    list[str] | None, typer.Option("--void-status", help="A status of orders to ignore. Repeatable.")
+]
+
+
+def parse_time_zone(name: str | None) -> ZoneInfo | None:
+    try:
+        return None if name is None else ZoneInfo(name)
+    except (KeyError, ValueError, OSError):
+        raise SplitRankError(
+            f"--time-zone must be an IANA name such as Europe/Berlin, got {name!r}"
+        ) from None
 
 
 def parse_columns(option: str, assignments: list[str] | None) -> dict[str, str]:
@@ -40,9 +62,7 @@ def _create_catalog_options(
         str | None, typer.Option(help="Of the catalog's prices: '.' or ','.  [default: recognized]")
     ] = None,
     encoding: EncodingOption = DEFAULT_ENCODING,
-    time_zone: Annotated[
-        str | None, typer.Option(help="Of the catalog's dates, such as Europe/Berlin.  [default: UTC]")
-    ] = None,
+    time_zone: TimeZoneOption = None,
     currencies: Annotated[
         list[str] | None,
         typer.Option("--currency", metavar="[REGION=]CODE", help="Of prices that name none. Repeatable."),
@@ -51,21 +71,13 @@ def _create_catalog_options(
         str, typer.Option(help="Of items without a URL, such as https://shop.example/products/{item_id}.")
     ] = "",
 ) -> CatalogOptions:
-    from zoneinfo import ZoneInfo
-
-    try:
-        zone = None if time_zone is None else ZoneInfo(time_zone)
-    except (KeyError, ValueError, OSError):
-        raise SplitRankError(
-            f"--time-zone must be an IANA name such as Europe/Berlin, got {time_zone!r}"
-        ) from None
     assignments = (assignment.upper().rpartition("=") for assignment in currencies or ())
     return CatalogOptions(
         format=catalog_format,
         columns=parse_columns("--column", columns),
         decimal_separator=decimal_separator,
         encoding=encoding,
-        time_zone=zone,
+        time_zone=parse_time_zone(time_zone),
         currencies={region.strip(): code.strip() for region, _, code in assignments},
         url_template=url_template,
     )

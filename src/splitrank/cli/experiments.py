@@ -6,7 +6,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.cli.catalog_options import EncodingOption, parse_columns
+from splitrank.cli.catalog_options import (
+    EncodingOption,
+    TimestampFormatOption,
+    TimeZoneOption,
+    ValidStatusesOption,
+    VoidStatusesOption,
+    parse_columns,
+    parse_time_zone,
+)
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
     ConfigOption,
@@ -98,6 +106,24 @@ def list_experiments(config: ConfigOption = DEFAULT_CONFIG_PATH, as_json: JsonOp
         _print_experiments(*experiments)
 
 
+@commands.command("arms")
+def show_arms(
+    devices: Annotated[list[str], typer.Argument(help="Each token's experiment unit, or else its device.")],
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the arms of devices in the running experiments, unless their tokens name an arm.
+
+    Example: splitrank experiment arms phone-42
+    """
+    arms = run_operator(config, lambda operator: operator.feed.read_settings()).find_arms(devices)
+    if as_json:
+        print_json(arms)
+    else:
+        rows = [(device, *each) for device, assignments in arms.items() for each in assignments.items()]
+        print_table(["Device", "Experiment", "Arm"], rows)
+
+
 def _format_estimate(estimate: "Estimate | None", spec: str) -> str:
     if estimate is None:
         return ""
@@ -137,7 +163,10 @@ def report_experiment(
     end: TimeOption = None,
     column: Annotated[list[str] | None, typer.Option(metavar="FIELD=NAME", help="Repeatable.")] = None,
     decimal_separator: Annotated[str | None, typer.Option(help="'.' or ','.")] = None,
-    timestamp_format: Annotated[str | None, typer.Option(help="A strptime pattern.")] = None,
+    timestamp_format: TimestampFormatOption = None,
+    time_zone: TimeZoneOption = None,
+    valid_statuses: ValidStatusesOption = None,
+    void_statuses: VoidStatusesOption = None,
     encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
     as_json: JsonOption = False,
@@ -146,15 +175,23 @@ def report_experiment(
 
     Example: splitrank experiment report holdout --orders orders.csv --devices devices.csv
     """
-    from splitrank.evaluation.order_files import OrderFileOptions, read_devices, read_revenues
     from splitrank.feed_settings.experiment_report import create_report
     from splitrank.feed_settings.records import require_name
+    from splitrank.tables.devices import DEVICE_COLUMNS, read_devices
+    from splitrank.tables.orders import OrderOptions, read_revenues
+    from splitrank.tables.rows import TableOptions
 
-    options = OrderFileOptions(
-        columns=parse_columns("--column", column),
-        decimal_separator=decimal_separator,
-        timestamp_format=timestamp_format,
+    columns = parse_columns("--column", column)
+    device_columns = {field: columns[field] for field in columns.keys() & DEVICE_COLUMNS.keys()}
+    columns.pop("arm", None)
+    options = OrderOptions(
+        columns=columns,
         encoding=encoding,
+        timestamp_format=timestamp_format,
+        time_zone=parse_time_zone(time_zone),
+        valid_statuses=valid_statuses or (),
+        void_statuses=void_statuses or (),
+        decimal_separator=decimal_separator,
     )
     experiments = run_operator(config, lambda operator: operator.feed.read_settings()).experiments
     name = name or (next(iter(experiments)) if len(experiments) == 1 else "")
@@ -162,9 +199,12 @@ def report_experiment(
     experiment = experiments[name]
     first_time, last_time = experiment.changed_at, experiment.stopped_at or math.inf
     start_time, end_time = start.timestamp() if start else first_time, end.timestamp() if end else last_time
-    revenues = read_revenues(orders, start_time, end_time, options)
     report = create_report(
-        experiment, revenues, read_devices(devices, options) if devices else None, device_count
+        experiment,
+        read_revenues(orders, start_time, end_time, options, requires_times=bool(start or end)),
+        read_devices(devices, TableOptions(columns=device_columns, encoding=encoding)) if devices else None,
+        device_count,
+        has_token_arms=run_operator(config, lambda operator: operator.feed.has_token_arms(experiment.name)),
     )
     if start_time < first_time or end_time > last_time:
         report.warnings.append("These arms did not apply throughout the period, which dilutes the lifts.")

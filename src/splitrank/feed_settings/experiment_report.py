@@ -13,16 +13,12 @@ from scipy.special import chdtrc
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import ArmAssigner, Experiment
 from splitrank.protocol.digests import compute_name_code
+from splitrank.tables.orders import Revenues
 
 SIGNIFICANCE_LEVEL = 0.05
 SAMPLE_RATIO_LEVEL = 0.001
 
 _Floats = NDArray[np.float64]
-
-
-class Orders(msgspec.Struct, frozen=True):
-    revenues: Mapping[str, float]  # By device, for each one with an order in the period.
-    warnings: list[str]
 
 
 class Estimate(msgspec.Struct, frozen=True):
@@ -62,29 +58,35 @@ def _estimate_share(share: float, sample_size: float, level: float) -> _Floats:
     return np.append(share, bounds.clip(0, 1))
 
 
-def _compare_arm(
-    totals: _Floats, squares: _Floats, sizes: _Floats, is_counted: bool, level: float
-) -> Estimate | None:
-    """Each array has the control's value and the arm's. `sizes` are device counts if `is_counted`.
+def _compare_arm(moments: _Floats, sizes: _Floats, is_counted: bool, level: float) -> Estimate | None:
+    """Each row has the control's value and the arm's. `sizes` are device counts if `is_counted`.
 
     Without an effect, the arm's share of the total varies as that of `sample_size` equal orders would.
+    An effect may change the arm's variance, so the interval also covers that of the delta method.
     """
+    buyer_counts, totals, squares = moments
     if not (sizes.all() and totals.any()):
         return None
     total = totals.sum()
     sample_size = total**2 / max(squares.sum() - is_counted * total**2 / sizes.sum(), 1e-9 * total**2)
     shares = _estimate_share(totals[1] / total, sample_size, level)
     with np.errstate(divide="ignore"):
-        return Estimate(*(shares / (1 - shares) * sizes[0] / sizes[1] - 1).tolist())
+        ratio, lower, upper = (shares / (1 - shares) * sizes[0] / sizes[1]).tolist()
+    if totals.all():
+        dispersions = buyer_counts * squares / totals**2  # 1 for equal orders.
+        dispersions = np.maximum(dispersions, np.average(dispersions, weights=buyer_counts))
+        log_variance = max((dispersions / buyer_counts - is_counted / sizes).sum(), 0)
+        factor = math.exp(NormalDist().inv_cdf(1 - level / 2) * math.sqrt(log_variance))
+        lower, upper = min(lower, ratio / factor), max(upper, ratio * factor)
+    return Estimate(ratio - 1, lower - 1, upper - 1)
 
 
 def estimate_metric(
     arm_indexes: NDArray[np.intp], values: _Floats, sizes: _Floats, device_count: int | None, is_counted: bool
 ) -> list[MetricResult]:
     """`arm_indexes` and `values` describe the buyers. `sizes` are the arms' device counts or fractions."""
-    totals, squares = (
-        np.bincount(arm_indexes, values**power, len(sizes)).astype(np.float64) for power in (1, 2)
-    )
+    moments = np.array([np.bincount(arm_indexes, values**power, len(sizes)) for power in range(3)], float)
+    _, totals, squares = moments
     comparison_level = SIGNIFICANCE_LEVEL / max(int(np.count_nonzero(sizes[1:])), 1)  # Bonferroni.
     results = []
     for index, (total, square) in enumerate(zip(totals, squares, strict=True)):
@@ -96,11 +98,7 @@ def estimate_metric(
             per_device = Estimate(
                 *(scale * max(share, 1) * _estimate_share(min(share, 1), count, SIGNIFICANCE_LEVEL)).tolist()
             )
-        lift = (
-            _compare_arm(totals[pair], squares[pair], sizes[pair], is_counted, comparison_level)
-            if index
-            else None
-        )
+        lift = _compare_arm(moments[:, pair], sizes[pair], is_counted, comparison_level) if index else None
         results.append(
             MetricResult(
                 per_device, lift, bool(lift and not lift.lower_bound <= 0 <= (lift.upper_bound or 0))
@@ -111,16 +109,22 @@ def estimate_metric(
 
 def create_report(
     experiment: Experiment,
-    orders: Orders,
+    orders: Revenues,
     devices: Mapping[str, str] | None = None,
     device_count: int | None = None,
+    *,
+    has_token_arms: bool = False,
 ) -> ExperimentReport:
     """`devices` maps every device to its arm or to "". Without it, `device_count` may count them."""
-    assign_arms, warnings, revenues = (
-        ArmAssigner(experiment).assign_arms,
-        list(orders.warnings),
-        orders.revenues,
-    )
+    assign_arms = ArmAssigner(experiment).assign_arms
+    warnings, revenues = list(orders.warnings), orders.by_device
+    if not any((devices or {}).values()):
+        if has_token_arms:
+            raise SplitRankError(
+                f"tokens have named arms of {experiment.name!r}; pass the list of devices, with the arm of "
+                "each one whose token named it"
+            )
+        warnings.append("Arms follow from the identifiers. If tokens named arms, list each device's arm.")
     indexes_by_name = {arm.name: index for index, arm in enumerate(experiment.arms)}
 
     def find_arm_index(device: str, arm_name: str) -> int:
@@ -145,7 +149,7 @@ def create_report(
         revenues = {device: revenue for device, revenue in revenues.items() if device in devices}
         if not revenues:
             raise SplitRankError("no buyer is among the devices; both must use the same identifiers")
-        if unlisted_count := len(orders.revenues) - len(revenues):
+        if unlisted_count := len(orders.by_device) - len(revenues):
             warnings.append(f"Ignored {unlisted_count:,} buyers that are not among the devices.")
         counts, device_count = Counter(map(find_arm_index, devices, devices.values())), len(devices)
         sizes = np.array([counts[index] for index in range(len(fractions))], np.float64)

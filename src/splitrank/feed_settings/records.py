@@ -1,7 +1,7 @@
 """The one record of the store that holds every experiment and campaign, and the commands that change it."""
 
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
 from typing import Any
 
@@ -11,13 +11,15 @@ from msgspec.structs import asdict, replace
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.campaigns import Campaign, check_device_limits
-from splitrank.feed_settings.experiments import Arm, Experiment, Name
+from splitrank.feed_settings.experiments import Arm, ArmAssigner, Experiment, Name
+from splitrank.protocol.digests import compute_name_code
 from splitrank.store.interface import Store, StoreFormatError
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import require_manifest
 
 SETTINGS_PREFIX = "settings/"
 SETTINGS_KEY = SETTINGS_PREFIX + "feed"
+TOKEN_ARMS_PREFIX = "token-arms/"  # Gateways append the name of each experiment whose arm a token has named.
 FORMAT_VERSION = 1
 MAX_RUNNING_COUNT = 4
 MAX_STOPPED_COUNT = 32  # The latest ones stay available for reports.
@@ -34,6 +36,14 @@ class FeedSettings(msgspec.Struct, kw_only=True):
 
     def list_running_experiments(self) -> list[Experiment]:
         return [each for each in self.experiments.values() if each.stopped_at is None]
+
+    def find_arms(self, units: Iterable[str]) -> dict[str, dict[str, str]]:
+        """Return each unit's arm by running experiment, for tokens that name no arm."""
+        assigners = [(each, ArmAssigner(each).assign_arms) for each in self.list_running_experiments()]
+        return {
+            unit: {each.name: each.arms[assign(compute_name_code(unit))].name for each, assign in assigners}
+            for unit in units
+        }
 
 
 def decode_settings(encoded: bytes | None) -> FeedSettings:
@@ -77,6 +87,9 @@ class SettingsEditor:
 
     async def read_settings(self) -> FeedSettings:
         return await read_settings(self._store)
+
+    async def has_token_arms(self, experiment_name: str) -> bool:
+        return await self._store.get_value(TOKEN_ARMS_PREFIX + experiment_name) is not None
 
     async def set_arm(self, experiment_name: str, arm_name: str, /, **changes: object) -> Experiment:
         """Set the given fields of `Arm`. The experiment and the arm are created if they are absent."""

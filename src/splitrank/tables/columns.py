@@ -14,15 +14,18 @@ def find_columns(
     column_names: ColumnNames,
     overrides: Mapping[str, str],
     known_indexes: Mapping[str, int] = {},
+    option_name: str = "--column",
 ) -> dict[str, int]:
     """Return the column index of each field that `table` has. An empty override ignores the field."""
     indexes = {field: index for field, index in known_indexes.items() if field not in overrides}
     for field, name in overrides.items():
         if field not in column_names:
-            raise TableError(f"--column names the field {field!r}; the fields are {', '.join(column_names)}")
+            raise TableError(
+                f"{option_name} names the field {field!r}; the fields are {', '.join(column_names)}"
+            )
         if name:
             if (index := table.find_column(name)) is None:
-                raise TableError(f"--column {field}={name}: the header has no such column")
+                raise TableError(f"{option_name} {field}={name}: the header has no such column")
             indexes[field] = index
     for field, names in column_names.items():
         for name in () if field in overrides or field in indexes else (field, *names):

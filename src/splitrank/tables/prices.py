@@ -33,6 +33,8 @@ def parse_prices(
     other prices of the file agree. Otherwise they are refused. A text of `optional_lines` is read in the
     same way, but gives an unknown price instead of an error.
     """
+    if decimal_separator not in (None, ".", ","):
+        raise TableError(f"decimal_separator must be '.' or ',', got {decimal_separator!r}")
     prices, ambiguous_numbers = dict.fromkeys(optional_lines, Price()), {}
     observed_separators: set[str] = set()
     for text, line_number in [*first_lines.items(), *optional_lines.items()]:

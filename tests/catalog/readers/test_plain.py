@@ -91,7 +91,7 @@ def test_rows_of_one_product_with_distinct_skus_fold(read_text):
         "product_id,sku,name,price,stock,active\n"
         "1,1-S,Tee,9,0,yes\n1,1-M,Tee,12,3,yes\n2,2-S,Cap,5,0,yes\n1,1-L,Tee,11,1,yes\n3,3-S,Bag,5,9,no\n"
     )
-    assert catalog.items == [CatalogItem("1", "Tee", price="11")]
+    assert catalog.items == [CatalogItem("1", "Tee", price="11", skus=("1-L", "1-M", "1-S"))]
     assert catalog.exclusions == {"2": "out_of_stock", "3": "unpublished"}
 
 

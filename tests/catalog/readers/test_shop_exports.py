@@ -79,7 +79,15 @@ def test_woocommerce(read_text):
     catalog = read_text(WOOCOMMERCE)
     assert catalog.format == "woocommerce"
     assert catalog.items == [
-        CatalogItem("10", "Tee", "Clothing > Tops, Tees & More", "Nord", "22.50", "https://x.test/a,1.jpg"),
+        CatalogItem(
+            "10",
+            "Tee",
+            "Clothing > Tops, Tees & More",
+            "Nord",
+            "22.50",
+            "https://x.test/a,1.jpg",
+            skus=("tee", "tee-s"),
+        ),
         CatalogItem("20", "-50% mug", brand="Clay", price="8", sale_price="4", sale_start=978307200),
         CatalogItem("21", "Cap", price="8", sale_price="4", sale_end=978393600),
     ]
@@ -107,6 +115,7 @@ MERCHANT_ITEMS = [
         "https://x.test/1.jpg",
         currency="USD",
         sale_price="79.00",
+        skus=("j-m", "j-s"),
     ),
     CatalogItem(
         "tv",
@@ -230,7 +239,7 @@ def test_woocommerce_with_a_translated_header(read_text, header):
         "5,simple,,Sold out,1,visible,0,3,,",
     ]
     catalog = read_text("\n".join([header, *rows]))
-    assert catalog.items == [CatalogItem("1", "Coat", "Coats", price="12.50")]
+    assert catalog.items == [CatalogItem("1", "Coat", "Coats", price="12.50", skus=("coat",))]
     assert catalog.exclusions == {"3": "unpublished", "4": "hidden", "5": "out_of_stock"}
 
 

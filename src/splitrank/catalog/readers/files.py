@@ -34,6 +34,7 @@ _SUPPLIED_FIELDS = {
     "category_slugs": ("category",),
     "popularity_rank": ("sales_rank",),
     "units_sold": ("sales_rank",),
+    **dict.fromkeys(("sku", "variant_id", "item_group_id"), ("skus",)),
     "variant_image": ("image",),
     "availability": ("available",),
     "inventory_quantity": ("available",),

@@ -23,7 +23,7 @@ from splitrank.catalog.readers.values import (
     parse_sales_rank,
     parse_vector,
 )
-from splitrank.catalog.validation import clean_image, clean_text, clean_url
+from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
@@ -130,6 +130,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             parse_regions(regions) if regions else (),
             url and clean_url(url),
             currency and check_currency(currency),
+            skus=clean_skus([variant_id, group_id and item_id]) if variant_id or group_id else (),
         )
         if sale_price and parse_flag("on_sale", on_sale) is not False:
             if sale_period.strip():

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.readers.listings import MAX_ROW_COUNT, Exclusion, Listing
 from splitrank.catalog.readers.pricing import PriceTable, get_current_price
+from splitrank.catalog.validation import clean_skus
 
 PRICE_FIELDS = ("price", "currency", "sale_price", "sale_start", "sale_end")
 
@@ -105,10 +106,11 @@ def _fold_group(group: list[Listing], price_table: PriceTable, unix_time: float)
     try:
         product = _fold_variants(parents, variants, unix_time)
         offers = _fold_offers(product, variants or parents[:1], unix_time)
+        skus = clean_skus(sku for listing in group for sku in listing.item.skus)
     except CatalogError as error:
         raise CatalogError(f"line {group[0].line_number}: item {group[0].item.item_id!r} {error}") from None
     offers |= {region: Offer(region, available=False) for region in excluded_regions}
-    return replace(product, offers=tuple(offers[region] for region in sorted(offers)))
+    return replace(product, skus=skus, offers=tuple(offers[region] for region in sorted(offers)))
 
 
 def _fold_variants(parents: list[CatalogItem], variants: list[CatalogItem], unix_time: float) -> CatalogItem:

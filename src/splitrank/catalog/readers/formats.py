@@ -35,6 +35,14 @@ _SIGNATURES: list[tuple[CatalogFormat, list[tuple[str, ...]]]] = [
                                    "sale_price_effective_date")]),
     (CatalogFormat.MERCHANT_TSV, [("id",), ("product_type",), ("availability",)]),
 ]
+# Columns that only these systems export. Read as plain CSV, their prices, categories or visibility are wrong.
+_UNSUPPORTED_EXPORTS = {
+    "BigCommerce": ("Product Code/SKU", "Product Visible?", "Allow Purchases?", "Product Image File - 1",
+                    "Bin Picking Number", "Fixed Shipping Cost", "Image is Thumbnail"),
+    "Magento": ("attribute_set_code", "store_view_code", "configurable_variations", "_attribute_set"),
+    "PrestaShop": ("Active (0/1)", "Categories (x,y,z...)", "Price tax excluded", "Price (tax excl.)"),
+    "Squarespace": ("Product ID [Non Editable]",),
+}
 # fmt: on
 # A column of the first field is read only beside a column of the second.
 _REQUIRED_FIELDS = {
@@ -55,8 +63,12 @@ def detect_format(table: Table) -> CatalogFormat:
     for catalog_format, signature in _SIGNATURES:
         if all(not header.isdisjoint(map(normalize_name, names)) for names in signature):
             return catalog_format
-    if normalize_name("Product ID [Non Editable]") in header:
-        raise CatalogError("this is a Squarespace export, which is not supported; use a Google Merchant feed")
+    for system, names in _UNSUPPORTED_EXPORTS.items():
+        if name := next((name for name in names if normalize_name(name) in header), None):
+            raise CatalogError(
+                f"the column {name!r} marks a {system} export, which is not supported; use a Google Merchant"
+                " feed, or pass --format csv if the file has one row for each product"
+            )
     # WooCommerce exports any subset of its columns.
     plain_names = _find_known_columns(table, flat.COLUMN_NAMES) - {"stock"}
     woocommerce_names = _find_known_columns(table, _WOOCOMMERCE_NAMES)

@@ -30,8 +30,6 @@ class CatalogOptions:
     url_template: str = ""  # Of items without a URL.
 
     def __post_init__(self) -> None:
-        if self.decimal_separator not in (None, ".", ","):
-            raise CatalogError(f"decimal_separator must be '.' or ',', got {self.decimal_separator!r}")
         for code in self.currencies.values():
             if code not in CURRENCY_CODES:
                 raise CatalogError(f"currency must be an ISO 4217 code such as EUR, got {code[:40]!r}")

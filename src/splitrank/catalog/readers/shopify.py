@@ -10,7 +10,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
-from splitrank.catalog.validation import clean_image, clean_text
+from splitrank.catalog.validation import clean_image, clean_skus, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
 COLUMN_NAMES: ColumnNames = {
@@ -30,6 +30,7 @@ COLUMN_NAMES: ColumnNames = {
     "inventory_tracker": ("Variant Inventory Tracker",),
     "inventory_quantity": ("Variant Inventory Qty",),
     "inventory_policy": ("Variant Inventory Policy", "Continue selling when out of stock"),
+    "sku": ("Variant SKU",),
 }
 DEFAULTS = {"inventory_tracker": "shopify"}  # Without the column, a quantity is taken as tracked.
 
@@ -50,7 +51,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
 
 def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, title, category, product_type, google_category, vendor, image, published, status = row[:9]
-    price, compare_at_price, option_value, variant_image, tracker, quantity, policy = row[9:]
+    price, compare_at_price, option_value, variant_image, tracker, quantity, policy, sku = row[9:]
     handle = parse_item_id(handle, "handle")
     exclusion = None
     if status.strip().casefold() == "unlisted":
@@ -62,6 +63,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         title=clean_text("title", title),
         category=choose_category(category, product_type, google_category),
         brand=clean_text("brand", vendor),
+        skus=clean_skus([sku]),
         image=clean_image(image),
     )
     listings = [Listing(line_number, product, is_variant=False, exclusion=exclusion)]

@@ -15,6 +15,7 @@ from splitrank.catalog.validation import (
 )
 from splitrank.tables.currencies import find_currencies
 from splitrank.tables.delimited import normalize_name
+from splitrank.tables.rows import check_precision
 
 _TRUE_WORDS = (
     "true yes y t x on wahr vrai verdadero ja active enabled published publish visible live continue"
@@ -41,16 +42,13 @@ _NUMBER = re.compile(r"'?([-+]?[0-9]+(?:[.,'\s][0-9]+)*)")  # Exports put an apo
 _GROUPED_INTEGER = re.compile(r"([0-9]{1,3}(?:[.,'\s][0-9]{3})+|[0-9]{1,12})(?:[.,]0{1,2})?")
 _PERCENTILE = re.compile(r"[0-9]{1,2}([.,][0-9]+)?|100([.,]0+)?")
 _NOMINAL_ITEM_COUNT = 100_000  # A fixed scale, so that a partial file gives the same ranks as a whole one.
-_SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
 
 
 def parse_item_id(text: str, field: str = "item_id") -> str:
     item_id = clean_text("item_id", text)
     if not item_id:
         raise CatalogError(f"{field} is empty")
-    if "E+" in item_id and _SCIENTIFIC_NOTATION.fullmatch(item_id):
-        raise CatalogError(f"{field} {item_id!r} was rounded by a spreadsheet; export the column as text")
-    return item_id
+    return check_precision(field, item_id)
 
 
 @lru_cache(maxsize=1 << 12)

@@ -13,7 +13,7 @@ from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, PriceAdjustment, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
-from splitrank.catalog.validation import clean_image, clean_text
+from splitrank.catalog.validation import clean_image, clean_skus, clean_text
 from splitrank.tables.columns import ColumnNames, Row
 
 COLUMN_NAMES: ColumnNames = {
@@ -32,6 +32,7 @@ COLUMN_NAMES: ColumnNames = {
     "surcharge": (),
     "discount_mode": (),
     "discount_value": (),
+    "sku": (),
 }
 
 _MEDIA_URL = "https://static.wixstatic.com/media/"  # An export names an image by its media identifier.
@@ -61,7 +62,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
 
 def _convert_row(line_number: int, row: Row) -> list[Listing]:
     handle, field_type, name, collections, slugs, brand, images, price, compare_at_price = row[:9]
-    visible, inventory, pre_order, surcharge, discount_mode, discount_value = row[9:]
+    visible, inventory, pre_order, surcharge, discount_mode, discount_value, sku = row[9:]
     handle, kind = parse_item_id(handle, "handle"), field_type.strip().casefold()
     if kind not in ("product", "variant", "media"):
         raise CatalogError(f"fieldType must be Product, Variant or Media, got {field_type[:40]!r}")
@@ -77,6 +78,7 @@ def _convert_row(line_number: int, row: Row) -> list[Listing]:
         category=choose_category(*collections.split(";"), *slugs.split(";")),
         brand=clean_text("brand", brand),
         price=price,
+        skus=clean_skus([sku]),
         image=clean_image(image if not image or "/" in image else _MEDIA_URL + image),
     )
     adjustment = None

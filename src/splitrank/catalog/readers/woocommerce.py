@@ -11,7 +11,7 @@ from splitrank.catalog.readers.context import ReadContext
 from splitrank.catalog.readers.listings import Exclusion, Listing, create_orphan_listing
 from splitrank.catalog.readers.values import choose_category, parse_flag, parse_item_id
 from splitrank.catalog.readers.woocommerce_columns import COLUMN_NAMES
-from splitrank.catalog.validation import clean_image, clean_text, clean_url
+from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
 from splitrank.tables.columns import Row
 
 _FORMULA_ESCAPE = re.compile(r"^'(?=[=+\-@])")
@@ -83,5 +83,6 @@ def _create_listing(
         sale_price=sale_price,
         sale_start=start,
         sale_end=end,
+        skus=clean_skus({cells["sku"]} - {item_id}),
     )
     return Listing(line_number, item, is_variant, exclusion, row_id="" if is_variant else item_id)

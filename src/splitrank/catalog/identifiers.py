@@ -1,0 +1,33 @@
+"""Finding the products that orders and logs name, by item identifier or by the SKU of a variant."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.catalog.item import CatalogItem
+from splitrank.protocol.digests import normalize_text
+from splitrank.tables.rows import strip_zero_fraction
+
+
+def normalize_sku(text: str) -> str:
+    """Shopify exports a numeric SKU after an apostrophe."""
+    return strip_zero_fraction(normalize_text(text).removeprefix("'"))
+
+
+def find_item_indexes(items: Iterable[CatalogItem], identifiers: Sequence[str]) -> NDArray[np.intp]:
+    """Return the index in `items` for each identifier, or -1. A SKU of several products names none.
+
+    One product's SKU may be another's identifier, so the kind that matches more often takes precedence.
+    """
+    spellings = [(normalize_text(text), normalize_sku(text)) for text in identifiers]
+    names = {name for pair in spellings for name in pair}
+    by_id: dict[str, int] = {}
+    by_sku: dict[str, int] = {}
+    for index, item in enumerate(items):
+        if item.item_id in names:
+            by_id[item.item_id] = index
+        for sku in names.intersection(item.skus):
+            by_sku[sku] = -1 if sku in by_sku else index
+    indexes = by_id | by_sku if len(by_sku) > len(by_id) else by_sku | by_id
+    return np.array([indexes.get(exact, indexes.get(plain, -1)) for exact, plain in spellings], np.intp)

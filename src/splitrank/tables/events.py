@@ -1,0 +1,176 @@
+"""Event logs: the taps or product views, the impressions and the purchases of sessions."""
+
+from array import array
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import IntEnum, auto
+from functools import cache, partial
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.tables.columns import ColumnNames, Row
+from splitrank.tables.delimited import TableError, normalize_name
+from splitrank.tables.orders import ITEM_ID_NAMES, PURCHASE_EVENTS
+from splitrank.tables.rows import TableOptions, clean_cell, open_fields, parse_identifier, parse_user_id
+from splitrank.tables.timestamps import TimeParser
+
+SESSION_TIMEOUT_SECONDS = 1800
+TAP_EVENTS = ("tap", "click")
+# fmt: off
+VIEW_EVENTS = (*TAP_EVENTS, "view", "view_item", "item_view", "view_product", "product_view",
+               "product_viewed", "viewed_product", "view_content", "page_view", "detail")
+# fmt: on
+_COLUMNS: ColumnNames = {
+    "session_id": ("session", "visit_id", "user_session", "ga_session_id"),
+    "item_id": ("item", *ITEM_ID_NAMES, "product"),
+    "timestamp": (
+        "event_time",
+        "event_timestamp",
+        "viewed_at",
+        "created_at",
+        "datetime",
+        "time",
+        "date",
+        "ts",
+    ),
+    "event": ("event_type", "event_name", "action", "type"),
+    "user_id": ("user", "customer_id"),
+    "visitor_id": ("visitor", "user_pseudo_id", "full_visitor_id", "client_id", "anonymous_id"),
+    "dwell_ms": (),
+}
+_OTHER_EVENTS = {"cart", "addtocart", ""}
+_IMPRESSION_EVENTS = {"impression", "skip", "dwell"}
+
+
+class EventKind(IntEnum):
+    TAP = auto()
+    PURCHASE = auto()
+    IMPRESSION = auto()
+    OTHER = auto()
+
+
+@dataclass(frozen=True, kw_only=True)
+class EventOptions(TableOptions):
+    tap_events: Sequence[str] = ()  # If given, every unknown event value is ignored.
+    purchase_events: Sequence[str] = ()
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Events:
+    """Events by time, then by row. Users and sessions are arbitrary numbers."""
+
+    kinds: NDArray[np.intp]
+    users: NDArray[np.intp]  # Each session of a guest is a user of its own.
+    sessions: NDArray[np.intp]
+    item_indexes: NDArray[np.intp]  # In `item_ids`.
+    dwells_ms: NDArray[np.intp]
+    times: NDArray[np.float64]  # Unix time; NaN if unknown.
+    item_ids: list[str]
+    ignored_counts: Counter[str]  # Rows that are not among the events, by reason.
+
+
+def read_events(path: Path, options: EventOptions, option_name: str = "--column") -> Events:
+    """Without a session column, a session ends after SESSION_TIMEOUT_SECONDS without an event."""
+    item_indexes: dict[str, int] = {}
+    # An identifier or a timestamp is represented by the number of its first line, and a blank one by 0.
+    session_lines, user_lines, timestamp_lines = {"": 0}, {"": 0}, {"": 0}
+    ignored_counts: Counter[str] = Counter()
+    classify_event = cache(partial(_classify_event, options))
+
+    def convert_row(line_number: int, row: Row) -> tuple[int, ...] | None:
+        session_id, item_id, timestamp, event, user_id, visitor_id, dwell = row
+        kind = classify_event(event) if "event" in fields.indexes else EventKind.TAP
+        user_id = user_id and parse_user_id("user_id", user_id)
+        visitor_id = (visitor_id and parse_user_id("visitor_id", visitor_id)) or user_id
+        session_id = parse_identifier("session_id", session_id) if has_sessions else visitor_id
+        if kind is EventKind.OTHER or not (session_id or kind is EventKind.PURCHASE):
+            ignored_counts["other_event" if kind is EventKind.OTHER else "no_session_id"] += 1
+            return None
+        return (
+            kind,
+            user_lines.setdefault(user_id or visitor_id, line_number),
+            user_lines.setdefault(visitor_id, -line_number),
+            session_lines.setdefault(session_id, line_number) or line_number,
+            item_indexes.setdefault(parse_identifier("item_id", item_id), len(item_indexes)),
+            _parse_dwell(dwell) if kind is EventKind.IMPRESSION else 0,
+            timestamp_lines.setdefault(clean_cell(timestamp), line_number),
+        )
+
+    required_fields = [["item_id"], ["session_id", "user_id", "visitor_id"]]
+    with open_fields(path, _COLUMNS, required_fields, options, option_name) as fields:
+        has_sessions = "session_id" in fields.indexes
+        values = array("i")
+        for row_values in fields.convert_rows(convert_row):
+            values.extend(row_values)
+        columns = np.array(values, np.intp).reshape(-1, 7).T
+        del timestamp_lines[""]
+        order, times = _order_events(columns[-1], timestamp_lines, options)
+    kinds, users, visitors, sessions, items, dwells, _ = columns[:, order]
+    sessions = _split_by_visitor(sessions, visitors) if has_sessions else _split_by_timeout(sessions, times)
+    return Events(
+        kinds=kinds,
+        users=np.where(users, 2 * users, 2 * sessions + 1),
+        sessions=sessions,
+        item_indexes=items,
+        dwells_ms=dwells,
+        times=times,
+        item_ids=list(item_indexes),
+        ignored_counts=ignored_counts,
+    )
+
+
+def _classify_event(options: EventOptions, event: str) -> EventKind:
+    name = normalize_name(clean_cell(event))
+    if name in map(normalize_name, options.tap_events or TAP_EVENTS):
+        return EventKind.TAP
+    if name in map(normalize_name, (*options.purchase_events, *PURCHASE_EVENTS)):
+        return EventKind.PURCHASE
+    if name in _IMPRESSION_EVENTS:
+        return EventKind.IMPRESSION
+    if options.tap_events or name in _OTHER_EVENTS:
+        return EventKind.OTHER
+    raise TableError(
+        f"event must be impression, tap, cart or purchase, got {event[:40]!r};"
+        " name the values that mean a tap with --tap-event, and a purchase with --purchase-event"
+    )
+
+
+def _parse_dwell(text: str) -> int:
+    with suppress(ValueError):
+        if (dwell_ms := float(clean_cell(text) or 0)) >= 0:
+            return round(min(dwell_ms, 2**31 - 1))
+    raise TableError(f"dwell_ms must be a number of milliseconds such as 1500, got {text[:40]!r}")
+
+
+def _order_events(
+    lines: NDArray[np.intp], first_lines: dict[str, int], options: TableOptions
+) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
+    """Return the order of the rows, and their times in it. A row without a time follows the preceding one."""
+    parser = TimeParser(options.time_zone, options.timestamp_format)
+    ordinals = parser.parse_ordinals(first_lines)
+    distinct_times = np.array([-np.inf, *(ordinals or parser.parse_column(first_lines)).values()])
+    lines = lines[np.maximum.accumulate(np.arange(len(lines)) * (lines > 0))]
+    times = distinct_times[np.searchsorted([0, *first_lines.values()], lines)]
+    order = times.argsort(kind="stable")
+    return order, np.where(np.isfinite(times) & (not ordinals), times, np.nan)[order]
+
+
+def _split_by_visitor(sessions: NDArray[np.intp], visitors: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Visitors may share a session number, as in GA4. Rows before a sign-in belong to the first visitor."""
+    named_sessions, first_indexes = np.unique(sessions[visitors != 0], return_index=True)
+    first_visitors = np.zeros(sessions.max(initial=0) + 1, np.intp)
+    first_visitors[named_sessions] = visitors[visitors != 0][first_indexes]
+    keys = (sessions << 32) + np.where(visitors, visitors, first_visitors[sessions])
+    return np.unique(keys, return_inverse=True)[1]
+
+
+def _split_by_timeout(visitors: NDArray[np.intp], times: NDArray[np.float64]) -> NDArray[np.intp]:
+    order = visitors.argsort(kind="stable")
+    is_start = (np.diff(visitors[order]) != 0) | (np.diff(times[order]) > SESSION_TIMEOUT_SECONDS)
+    sessions = np.zeros_like(visitors)
+    sessions[order[1:]] = is_start.cumsum()
+    return sessions

@@ -1,0 +1,106 @@
+"""Reading a file of orders, events or pairs as rows of named fields."""
+
+import re
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from datetime import tzinfo
+from pathlib import Path
+from typing import TypeVar
+
+from splitrank.protocol.digests import normalize_text
+from splitrank.tables.columns import ColumnNames, Row, find_columns, select_columns
+from splitrank.tables.delimited import DEFAULT_ENCODING, Table, TableError, normalize_name, open_table
+
+MAX_LINE_COUNT = 50_000_000
+_MISSING_VALUES = frozenset({"", "null", "none", "nan", "na", "n/a", "#n/a", "\\n", "-", "(not set)"})
+_GUEST_NAMES = frozenset({"0", "-1", "guest", "anonymous", "undefined", "unknown"})
+_SCIENTIFIC_NOTATION = re.compile(r"[0-9][.,][0-9]+E\+[0-9]+")
+
+_Value = TypeVar("_Value")
+
+
+@dataclass(frozen=True, kw_only=True)
+class TableOptions:
+    columns: Mapping[str, str] = field(default_factory=dict)  # Column name by field; "" ignores the field.
+    encoding: str = DEFAULT_ENCODING
+    timestamp_format: str | None = None  # A strptime pattern.
+    time_zone: tzinfo | None = None
+
+
+@dataclass(frozen=True)
+class FieldTable:
+    table: Table
+    column_names: ColumnNames
+    indexes: dict[str, int]  # The column of each field that the file has.
+
+    def convert_rows(self, convert_row: Callable[[int, Row], _Value | None]) -> Iterator[_Value]:
+        """Yield the results of `convert_row` other than None. An error names its line."""
+        for line_number, row in select_columns(self.table, self.column_names, self.indexes, {}):
+            try:
+                if line_number > MAX_LINE_COUNT:
+                    raise TableError(f"a file has at most {MAX_LINE_COUNT} lines")
+                if (value := convert_row(line_number, row)) is not None:
+                    yield value
+            except TableError as error:
+                raise TableError(f"line {line_number}: {error}") from None
+
+
+@contextmanager
+def open_fields(
+    path: Path,
+    column_names: ColumnNames,
+    required_fields: Sequence[Sequence[str]],
+    options: TableOptions,
+    option_name: str = "--column",
+) -> Iterator[FieldTable]:
+    """The file must have one field of each group in `required_fields`. An error names `path`."""
+
+    def list_names(name: str) -> Sequence[str]:
+        return [options.columns[name]] if name in options.columns else [name, *column_names[name]]
+
+    required_names = [
+        {normalize_name(column) for name in group for column in list_names(name)} - {""}
+        for group in required_fields
+    ]
+    description = " and for ".join(" or ".join(group) for group in required_fields)
+    try:
+        with open_table(
+            path,
+            lambda names: not any(group.isdisjoint(names) for group in required_names),
+            header_description=f"a column for {description} (name it with {option_name} FIELD=NAME)",
+            encoding=options.encoding,
+        ) as table:
+            indexes = find_columns(table, column_names, options.columns, option_name=option_name)
+            yield FieldTable(table, column_names, indexes)
+    except TableError as error:
+        raise TableError(f"{path}: {error}") from error
+
+
+def clean_cell(text: str) -> str:
+    """Return "" for each spelling of a missing value."""
+    text = text.strip()
+    return "" if text.lower() in _MISSING_VALUES else text
+
+
+def check_precision(field_name: str, identifier: str) -> str:
+    if "E+" in identifier and _SCIENTIFIC_NOTATION.fullmatch(identifier):
+        raise TableError(
+            f"{field_name} {identifier!r} was rounded by a spreadsheet; export the column as text"
+        )
+    return identifier
+
+
+def parse_identifier(field_name: str, text: str) -> str:
+    return text and check_precision(field_name, clean_cell(normalize_text(text)))
+
+
+def strip_zero_fraction(identifier: str) -> str:
+    """A data frame writes an integer column with blanks as floats."""
+    return identifier[:-2] if identifier.endswith(".0") and identifier[:-2].isdecimal() else identifier
+
+
+def parse_user_id(field_name: str, text: str) -> str:
+    """Return "" for a guest."""
+    user_id = strip_zero_fraction(parse_identifier(field_name, text))
+    return "" if user_id.lower() in _GUEST_NAMES else user_id
