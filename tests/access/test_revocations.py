@@ -26,14 +26,14 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         await revoke_devices(records, [permanent, temporary], 1)
         with pytest.raises(SplitRankError, match="is full"):
             await revoke_devices(records, [excess], 1)
-        await follower.poll_store()
+        await follower.refresh()
         assert follower.device_ids == {permanent, temporary}
         later_time = time.time() + 86402
         with override_clock(get_unix_time=lambda: later_time):
             follower.drop_expired_devices()
             assert follower.device_ids == {permanent}
             await revoke_devices(records, [excess], 1)
-            await follower.poll_store()
+            await follower.refresh()
         assert follower.device_ids == {permanent, excess}
 
 

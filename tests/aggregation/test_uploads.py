@@ -221,7 +221,7 @@ async def test_listener_requires_a_node_certificate_and_survives_bad_messages(st
     for garbage in (b"\xff\xff\xff\x7f", b"\x03\x00\x00\x00abc"):
         with pytest.raises((OSError, EOFError)):
             await exchange(node_context, garbage)
-    assert "shard_count is 4" in (await exchange(node_context, replace(request, shard_count=8))).error
+    assert "shard_count is 4" in (await exchange(node_context, replace(request, shard_count=8))).error.message
     await harness.assert_counted_once([position, await harness.submit(create_upload())])
 
 

@@ -100,6 +100,9 @@ class CredentialVerifier(AccessFollower):
         self._load_credentials(_RECORD_NAME, AccessRecord())
         self.offer_record(_RECORD_NAME, AccessRecords(store, files.access_directory).load_copy(_RECORD_NAME))
 
+    async def poll_store(self) -> None:
+        await self.refresh()
+
     def _load_credentials(self, _: str, record: AccessRecord) -> None:
         entries = _decode_entries(record.content).values()
         self._credentials = {entry.digest or self._admin_digest: entry.credential for entry in entries}

@@ -13,14 +13,19 @@ import msgspec
 
 from splitrank.environment import get_unix_time
 from splitrank.runtime.files import write_atomically
-from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreUnavailableError
+from splitrank.store.follower import KeyFollower
+from splitrank.store.interface import (
+    CorruptRecordError,
+    Store,
+    StoreFormatError,
+    StoreReader,
+)
 from splitrank.store.records import decode_record, encode_record
 
 ACCESS_FORMAT = 1
 ACCESS_PREFIX = "access/"
 # Each record's revision by name. It sorts after the records, so that a restore writes it last.
 _REVISIONS_KEY = ACCESS_PREFIX + "revisions"
-_WATCH_TIMEOUT_SECONDS = 5.0
 _POLL_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 60.0
 
@@ -111,14 +116,13 @@ class AccessRecords:
                 return
 
 
-class AccessFollower:
+class AccessFollower(KeyFollower):
     """Calls `apply_record` with each newer revision of the records whose name starts with `name_prefix`."""
 
     def __init__(
-        self, store: Store, name_prefix: str, apply_record: Callable[[str, AccessRecord], None]
+        self, store: StoreReader, name_prefix: str, apply_record: Callable[[str, AccessRecord], None]
     ) -> None:
-        self.has_polled = False
-        self._store = store
+        super().__init__(store, _REVISIONS_KEY)
         self._name_prefix = name_prefix
         self._apply_record = apply_record
         self._revisions: dict[str, int] = {}
@@ -128,23 +132,12 @@ class AccessFollower:
             self._revisions[name] = record.revision
             self._apply_record(name, record)
 
-    async def poll_store(self) -> bytes | None:
-        """Return the value of the key that changes with every record."""
-        value = await self._store.get_value(_REVISIONS_KEY)
+    async def _adopt_value(self, value: bytes | None) -> None:
         for name, revision in _decode_revisions(value).items():
             if name.startswith(self._name_prefix) and revision > self._revisions.get(name, 0):
                 self.offer_record(
                     name, _decode_access_record(await self._store.get_value(ACCESS_PREFIX + name))
                 )
-        self.has_polled = True
-        return value
 
-    async def run(self) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError, CorruptRecordError):
-                value = await self.poll_store()
-                while (
-                    await self._store.wait_for_change(_REVISIONS_KEY, value, _WATCH_TIMEOUT_SECONDS) == value
-                ):
-                    pass
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    async def _wait_until_read_due(self) -> None:
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -11,7 +11,7 @@ from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
-from splitrank.store.interface import Store
+from splitrank.store.interface import StoreReader
 
 MAX_REQUEST_DEVICE_COUNT = 10_000
 _BUCKET_COUNT = 64
@@ -89,7 +89,7 @@ async def list_erased_devices(records: AccessRecords) -> set[bytes]:
 
 
 class RevocationFollower(AccessFollower):
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: StoreReader) -> None:
         super().__init__(store, _NAME_PREFIX, self._load_bucket)
         self.device_ids: set[bytes] = set()  # Updated in place.
         self._buckets: dict[str, tuple[AccessRecord, float]] = {}  # Each with its next expiry.

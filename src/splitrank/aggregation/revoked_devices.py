@@ -19,14 +19,14 @@ class RevokedDevices:
 
     async def follow_barrier(self) -> None:
         if (barrier := await self._log.read_barrier()) != self.barrier:
-            await self._revocations.poll_store()
+            await self._revocations.refresh()
             self.barrier = barrier
 
     async def find_rows(self, uploads: UploadTable) -> list[int]:
         """Return the indices of the uploads of revoked devices."""
         if not self._match_rows(uploads):
             return []
-        await self._revocations.poll_store()  # The revocation may have ended.
+        await self._revocations.refresh()  # The revocation may have ended.
         self._revocations.drop_expired_devices()
         return self._match_rows(uploads)
 

@@ -24,10 +24,11 @@ from splitrank.aggregation.log import (
 from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.transport import (
-    BUSY_PREFIX,
     REPLY_DEADLINE_SECONDS,
     AppendReply,
+    FailureStatus,
     QueuedRequest,
+    create_failure_reply,
     distribute_reply,
     take_requests,
 )
@@ -91,7 +92,7 @@ class ShardAggregator:
         while self._requests and self._requests[0].reply.done():
             self._requests.popleft()
         if len(self._requests) >= _MAX_QUEUED_REQUEST_COUNT:
-            return AppendReply(f"{BUSY_PREFIX}the queue of shard {self._log.shard} is full")
+            return create_failure_reply(f"the queue of shard {self._log.shard} is full", FailureStatus.BUSY)
         reply: asyncio.Future[AppendReply] = asyncio.get_running_loop().create_future()
         self._requests.append(QueuedRequest(uploads, uploads.compute_byte_count(), reply))
         self._has_requests.set()
@@ -101,9 +102,11 @@ class ShardAggregator:
                 return await reply
         except TimeoutError:
             if not self._is_loaded:
-                return AppendReply(f"shard {self._log.shard} is loading its log")
-            return AppendReply(
-                self._last_error or f"{BUSY_PREFIX}shard {self._log.shard} had no verdict within {timeout} s"
+                return create_failure_reply(f"shard {self._log.shard} is loading its log")
+            if self._last_error:
+                return create_failure_reply(self._last_error)
+            return create_failure_reply(
+                f"shard {self._log.shard} had no verdict within {timeout} s", FailureStatus.BUSY
             )
 
     async def run(self) -> None:
@@ -143,7 +146,7 @@ class ShardAggregator:
         self._last_error = error
         for request in requests:
             if not request.reply.done():
-                request.reply.set_result(AppendReply(error))
+                request.reply.set_result(create_failure_reply(error))
 
     def _get_latest_record(self) -> VersionRecord:
         assert self._versions.latest_record is not None, "the first catch-up requires a version"

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
-from typing import NamedTuple
+from enum import IntEnum
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -19,7 +20,6 @@ MAX_TABLE_BYTES = MAX_MESSAGE_BYTES - 1024
 REPLY_DEADLINE_SECONDS = 1.5  # An aggregator that has no verdict by then answers that it is busy.
 WARM_AGGREGATOR_COUNT = 2
 CONNECTION_ERRORS = (OSError, EOFError, ProtocolError)
-BUSY_PREFIX = "busy: "  # Of an error that another aggregator would not help with.
 _CONNECTION_IDLE_SECONDS = 600.0
 
 _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -33,15 +33,34 @@ class AppendRequest(Message, frozen=True):
     uploads: UploadTable
 
 
+class FailureStatus(IntEnum):
+    UNAVAILABLE = 1
+    BUSY = 2  # Another aggregator would not help.
+
+
+class AppendFailure(Message, frozen=True):
+    status: FailureStatus
+    message: str
+
+    def __str__(self) -> str:
+        return self.message
+
+
 class AppendReply(Message, frozen=True):
-    error: str = ""  # If set, there are no verdicts, and the uploads may or may not be in the log.
+    # If set, there are no verdicts, and the uploads may or may not be in the log. During a rolling upgrade,
+    # nodes of release 0.2.0 require "" for a success.
+    error: AppendFailure | Literal[""] = ""
     epoch: UInt32 = 0
     verdicts: bytes = b""
     sequences: list[int] = msgspec.field(default_factory=list)
 
     @property
     def is_busy(self) -> bool:
-        return self.error.startswith(BUSY_PREFIX)
+        return self.error != "" and self.error.status is FailureStatus.BUSY
+
+
+def create_failure_reply(message: str, status: FailureStatus = FailureStatus.UNAVAILABLE) -> AppendReply:
+    return AppendReply(AppendFailure(status, message))
 
 
 class QueuedRequest(NamedTuple):
@@ -70,7 +89,7 @@ def distribute_reply(reply: AppendReply, requests: Iterable[QueuedRequest]) -> N
 
 
 def describe_failure(error: Exception) -> AppendReply:
-    return AppendReply(f"no answer ({type(error).__name__}: {error})")
+    return create_failure_reply(f"no answer ({type(error).__name__}: {error})")
 
 
 def list_aggregators(config: NodeConfig, shard: int) -> list[NodeAddress]:
@@ -154,9 +173,13 @@ class AppendServer:
     async def _answer_request(self, request: AppendRequest) -> AppendReply:
         shard, shard_count = request.shard, self._shard_count
         if request.shard_count != shard_count or shard >= shard_count:
-            return AppendReply(f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}")
+            return create_failure_reply(
+                f"shard_count is {shard_count}, got shard {shard} of {request.shard_count}"
+            )
         if (byte_count := request.uploads.compute_byte_count()) > MAX_TABLE_BYTES:
-            return AppendReply(f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}")
+            return create_failure_reply(
+                f"uploads must have at most {MAX_TABLE_BYTES} bytes, got {byte_count}"
+            )
         return await self._submit_uploads(shard, request.uploads)
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

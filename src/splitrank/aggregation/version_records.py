@@ -14,7 +14,7 @@ from splitrank.aggregation.encoding import decode_message
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
 from splitrank.protocol.versions import ModelShape, PrivacyParameters
-from splitrank.store.interface import Store
+from splitrank.store.interface import StoreReader
 
 LATEST_KEY = "versions/latest"  # A copy of the latest record.
 MAX_VERSION = 2**32 - 1
@@ -49,7 +49,7 @@ def get_record_key(version: int) -> str:
     return f"versions/records/{version:010}"
 
 
-async def read_latest_record(store: Store, key: str = LATEST_KEY) -> VersionRecord | None:
+async def read_latest_record(store: StoreReader, key: str = LATEST_KEY) -> VersionRecord | None:
     value = await store.get_value(key)
     return None if value is None else decode_message(value, VersionRecord)
 
@@ -57,7 +57,7 @@ async def read_latest_record(store: Store, key: str = LATEST_KEY) -> VersionReco
 class RecordCache:
     """A bounded cache. Page n holds the first PAGE_LENGTH records from version n * PAGE_LENGTH on."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: StoreReader) -> None:
         self._store = store
         self._pages: OrderedDict[int, list[VersionRecord]] = OrderedDict()
 

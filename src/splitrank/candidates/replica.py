@@ -1,10 +1,9 @@
 """A read-only copy of the catalog that follows the store."""
 
 import asyncio
-import logging
 from pathlib import Path
 
-from prometheus_client import Counter, Gauge
+from prometheus_client import Gauge
 
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
@@ -15,16 +14,13 @@ from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.environment import get_monotonic_time
-from splitrank.errors import SplitRankError
+from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import Store
 
 ADOPTION_INTERVAL_SECONDS = 6.0  # Each adopted revision costs every worker a few overlays to encode.
 _ADOPTION_BURST_COUNT = 8
 _MAX_WARMING_CPU_SECONDS = 1.0  # No further region is warmed after this time.
-_WATCH_TIMEOUT_SECONDS = 5.0
-_RETRY_DELAY_SECONDS = 0.5
 
-_FAILURES = Counter("splitrank_catalog_follow_failures", "Failed attempts to read the head or load a space.")
 _REPLICAS = Gauge(
     "splitrank_catalog_replicas", "Gateway workers that follow the catalog.", multiprocess_mode="livesum"
 )
@@ -35,14 +31,15 @@ _LOADED_REPLICAS = Gauge(
     multiprocess_mode="livesum",
 )
 
-logger = logging.getLogger(__name__)
 
-
-class CatalogReplica:
+class CatalogReplica(KeyFollower):
     """Keeps an index of every feature space in the catalog, also while the store is down."""
 
     def __init__(self, store: Store, cache_directory: Path, time_scale: float = 1.0) -> None:
-        self._store = store
+        super().__init__(store, HEAD_KEY)
+        self._has_head = False
+        # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
+        self._next_adoption_time = 0.0
         self._builder = RevisionBuilder(BlobStore(store, cache_directory))
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
@@ -53,28 +50,20 @@ class CatalogReplica:
         return self._indexes.get(feature_space)
 
     async def run(self) -> None:
-        encoded_head = None
-        # A token bucket: a few changes are adopted at once, and a stream of them once in an interval.
-        next_adoption_time = 0.0
         _REPLICAS.set(1)
-        while True:
-            try:
-                encoded = await self._store.wait_for_change(HEAD_KEY, encoded_head, _WATCH_TIMEOUT_SECONDS)
-                read_time = get_monotonic_time()
-                # A head without an index awaits its migration.
-                if encoded and encoded != encoded_head and (head := decode_head(encoded)).index:
-                    await self._adopt_head(head)
-                    earliest_time = read_time - _ADOPTION_BURST_COUNT * self._adoption_interval
-                    next_adoption_time = max(next_adoption_time, earliest_time) + self._adoption_interval
-            except SplitRankError as error:
-                _FAILURES.inc()
-                logger.warning("cannot follow the catalog: %s", error)
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
-                continue
-            encoded_head = encoded
-            for index in self._indexes.values() if encoded else ():
-                index.confirmed_at = read_time
-            await asyncio.sleep(next_adoption_time - get_monotonic_time())
+        await super().run()
+
+    async def _adopt_value(self, value: bytes | None) -> None:
+        self._has_head = value is not None
+        if value and (head := decode_head(value)).index:  # A head without an index awaits its migration.
+            earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
+            await self._adopt_head(head)
+            self._next_adoption_time = max(self._next_adoption_time, earliest_time) + self._adoption_interval
+
+    async def _wait_until_read_due(self) -> None:
+        for index in self._indexes.values() if self._has_head else ():
+            index.confirmed_at = self.confirmed_at
+        await asyncio.sleep(self._next_adoption_time - get_monotonic_time())
 
     async def _adopt_head(self, head: CatalogHead) -> None:
         view = await self._builder.load_view(head)

@@ -23,10 +23,8 @@ class StoreFormatError(SplitRankError):
     """A record has a valid checksum, but this release cannot decode it."""
 
 
-class Store(ABC):
-    """A linearizable, durable map from keys to values. Every value read has passed a checksum."""
-
-    quota_bytes: int = DEFAULT_QUOTA_BYTES
+class StoreReader(ABC):
+    """The reads of a linearizable map from keys to values. Every value has passed a checksum."""
 
     @abstractmethod
     async def get_value(self, key: str) -> bytes | None: ...
@@ -34,6 +32,16 @@ class Store(ABC):
     @abstractmethod
     async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
         """Return the first `limit` entries in [start_key, end_key), in key order."""
+
+    @abstractmethod
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds."""
+
+
+class Store(StoreReader):
+    """Adds durable writes, and the management of space."""
+
+    quota_bytes: int = DEFAULT_QUOTA_BYTES
 
     @abstractmethod
     async def commit(
@@ -47,10 +55,6 @@ class Store(ABC):
 
         Return True once they are durable on a quorum, and False if a comparison failed.
         """
-
-    @abstractmethod
-    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
-        """Return the value of `key` once it differs from `known_value`, or after `timeout` seconds."""
 
     def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
         """Yield every entry as of one moment, in pages, while writers continue."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 from bisect import bisect_left
 
 from splitrank.aggregation.encoding import decode_message
@@ -11,27 +10,24 @@ from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.versions import Manifest
+from splitrank.store.follower import KeyFollower
 from splitrank.store.stores import Stores
 from splitrank.versions.manifests import read_manifest, require_manifest
 
-logger = logging.getLogger(__name__)
-
-_WATCH_TIMEOUT_SECONDS = 30.0
-_RETRY_DELAY_SECONDS = 0.25
 _PRELOADED_VERSION_COUNT = 2048  # A week at the default cadence.
 _MAX_PAGE_LOAD_COUNT = 4
 _PENDING = Outcome(OutcomeStatus.PENDING, 0)
 _LOST = Outcome(OutcomeStatus.LOST, 0)
 
 
-class VersionFollower:
+class VersionFollower(KeyFollower):
     """`latest` never decreases, and stays available while the store is down."""
 
     def __init__(self, stores: Stores) -> None:
+        super().__init__(stores.control, LATEST_KEY)
         self.latest: Manifest | None = None
         self.latest_record: VersionRecord | None = None
         self.records = RecordCache(stores.control)
-        self._store = stores.control
         self._changed = asyncio.Event()
         self._page_loads: dict[int, asyncio.Task[None]] = {}
 
@@ -40,31 +36,13 @@ class VersionFollower:
         return 0 if self.latest_record is None else self.latest_record.version
 
     async def run(self) -> None:
-        is_failing = False
-        known_value = None
         try:
-            while True:
-                try:
-                    value = await self._store.wait_for_change(LATEST_KEY, known_value, _WATCH_TIMEOUT_SECONDS)
-                    await self._adopt_latest(value)
-                    known_value = value
-                    is_failing = False
-                except SplitRankError as error:
-                    if not is_failing:
-                        logger.warning("cannot follow versions after %d: %s", self.latest_version, error)
-                    is_failing = True
-                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            await super().run()
         finally:
             for task in self._page_loads.values():
                 task.cancel()
 
-    async def refresh(self) -> bool:
-        """Catch up with every version published before this call, and return whether there is one."""
-        value = await self._store.get_value(LATEST_KEY)
-        await self._adopt_latest(value)
-        return value is not None
-
-    async def _adopt_latest(self, value: bytes | None) -> None:
+    async def _adopt_value(self, value: bytes | None) -> None:
         record = None if value is None else decode_message(value, VersionRecord)
         if record is None or record.version <= self.latest_version:
             return

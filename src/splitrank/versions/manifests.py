@@ -3,19 +3,19 @@
 from splitrank.aggregation.encoding import decode_message
 from splitrank.aggregation.version_records import MAX_VERSION, VersionError
 from splitrank.protocol.versions import Manifest
-from splitrank.store.interface import Store
+from splitrank.store.interface import StoreReader
 
 
 def get_manifest_key(version: int) -> str:
     return f"versions/manifests/{version:010}"
 
 
-async def read_manifest(store: Store, version: int) -> Manifest | None:
+async def read_manifest(store: StoreReader, version: int) -> Manifest | None:
     value = await store.get_value(get_manifest_key(version))
     return None if value is None else decode_message(value, Manifest)
 
 
-async def require_manifest(store: Store, version: int) -> Manifest:
+async def require_manifest(store: StoreReader, version: int) -> Manifest:
     if (manifest := await read_manifest(store, version)) is None:
         raise VersionError(
             f"version {version} was never published; `splitrank versions` lists those that were"
@@ -23,7 +23,7 @@ async def require_manifest(store: Store, version: int) -> Manifest:
     return manifest
 
 
-async def read_manifests(store: Store, first_version: int, limit: int) -> list[Manifest]:
+async def read_manifests(store: StoreReader, first_version: int, limit: int) -> list[Manifest]:
     """Return up to `limit` manifests from `first_version` on. Numbers are skipped only by a restore."""
     entries = await store.get_range(
         get_manifest_key(max(first_version, 1)), get_manifest_key(MAX_VERSION + 1), limit

@@ -121,7 +121,7 @@ class Cluster:
         for name, is_valid in self.ledger.is_valid_by_credential.items():
             assert (name in names) == is_valid
         revocations = RevocationFollower(self.stores.control)
-        await revocations.poll_store()
+        await revocations.refresh()
         for device_id, is_revoked in self.ledger.is_revoked_by_device.items():
             assert (device_id in revocations.device_ids) == is_revoked
         for device_id in self.ledger.erased_device_ids:

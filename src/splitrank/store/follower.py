@@ -1,0 +1,72 @@
+"""The loop that keeps a process's copy of a store key current."""
+
+import asyncio
+import logging
+import math
+from abc import ABC, abstractmethod
+
+from prometheus_client import Counter
+
+from splitrank.environment import get_monotonic_time
+from splitrank.errors import SplitRankError
+from splitrank.store.interface import StoreReader
+
+CONFIRMATION_INTERVAL_SECONDS = 5.0
+_RETRY_DELAY_SECONDS = 0.25
+
+_FAILURES = Counter("splitrank_follow_failures", "Failed attempts to read or adopt a followed key.", ["key"])
+
+logger = logging.getLogger(__name__)
+
+
+class KeyFollower(ABC):
+    """Adopts each new value of `key`, and keeps the last one while the store is down."""
+
+    def __init__(self, store: StoreReader, key: str) -> None:
+        # The monotonic time of the last read whose value has been adopted.
+        self.confirmed_at = -math.inf
+        self._store = store
+        self._key = key
+
+    @property
+    def has_polled(self) -> bool:
+        return self.confirmed_at > -math.inf
+
+    @abstractmethod
+    async def _adopt_value(self, value: bytes | None) -> None:
+        """Must be idempotent. After a SplitRankError, the key is read again."""
+
+    async def _wait_until_read_due(self) -> None:
+        """Called after each confirmation. An override limits the rate of adoptions."""
+        return
+
+    async def refresh(self) -> bool:
+        """Adopt every change committed before this call, and return whether the key exists."""
+        read_time = get_monotonic_time()
+        value = await self._store.get_value(self._key)
+        await self._adopt_value(value)
+        self.confirmed_at = max(self.confirmed_at, read_time)
+        return value is not None
+
+    async def run(self) -> None:
+        adopted_value, has_adopted, is_failing = None, False, False
+        while True:
+            try:
+                if has_adopted and not is_failing:
+                    value = await self._store.wait_for_change(
+                        self._key, adopted_value, CONFIRMATION_INTERVAL_SECONDS
+                    )
+                else:
+                    value = await self._store.get_value(self._key)
+                read_time = get_monotonic_time()
+                if not has_adopted or value != adopted_value:
+                    await self._adopt_value(value)
+                adopted_value, has_adopted, is_failing = value, True, False
+                self.confirmed_at = max(self.confirmed_at, read_time)
+                await self._wait_until_read_due()
+            except SplitRankError as error:
+                _FAILURES.labels(self._key).inc()
+                if not is_failing:
+                    logger.warning("cannot follow %s: %s", self._key, error)
+                is_failing = True
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
