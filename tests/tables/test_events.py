@@ -36,6 +36,8 @@ def test_taps_are_ordered_by_time_then_row_and_other_rows_are_counted(tmp_path):
 def test_impressions_keep_their_dwell_and_their_order_among_the_taps(tmp_path):
     activity = read_text(tmp_path, HEADER + ",s,2,A,tap,x\n,s,1,A,Impression,1500.0\n,s,3,B,skip,\n").activity
     assert activity[["dwell_ms", "is_tap", "event_count"]].tolist() == [(1500, 0, 0), (0, 1, 0), (0, 0, 1)]
+    text = "session;item;event;dwell_ms\ns;A;dwell;1.500\ns;A;tap;\n"
+    assert read_text(tmp_path, text).activity["dwell_ms"][0] == 1500
     with pytest.raises(SplitRankError, match="line 2: dwell_ms"):
         read_text(tmp_path, HEADER + ",s,1,A,impression,-5\n")
 

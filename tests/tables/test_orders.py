@@ -44,6 +44,7 @@ def test_guests_are_grouped_by_order_and_other_events_are_skipped(tmp_path):
     ("text", "cause"),
     [
         ("user_id,item_id,event\n1,a,Kauf\n", "none of the 1 rows"),
+        ("order,sku,qty\n1,a,#DIV/0!\n", "line 2: quantity"),
         ("sku,quantity\na,1\n", "user_id or order_id"),
     ],
 )

@@ -1,5 +1,6 @@
 """Event logs: the taps or product views, the impressions and the purchases of sessions."""
 
+import re
 from array import array
 from collections import Counter
 from collections.abc import Sequence
@@ -42,6 +43,7 @@ _COLUMNS: ColumnNames = {
     "visitor_id": ("visitor", "user_pseudo_id", "full_visitor_id", "client_id", "anonymous_id"),
     "dwell_ms": (),
 }
+_POINT_GROUPING, _COMMA_GROUPING = (re.compile(rf"(?<!\d{{4}})[{mark}\s](?=\d{{3}}\b)") for mark in ".,")
 _OTHER_EVENTS = {"cart", "addtocart", ""}
 _IMPRESSION_EVENTS = {"impression", "skip", "dwell"}
 
@@ -96,7 +98,7 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
             user_lines.setdefault(visitor_id, -line_number),
             session_lines.setdefault(session_id, line_number) or line_number,
             item_indexes.setdefault(parse_identifier("item_id", item_id), len(item_indexes)),
-            _parse_dwell(dwell) if kind is EventKind.IMPRESSION else 0,
+            _parse_dwell(dwell, fields.table.separator) if kind is EventKind.IMPRESSION else 0,
             timestamp_lines.setdefault(clean_cell(timestamp), line_number),
         )
 
@@ -139,9 +141,11 @@ def _classify_event(options: EventOptions, event: str) -> EventKind:
     )
 
 
-def _parse_dwell(text: str) -> int:
+def _parse_dwell(text: str, separator: str) -> int:
+    """Spreadsheets separate cells with semicolons where they group digits with points."""
+    number = (_POINT_GROUPING if separator == ";" else _COMMA_GROUPING).sub("", clean_cell(text))
     with suppress(ValueError):
-        if (dwell_ms := float(clean_cell(text) or 0)) >= 0:
+        if (dwell_ms := float(number.replace(",", ".") or 0)) >= 0:
             return round(min(dwell_ms, 2**31 - 1))
     raise TableError(f"dwell_ms must be a number of milliseconds such as 1500, got {text[:40]!r}")
 

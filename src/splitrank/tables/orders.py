@@ -1,6 +1,7 @@
 """Order files, with one row for each order or for each of its items."""
 
 import re
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -57,6 +58,8 @@ _REVENUE_COLUMNS: ColumnNames = {
                   "event_timestamp", "purchase_date", "invoice_date", "datetime", "date", "time", "datum"),
 }
 # fmt: on
+_QUANTITY = re.compile(r"'?[-+(\N{MINUS SIGN}]?[0-9][0-9.,' ]*\)?")
+_POSITIVE_QUANTITY = re.compile(r"['+0.,]*[1-9]")
 _DATE_NAME = re.compile(r"date|datum|time$|timestamp|created")
 _DATE_TEXT = re.compile(
     r"\d[-./]\d\d?[-./]\d\d|\d:\d\d|^[A-Za-z]{3,9} \d\d?, \d{4}|^\d\d?\W[A-Za-z]{3,9}\W\d\d"
@@ -172,10 +175,9 @@ def _read_valid_rows(fields: FieldTable, options: OrderOptions) -> tuple[list[_O
     @cache
     def is_purchase(event: str, quantity: str) -> bool:
         """A return has a negative quantity."""
-        if quantity and not any(map(str.isdecimal, quantity)):
+        if not _QUANTITY.fullmatch(number := unicodedata.normalize("NFKC", quantity or "1")):
             raise TableError(f"quantity must be a number, got {quantity[:40]!r}")
-        is_positive = not quantity or re.fullmatch(r"'?\+?[0., ]*[1-9][^-]*", quantity)
-        return bool(is_positive) and normalize_name(event) in ("", *PURCHASE_EVENTS)
+        return bool(_POSITIVE_QUANTITY.match(number)) and normalize_name(event) in ("", *PURCHASE_EVENTS)
 
     def convert_row(line_number: int, row: Row) -> _OrderRow | None:
         buyer, order_id, event, quantity, status, payment_status, cancelled_at, *cells = map(clean_cell, row)
