@@ -35,7 +35,7 @@ ALLOWED_IMPORTS = {
     "gateway": SERVICES,
     "admin": SERVICES,
     "cluster": SERVER,
-    "evaluation": SERVER_BASE | {"catalog", "candidates", "device", "feed_settings"},
+    "evaluation": SERVER_BASE | {"catalog", "candidates", "device", "feed_settings", "versions"},
     "simulation": SERVER | {"device"},
     "demo": SERVER | {"device", "simulation"},
     "cli": SERVER | {"device", "evaluation", "simulation", "demo"},

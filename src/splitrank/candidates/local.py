@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
@@ -20,7 +19,6 @@ from splitrank.catalog.differences import (
 )
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.item_signals import index_item_signals
 from splitrank.catalog.orders import Orders, RelatedItems, index_orders, index_related_items
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
@@ -164,10 +162,6 @@ class LocalCatalog:
         vectors = indexing.index_vectors(self.feature_space, encoder, self.entries.values())
         self._append_segment(vectors | indexing.index_typical_prices(self.view, encoder))
         return self.feature_space
-
-    def apply_item_signals(self, z_scores: NDArray[np.floating], max_row_count: int) -> None:
-        self.revision += 1
-        self._append_segment(index_item_signals(self.view, z_scores, max_row_count))
 
     def apply_model(self, model: Model) -> None:
         weights = decode_weights(model.weights, get_layout(model.shape).weight_count)

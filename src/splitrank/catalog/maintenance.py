@@ -5,8 +5,6 @@ import logging
 import math
 from collections.abc import Awaitable, Callable
 
-import numpy as np
-
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
@@ -16,21 +14,17 @@ from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
-from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, has_item_reports
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
 from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
-from splitrank.versions.item_reports import ItemReportReader
 
 PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 SWAP_INTERVAL_SECONDS = 3600.0
 SWAPS_PER_INTERVAL = 12  # About 22 KB a day for each device.
-SIGNAL_INTERVAL_SECONDS = 3600.0
-OFFSETS_PER_INTERVAL = 256  # At most about 20 KB a day for each device.
-SIGNAL_HALF_LIFE_SECONDS = 3 * 86400.0
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
@@ -117,10 +111,8 @@ async def run_catalog_maintenance(
         async with hold_lease(store, _LEASE_KEY) as renewal, asyncio.TaskGroup() as tasks:
             writer = CatalogWriter(store, get_cache_directory(config))
             indexer = _Indexer(store, writer, config.time_scale)
-            signals = ItemSignalUpdater(config, stores, writer)
             steps = (
                 lambda: indexer.follow_model(get_latest_manifest()),
-                lambda: signals.follow_model(get_latest_manifest()),
                 indexer.compact_if_needed,
                 GarbageCollector(store).collect_while_crowded,
             )
@@ -145,38 +137,6 @@ async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
-class ItemSignalUpdater:
-    """Keeps the popularity offsets in line with the item reports, and removes them when those end."""
-
-    def __init__(self, config: NodeConfig, stores: Stores, writer: CatalogWriter) -> None:
-        self._config = config
-        self._stores = stores
-        self._writer = writer
-        self._reader: ItemReportReader | None = None
-        self._updated_at = get_monotonic_time()
-
-    async def follow_model(self, manifest: Manifest | None) -> None:
-        if manifest is None or (head := await read_head(self._stores.control)) is None:
-            return
-        if has_item_reports(manifest.shape, manifest.model.privacy):
-            if self._reader is None or self._reader.epoch != manifest.epoch:
-                self._reader = ItemReportReader(self._stores, manifest)
-            await self._reader.read_reports(manifest)
-        else:
-            self._reader = None
-        elapsed_seconds = (get_monotonic_time() - self._updated_at) * self._config.time_scale
-        if elapsed_seconds < SIGNAL_INTERVAL_SECONDS:
-            return
-        self._updated_at = get_monotonic_time()
-        if self._reader:
-            decay = 0.5 ** (elapsed_seconds / SIGNAL_HALF_LIFE_SECONDS)
-            z_scores = await asyncio.to_thread(self._reader.compute_z_scores, decay)
-            if self._reader.report_count >= self._config.aggregation.growth_upload_count:
-                await self._writer.apply_item_signals(z_scores, OFFSETS_PER_INTERVAL)
-        elif (await self._writer.load_view())[1].get_max_revision(POPULARITY_OFFSETS):
-            await self._writer.apply_item_signals(np.zeros(0), head.next_item_number)
-
-
 class _Indexer:
     def __init__(self, store: Store, writer: CatalogWriter, time_scale: float) -> None:
         self._store = store
@@ -192,6 +152,8 @@ class _Indexer:
         head, view = await self._writer.load_view()
         if head.served_feature_spaces[:1] != (manifest.model.feature_space,):
             await self._writer.record_served_space()
+        if view.get_max_revision(POPULARITY_OFFSETS):
+            await self._writer.clear_popularity_offsets()
         if abs(get_unix_time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
             await self._writer.start_new_item_period()
         await self._plan_libraries(view.get_max_revision(AVAILABILITIES, ITEMS, PRIORS))

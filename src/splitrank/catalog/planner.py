@@ -1,27 +1,21 @@
-"""Committing what is derived from the items: libraries, pages, signals and the range of new items."""
+"""Committing what is derived from the items: libraries, pages and the range of new items."""
 
 import asyncio
 from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.head import CatalogHead
-from splitrank.catalog.item_signals import index_item_signals
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.plans import plan_libraries
 from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.segments import (
-    PENDING_REVISION,
-    Segment,
-    assign_revision,
-)
-from splitrank.catalog.view import PLANS, PRIORS, RELATED, CatalogView
+from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table
+from splitrank.catalog.view import OFFSET_DTYPE, PLANS, POPULARITY_OFFSETS, PRIORS, RELATED, CatalogView
 from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
 from splitrank.store.quota import allow_reserved_space
@@ -47,13 +41,17 @@ class Planner:
 
         await self._append_plans(create_pages)
 
-    async def apply_item_signals(self, z_scores: NDArray[np.floating], max_row_count: int) -> None:
-        """See `index_item_signals`."""
-        await self._append_plans(
-            lambda view, revision: assign_revision(
-                index_item_signals(view, z_scores, max_row_count), revision
-            )
-        )
+    async def clear_popularity_offsets(self) -> None:
+        """Set the offsets of release 0.2.0 to 0 in a new revision, so that devices drop them too."""
+
+        def create_zeros(view: CatalogView, revision: int) -> Segment:
+            chain = view.get_chain(POPULARITY_OFFSETS)
+            keys = chain.list_keys()
+            keys = keys[chain.get_rows(keys, OFFSET_DTYPE)["popularity_offset"] != 0]
+            table = create_table(keys, np.zeros(len(keys), OFFSET_DTYPE))
+            return assign_revision({POPULARITY_OFFSETS: table}, revision)
+
+        await self._append_plans(create_zeros)
 
     async def start_new_item_period(self) -> None:
         started_at = (await self._rebuilder.migrate()).new_item_period_start

@@ -19,7 +19,7 @@ DEFAULT_REGION = ""  # Stands for every region that has no row of its own.
 # Tables by item number. A region or a feature space follows a name that ends in a slash.
 ITEMS = "items"  # A row's content is the compressed display fields. It is also rewritten with the vectors.
 PRIORS = "priors"
-POPULARITY_OFFSETS = "priors/offsets"  # Learned from item reports, and added to the popularity in PRIORS.
+POPULARITY_OFFSETS = "priors/offsets"  # Written by release 0.2.0, and added to the popularity in PRIORS.
 PRICES = "prices/"
 AVAILABILITIES = "availabilities/"
 VECTORS = "vectors/"
@@ -30,6 +30,7 @@ KEYS = "keys"  # By the item key that tokens carry.
 PLANS = "plans/"  # By slot.
 PAGES = "pages/"  # One row, whose content is a PageSets.
 DICTIONARY = "dictionary"  # One row, whose content is the display dictionary.
+HELD_OUT = "held_out/"  # One row for each source, whose content is its held-out sequences.
 SINGLE_KEY = np.zeros(1, np.uint32)
 
 
@@ -184,6 +185,6 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             name == AVAILABILITIES
         ):  # A device of any age must learn that an item of its library was removed.
             merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
-        elif not name.startswith((PLANS, PAGES, DICTIONARY)):
+        elif not name.startswith((PLANS, PAGES, DICTIONARY, HELD_OUT)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
     return merged

@@ -65,7 +65,7 @@ class CatalogWriter:
         planner = Planner(builder, committer, rebuilder)
         self.plan_libraries = planner.plan_libraries
         self.apply_model = planner.apply_model
-        self.apply_item_signals = planner.apply_item_signals
+        self.clear_popularity_offsets = planner.clear_popularity_offsets
         self.start_new_item_period = planner.start_new_item_period
 
         importer = Importer(store, builder, committer, rebuilder, planner)

@@ -14,7 +14,6 @@ MAX_ITEM_ID_LENGTH = 255
 NO_ITEM_NUMBER = 2**32 - 1  # Of an item that the device does not hold. No catalog assigns this many numbers.
 POPULARITY_PER_DOUBLING = 8  # Popularity lost when the sales rank doubles.
 UNRANKED_POPULARITY = 128
-REPORT_KEY_COUNT = 1 << 24
 
 # A value of 0 in `category`, `department`, `brand` or a price bucket means unknown, and matches nothing.
 # `vector` has a meaning only within one feature space; the other fields are stable across spaces.
@@ -80,14 +79,6 @@ def compute_identifier_code(item_id: str) -> int:
     if not parts:
         return zlib.crc32(suffix.encode())
     return (zlib.crc32("".join(parts[:-1]).encode()) + int(parts[-1][-9:])) % 2**32
-
-
-def compute_report_keys(items: ItemArray) -> NDArray[np.uint32]:
-    """Return the keys for item reports: by number, or in the upper half by identifier if there is none."""
-    half_count = REPORT_KEY_COUNT // 2
-    hashes = items["identifier_code"] * np.uint32(2654435761) // (2**32 // half_count)
-    numbers = items["item_number"]
-    return np.asarray(np.where(numbers == NO_ITEM_NUMBER, half_count + hashes, numbers % half_count))
 
 
 def create_external_item(item_id: str, category: str = "", brand: str = "", price: str = "") -> np.void:

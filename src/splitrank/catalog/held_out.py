@@ -1,0 +1,69 @@
+"""The sequences of views or orders that an import holds out, so that they can validate weights.
+
+Only item numbers and the boundaries of sequences are stored: no visitor, buyer or time.
+"""
+
+from typing import Literal, get_args
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.catalog.segments import Segment, create_table
+from splitrank.catalog.view import DEFAULT_REGION, HELD_OUT, SINGLE_KEY, CatalogView
+from splitrank.model.arrays import MaskArray, count_earlier_occurrences
+from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
+from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.tables import NO_SLOT
+from splitrank.versions.validation_set import ValidationSet
+
+Source = Literal["views", "orders"]  # The first that has sequences validates.
+
+HELD_OUT_FRACTION = 0.2
+MIN_SEQUENCE_COUNT = 100  # Fewer could not show a gain.
+MAX_SEQUENCE_COUNT = 4000
+_MAX_SEQUENCE_LENGTH = 1 + MAX_RETRIEVAL_LIST_COUNT
+
+
+def hold_out_sequences(
+    source: Source, sequence_indexes: NDArray[np.integer], item_numbers: NDArray[np.integer]
+) -> tuple[Segment, MaskArray]:
+    """Return the table that replaces the held-out sequences of `source`, and the mask of the other rows.
+
+    The rows are in time order. Whatever else is derived from them must use the mask, or validation would
+    favour the features that were computed from its own targets.
+    """
+    rows = np.flatnonzero(
+        count_earlier_occurrences(sequence_indexes.astype(np.intp) << 32 | item_numbers) == 0
+    )
+    eligible = np.flatnonzero(np.bincount(sequence_indexes[rows]) > 1)
+    count = min(int(HELD_OUT_FRACTION * len(eligible)), MAX_SEQUENCE_COUNT)
+    held_out = eligible[
+        np.linspace(0, len(eligible) - 1, count * (count >= MIN_SEQUENCE_COUNT), dtype=np.intp)
+    ]
+    is_held_out = np.isin(sequence_indexes, held_out)
+    rows = rows[is_held_out[rows]]
+    positions = count_earlier_occurrences(sequence_indexes[rows].astype(np.intp))
+    rows, positions = rows[positions < _MAX_SEQUENCE_LENGTH], positions[positions < _MAX_SEQUENCE_LENGTH]
+    padded = np.full((len(held_out), _MAX_SEQUENCE_LENGTH), NO_ITEM_NUMBER, "<u4")
+    padded[held_out.searchsorted(sequence_indexes[rows]), positions] = item_numbers[rows]
+    return {HELD_OUT + source: create_table(SINGLE_KEY, None, [padded.tobytes()])}, ~is_held_out
+
+
+def _read_sequences(view: CatalogView, source: Source, feature_space: bytes) -> tuple[bytes, ...]:
+    """Return the records of each sequence that still has two items in the catalog."""
+    item_numbers = np.frombuffer(view.get_chain(HELD_OUT + source).get_contents(SINGLE_KEY)[0], "<u4")
+    records = view.get_records(item_numbers, feature_space).reshape(-1, _MAX_SEQUENCE_LENGTH)
+    masks = view.get_availabilities(DEFAULT_REGION, item_numbers).reshape(records.shape) > 0
+    return tuple(each[mask].tobytes() for each, mask in zip(records, masks, strict=True) if mask.sum() > 1)
+
+
+def build_validation_set(view: CatalogView, feature_space: bytes) -> ValidationSet | None:
+    for source in get_args(Source):
+        sequences = _read_sequences(view, source, feature_space)
+        if len(sequences) >= MIN_SEQUENCE_COUNT and len(plan := view.get_plan(DEFAULT_REGION)[0]):
+            related, order = view.get_related_items(plan), plan.argsort()
+            slots = order.take(plan.searchsorted(related, sorter=order), mode="clip")
+            related_slots = np.where(plan[slots] == related, slots, NO_SLOT).astype("<u2")
+            items = view.get_records(plan, feature_space)
+            return ValidationSet(source, feature_space, items.tobytes(), related_slots.tobytes(), sequences)
+    return None
