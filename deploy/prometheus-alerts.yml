@@ -3,7 +3,8 @@ groups:
   - name: splitrank
     rules:
       - alert: SplitRankNodeDown
-        expr: up{job="splitrank"} == 0
+        # After a clean drain, you have a week to remove the node from the job.
+        expr: up{job="splitrank"} == 0 unless on (instance) last_over_time(splitrank_node_leaving[7d]) == 1
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -15,12 +16,23 @@ groups:
         annotations:
           summary: "The job has no target, so no other SplitRank alert can fire."
       - alert: SplitRankGatewayNotReady
-        # A node whose workers keep exiting has no such series.
-        expr: up{job="splitrank"} == 1 unless on (instance) splitrank_gateway_model_version > 0
+        expr: up{job="splitrank"} == 1 unless on (instance) splitrank_gateway_ready == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} serves no slates. Its log says what it waits for."
+      - alert: SplitRankProcessStalled
+        # The supervisor restarts a process that hangs, so this means that restarts do not help.
+        expr: avg_over_time(splitrank_process_stalled[2m]) > 0.25
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.role }} process on {{ $labels.instance }} hangs or keeps exiting. Read the node's log."
+      - alert: SplitRankStoreMemberNotVoting
+        expr: splitrank_store_members_not_voting > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in the store. Stop no other store node, and run `splitrank store status`."
       - alert: SplitRankStoreUnavailable
         expr: splitrank_store_available == 0
         for: 1m
@@ -51,10 +63,10 @@ groups:
         annotations:
           summary: "Over 1% of requests carry an invalid token. Compare token-keys.json on the nodes and the backend, and check the clocks."
       - alert: SplitRankCertificateExpiring
-        expr: splitrank_certificate_expiry_time_seconds - time() < 14 * 86400
+        expr: splitrank_certificate_renewal_deadline_seconds < time()
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.file }} on {{ $labels.instance }} expires within 14 days, or has expired. Renew it."
+          summary: "{{ $labels.file }} on {{ $labels.instance }} is in the last quarter of its lifetime and expires within 14 days. Renew it."
       - alert: SplitRankHandshakesFailing
         # The constant ignores scanners on an idle node.
         expr: >-

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import signal
 import time
 from random import Random
@@ -114,6 +115,8 @@ async def test_hung_gateway_worker_is_unresponsive(tmp_path, worker_count):
         open_dashboard(cluster) as page,
     ):
         worker = next(each for each in cluster.nodes[0].list_processes() if "gateway" in each.cmdline())
+        supervisor = worker.parent()
+        supervisor.suspend()  # It would restart the worker.
         worker.suspend()
         await expect_states(page, "unresponsive")
         await expect_text(page, "#alerts", "gateway worker that does not answer: node-1")
@@ -122,6 +125,7 @@ async def test_hung_gateway_worker_is_unresponsive(tmp_path, worker_count):
             assert (await operator.get_status()).nodes[0].state != "ready"
             await asyncio.sleep(1)
         worker.resume()
+        supervisor.resume()
         await expect_states(page, "ready")
 
 
@@ -160,12 +164,42 @@ async def test_traffic_and_quality_across_a_change_of_the_reference(tmp_path):
         await expect_text(page, "#alerts", "Training is paused")
         await operator.feed.set_arm("holdout", "plain", fraction=0.1, is_reranking_enabled=False)
         await expect_text(page, "#experiments", "holdoutcontrol90%plain10%")
-        await operator.revoke_credential("viewer")
-        await expect_text(page, "#alerts", "refuses this credential")
-        await assert_nothing_is_claimed(page)
 
 
-async def announce_gateways(operator, count):
+async def test_revoked_credential_signs_out_without_a_sign_in_box_or_an_outage(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator):
+        secret = (await operator.create_credential("viewer", [Scope.METRICS])).secret
+        async with open_dashboard(cluster, secret) as page:
+            async with page.expect_response(lambda each: each.status == 401, timeout=TIMEOUT_MS) as refusal:
+                await operator.revoke_credential("viewer")
+            assert (await refusal.value).headers["www-authenticate"].startswith("Bearer")
+            await expect_text(page, "#alerts", "Your credential is no longer valid. Sign in")
+            assert "unknown" not in await page.inner_text("body")
+
+            anonymous_page = await page.context.browser.new_page(
+                http_credentials={"username": "", "password": ""}
+            )
+            assert (await anonymous_page.goto(cluster.config.admin_url)).status == 401
+            await expect_text(anonymous_page, "h1", "You are not signed in")
+
+
+async def test_refused_uploads_cause_a_warning_and_do_not_count_as_saved(tmp_path):
+    async with (
+        run_cluster(tmp_path) as (cluster, operator),
+        open_dashboard(cluster) as page,
+        asyncio.TaskGroup() as group,
+    ):
+        task = group.create_task(
+            announce_gateways(operator, 2, upload_rates={"acknowledged": 3, "refused": 40})
+        )
+        await expect_text(page, "#uploads p", "80 more are refused")
+        await expect_text(page, "#uploads .figure", re.compile("^6$"))
+        await expect_text(page, "[id='node:gateway-1'] td:nth-child(9)", re.compile("^3$"))
+        await expect_text(page, "#alerts", "Most uploads are refused")
+        task.cancel()
+
+
+async def announce_gateways(operator, count, **report_fields):
     """Register gateway nodes that do not exist. The one with the number 41 reports an error."""
     rng, store = Random(0), operator.stores.control
     while True:
@@ -176,7 +210,12 @@ async def announce_gateways(operator, count):
                 name, base_port=operator.config.address.base_port, public_host=f"{name}.example"
             )
             report = NodeReport(
-                1, 20_000, utilization=rate / 1000, sync_rates={"personalized": rate}, egress_rate=9000 * rate
+                1,
+                20_000,
+                utilization=rate / 1000,
+                sync_rates={"personalized": rate},
+                egress_rate=9000 * rate,
+                **report_fields,
             )
             await write_report(store, name, report)
             await send_heartbeat(store, name, is_ready=not health, address=address, health=health)

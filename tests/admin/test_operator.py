@@ -3,26 +3,20 @@ import signal
 
 import msgspec
 import pytest
-from prometheus_client.multiprocess import MultiProcessCollector
 
+from fixtures.admin import read_metric
 from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
 from splitrank.admin import operator as operator_module
 from splitrank.admin.operator import open_operator
 from splitrank.admin.preloading import wait_for_preloading
 from splitrank.admin.reports import NodeReport, read_reports, write_report
-from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import send_heartbeat
 from splitrank.membership.probes import is_gateway_ready
 
 pytestmark = pytest.mark.slow
-
-
-def read_metric(config, name):
-    metrics = MultiProcessCollector.merge(list(map(str, get_metrics_directory(config).glob("*.db"))))
-    return sum(sample.value for metric in metrics for sample in metric.samples if sample.name == name)
 
 
 async def test_rollback_keeps_its_feature_space_from_delayed_maintenance(tmp_path):

@@ -25,9 +25,12 @@ HEALTHY_SERIES = {
     'splitrank_gateway_request_seconds_bucket{le="0.1"}': (0, 600),
     'splitrank_gateway_request_seconds_bucket{le="0.25"}': (0, 600),
     'splitrank_gateway_request_seconds_bucket{le="+Inf"}': (0, 600),
-    'splitrank_certificate_expiry_time_seconds{file="gateway.crt"}': (90 * 86400, 0),
+    'splitrank_certificate_renewal_deadline_seconds{file="gateway.crt"}': (4 * 86400, 0),
     'splitrank_store_usage_fraction{group="0"}': (0.1, 0),
-    "splitrank_gateway_model_version{}": (1, 0),
+    "splitrank_gateway_ready{}": (1, 0),
+    "splitrank_node_leaving{}": (0, 0),
+    'splitrank_process_stalled{role="follower"}': (0, 0),
+    "splitrank_store_members_not_voting{}": (0, 0),
     "splitrank_gateway_shed_level{}": (0, 0),
     "splitrank_store_available{}": (1, 0),
     "splitrank_last_publication_time_seconds{}": (0, 60),
@@ -39,16 +42,26 @@ CASES = [
     (None, {}),
     (None, {SYNCS: None, ACKNOWLEDGED_UPLOADS: None, INVALID_TOKENS: (0, 0)}),
     ("NodeDown", dict.fromkeys(HEALTHY_SERIES) | {"up{}": (0, 0)}),
+    (
+        "NodeDown",
+        dict.fromkeys(HEALTHY_SERIES) | {"up{}": "1 1 0x118", "splitrank_node_leaving{}": "0 0 stale"},
+    ),
+    (None, dict.fromkeys(HEALTHY_SERIES) | {"up{}": "1 1 0x118", "splitrank_node_leaving{}": "0 1 stale"}),
     ("NotScraped", dict.fromkeys(HEALTHY_SERIES)),
-    ("GatewayNotReady", {"splitrank_gateway_model_version{}": (0, 0)}),
-    ("GatewayNotReady", {"splitrank_gateway_model_version{}": None}),
+    ("GatewayNotReady", {"splitrank_gateway_ready{}": (0, 0)}),
+    ("GatewayNotReady", {"splitrank_gateway_ready{}": None}),
+    ("ProcessStalled", {'splitrank_process_stalled{role="follower"}': (1, 0)}),
+    ("StoreMemberNotVoting", {"splitrank_store_members_not_voting{}": (1, 0)}),
     ("StoreUnavailable", {"splitrank_store_available{}": (0, 0)}),
     ("StoreFilling", {'splitrank_store_usage_fraction{group="0"}': (0.65, 0)}),
     ("Shedding", {"splitrank_gateway_shed_level{}": (1, 0)}),
     ("SlowRequests", {'splitrank_gateway_request_seconds_bucket{le="0.1"}': (0, 300)}),
     ("TokensRefused", {INVALID_TOKENS: (0, 600)}),
     ("TokensRefused", {SYNCS: None}),
-    ("CertificateExpiring", {'splitrank_certificate_expiry_time_seconds{file="gateway.crt"}': (86400, 0)}),
+    (
+        "CertificateExpiring",
+        {'splitrank_certificate_renewal_deadline_seconds{file="gateway.crt"}': (3600, 0)},
+    ),
     ("HandshakesFailing", {COMPLETED_HANDSHAKES: None}),
     ("HandshakesFailing", {'splitrank_gateway_handshakes_total{result="abandoned"}': (0, 600)}),
     (
@@ -73,7 +86,10 @@ def test_every_alert_has_a_case_and_reads_exported_metrics():
 @pytest.mark.parametrize(("expected_alert", "changed_series"), CASES)
 def test_exactly_the_expected_alert_fires(tmp_path, expected_alert, changed_series):
     input_series = [
-        {"series": name.replace("{", '{job="splitrank",instance="a",'), "values": "{}+{}x120".format(*values)}
+        {
+            "series": name.replace("{", '{job="splitrank",instance="a",'),
+            "values": values if isinstance(values, str) else "{}+{}x120".format(*values),
+        }
         for name, values in (HEALTHY_SERIES | changed_series).items()
         if values
     ]

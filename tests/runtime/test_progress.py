@@ -1,7 +1,7 @@
-import asyncio
 import itertools
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -29,8 +29,8 @@ async def test_computing_process_gets_more_time(idle_process, monkeypatch):
     assert next(poll_numbers) > 300
 
 
-async def test_age_runs_from_the_last_record(tmp_path):
-    assert progress.get_progress_age(tmp_path / "worker") == float("inf")
+def test_progress_time_is_that_of_the_last_record(tmp_path):
+    assert progress.get_progress_time(tmp_path / "worker") == 0
+    start_time = time.monotonic()
     progress.record_progress(tmp_path / "worker")
-    await asyncio.sleep(0.02)
-    assert 0.01 < progress.get_progress_age(tmp_path / "worker") < 600
+    assert start_time <= progress.get_progress_time(tmp_path / "worker") <= time.monotonic()

@@ -121,10 +121,18 @@ def _get_presented_secret(request: web.Request) -> str:
 
 def _create_error_response(status: int, message: str) -> web.Response:
     response = create_json_response(ErrorBody(message.encode(errors="replace").decode()), status)
-    if status == 401:
-        response.headers[hdrs.WWW_AUTHENTICATE] = 'Basic realm="SplitRank"'
     if status in (429, 503):
         response.headers[hdrs.RETRY_AFTER] = "1"
+    return response
+
+
+def _request_credential(request: web.Request) -> web.Response:
+    """A Basic challenge opens the browser's sign-in box, which the dashboard's polling must not do."""
+    response = _create_error_response(401, "send a valid credential as a Bearer token")
+    if request.path == "/":
+        response.body, response.content_type = _read_dashboard_file("signed-out.html"), "text/html"
+    scheme = "Bearer" if "X-Requested-With" in request.headers else "Basic"
+    response.headers[hdrs.WWW_AUTHENTICATE] = f'{scheme} realm="SplitRank"'
     return response
 
 
@@ -134,7 +142,7 @@ def create_application(routes: list[Route], verifier: CredentialVerifier) -> web
     @web.middleware
     async def authorize_and_report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         if (credential := verifier.find_credential(_get_presented_secret(request))) is None:
-            return _create_error_response(401, "send a valid credential as a Bearer token")
+            return _request_credential(request)
         scope = None if request.match_info.http_exception is not None else scopes[request.match_info.handler]
         if scope and scope not in credential.scopes:
             return _create_error_response(403, f"the credential {credential.name!r} lacks the scope {scope}")

@@ -14,7 +14,6 @@ from splitrank.store.interface import Store, get_prefix_range
 _PREFIX = "reports/"
 _MAX_REPORT_COUNT = 4096
 _WINDOW_SAMPLE_COUNT = 6
-_STALL_SECONDS = 5.0
 
 _Samples = defaultdict[str, dict[str, float]]  # Value by sample name and label value.
 
@@ -31,7 +30,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     version_lag_rates: dict[str, float] = {}
     library_rates: dict[str, float] = {}
     egress_rate: float = 0.0  # Bytes.
-    has_stalled_worker: bool = False
+    problems: list[str] = []
     upload_rates: dict[str, float] = {}
     refusal_rates: dict[str, float] = {}
     outcome_counts: dict[str, float] = {}
@@ -48,12 +47,10 @@ def _compute_p99_ms(bucket_rates: dict[str, float]) -> float | None:
 
 
 class ReportBuilder:
-    def __init__(self, worker_count: int) -> None:
-        self._worker_count = worker_count
-        self._all_exporting_time = get_monotonic_time()  # Of the last report with an export from each worker.
+    def __init__(self) -> None:
         self._window: deque[tuple[float, _Samples]] = deque(maxlen=_WINDOW_SAMPLE_COUNT)
 
-    def build_report(self, metrics: Iterable[Metric]) -> NodeReport:
+    def build_report(self, metrics: Iterable[Metric], problems: list[str]) -> NodeReport:
         samples: _Samples = defaultdict(dict)
         for metric in metrics:
             for sample in metric.samples:
@@ -70,7 +67,7 @@ class ReportBuilder:
             version_lag_rates=self._compute_rates("sync_lags_total"),
             library_rates=self._compute_rates("sync_libraries_total"),
             egress_rate=sum(self._compute_rates("bytes_total").values()),
-            has_stalled_worker=self._detect_stalled_worker(samples["export_time_seconds"]),
+            problems=problems,
             upload_rates=self._compute_rates("uploads_total"),
             refusal_rates=self._compute_rates("refusals_total"),
             outcome_counts=samples["outcomes_total"],
@@ -80,13 +77,6 @@ class ReportBuilder:
                 if count >= max(samples["splitrank_catalog_replicas"].get("", 0), 1)
             ],
         )
-
-    def _detect_stalled_worker(self, export_time_by_process: dict[str, float]) -> bool:
-        """A worker that hangs before its first export has a time of 0, or none."""
-        now, export_times = get_monotonic_time(), list(filter(None, export_time_by_process.values()))
-        if len(export_times) >= self._worker_count:
-            self._all_exporting_time = now
-        return now - min([self._all_exporting_time, *export_times]) > _STALL_SECONDS
 
     def _compute_rates(self, name: str) -> dict[str, float]:
         (start_time, first), (end_time, last) = self._window[0], self._window[-1]

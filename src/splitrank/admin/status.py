@@ -16,7 +16,7 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.feed_settings.experiments import ExperimentSummary
 from splitrank.feed_settings.records import read_settings
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Controls, MembershipFollower
-from splitrank.membership.probes import NodeState
+from splitrank.membership.probes import GatewayHealth, NodeState
 from splitrank.membership.topology import get_topology
 from splitrank.model.quality_signal import QUALITY_WINDOW, QualitySignal, assess_quality
 from splitrank.protocol.framing import ProtocolError
@@ -31,6 +31,7 @@ from splitrank.versions.quality_trend import QualityTrend, compute_quality_trend
 _RECENT_VERSION_COUNT = 12
 _GROUP_TIMEOUT_SECONDS = 2.5
 _MAX_LISTED_NODE_COUNT = 8
+_MIN_REFUSAL_RATE = 0.25  # Per second. A single stale upload on an idle cluster is no failure.
 _WARNING_BY_STATE = {
     NodeState.DOWN: "Down, or cut off from the store",
     NodeState.ISOLATED: "Serving slates, but sending no heartbeat to the store",
@@ -127,6 +128,10 @@ def describe_silent_node(config: NodeConfig, node: NodeAddress, state: NodeState
     )
 
 
+def _format_names(names: list[str]) -> str:
+    return ", ".join(names) if len(names) <= _MAX_LISTED_NODE_COUNT else f"{len(names)} nodes"
+
+
 def list_warnings(status: ClusterStatus) -> Iterator[str]:
     if status.catalog is None:
         yield "There is no catalog: run `splitrank catalog import FILE`."
@@ -137,8 +142,13 @@ def list_warnings(status: ClusterStatus) -> Iterator[str]:
         )
     for state, warning in _WARNING_BY_STATE.items():
         if names := [node.name for node in status.nodes if node.state is state]:
-            subject = ", ".join(names) if len(names) <= _MAX_LISTED_NODE_COUNT else f"{len(names)} nodes"
-            yield f"{warning}: {subject}."
+            yield f"{warning}: {_format_names(names)}."
+    for problem in dict.fromkeys(problem for node in status.nodes for problem in node.report.problems):
+        names = [node.name for node in status.nodes if problem in node.report.problems]
+        yield f"{problem}: {_format_names(names)}."
+    upload_rates = sum((Counter(node.report.upload_rates) for node in status.nodes), Counter[str]())
+    if upload_rates["refused"] > max(upload_rates["acknowledged"], _MIN_REFUSAL_RATE):
+        yield "Most uploads are refused, so they wait on the devices."
     if unavailable_shards := [shard.shard for shard in status.shards if not shard.is_available]:
         yield f"Shards {unavailable_shards} are unavailable, so their devices' uploads wait."
     if any(fraction and fraction >= UPLOAD_QUOTA_SHARE for fraction in status.store_usage_fractions):
@@ -181,6 +191,8 @@ class StatusReader:
             if membership.is_alive(node.name):
                 health = membership.get_health(node.name)
                 report = reports.get(node.name, node.report)
+                if report.problems and health.state is NodeState.READY:
+                    health = GatewayHealth(NodeState.DEGRADED)
                 node = msgspec.structs.replace(node, state=health.state, detail=health.detail, report=report)
             elif node.name in removed_names and node.role != "store":
                 continue  # The node has left the topology, and its last heartbeat has not expired yet.

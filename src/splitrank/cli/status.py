@@ -61,10 +61,9 @@ def _print_status(status: "ClusterStatus") -> None:
                 node.url,
                 node.report.model_version or "-",
                 f"{node.report.utilization:.0%}",
-            ]
-            + [
-                f"{sum(rates.values()):.1f}"
-                for rates in (node.report.sync_rates, node.report.upload_rates, node.report.refusal_rates)
+                f"{sum(node.report.sync_rates.values()):.1f}",
+                f"{node.report.upload_rates.get('acknowledged', 0):.1f}",
+                f"{sum(node.report.refusal_rates.values()):.1f}",
             ]
             for node in status.nodes
         ),

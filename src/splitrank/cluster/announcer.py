@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 
 from msgspec.structs import replace
+from prometheus_client import Gauge
 
 from splitrank.admin.reports import NodeReport, get_report_key
+from splitrank.cluster.children import Role
+from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import MAX_WEIGHT, MIN_WEIGHT, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import (
@@ -24,25 +27,34 @@ _EXPIRY_MISSED_HEARTBEATS = 60
 _START_TIMEOUT_SECONDS = 12.0  # For the gateway's first answer.
 _DEREGISTRATION_TIMEOUT_SECONDS = 2.0
 
+_IS_READY = Gauge(
+    "splitrank_gateway_ready", "1 while the node is ready or draining.", multiprocess_mode="livemax"
+)
+_IS_LEAVING = Gauge(
+    "splitrank_node_leaving",
+    "1 while a node that the store does not need drains before it stops.",
+    multiprocess_mode="livemax",
+)
+
 
 class NodeAnnouncer:
-    def __init__(self, config: NodeConfig, store: Store) -> None:
+    def __init__(self, config: NodeConfig, store: Store, inspector: NodeInspector) -> None:
         self._config = config
         self._store = store
         self.membership = MembershipFollower(config, store)
         self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
-        self._has_stalled_worker = False
+        self._inspector = inspector
         self._load = NodeLoad(config.address.weight, is_gateway_node=config.is_gateway_node)
         self._controller = WeightController(self._load, RAMP_SECONDS / config.time_scale)
 
     def record_report(self, report: NodeReport) -> None:
-        self._has_stalled_worker = report.has_stalled_worker
         self._load = replace(
             self._load, sync_rate=sum(report.sync_rates.values()), utilization=report.utilization
         )
 
     def _assess_gateway(self, answer: GatewayHealth | None) -> GatewayHealth:
-        if answer is not None and not self._has_stalled_worker:  # A probe reaches only one worker.
+        # A probe reaches only one worker.
+        if answer is not None and Role.GATEWAY not in self._inspector.list_stalled_roles():
             self._start_deadline = 0.0
             return answer
         if get_monotonic_time() < self._start_deadline:
@@ -56,6 +68,9 @@ class NodeAnnouncer:
         )
         answer = await probe_gateway(config, config.address)
         is_ready, health = answer == GatewayHealth(NodeState.READY), self._assess_gateway(answer)
+        _IS_READY.set(health.state in (NodeState.READY, NodeState.DRAINING))
+        if health.state is NodeState.DRAINING and not self._is_store_node(config.name):
+            _IS_LEAVING.set(1)
         await send_heartbeat(
             self._store, config.name, is_ready=is_ready, address=address, load=self._load, health=health
         )
@@ -66,9 +81,12 @@ class NodeAnnouncer:
             for name in self.membership.list_silent_names(_EXPIRY_MISSED_HEARTBEATS):
                 await self._delete_registration(name)
 
+    def _is_store_node(self, name: str) -> bool:
+        return any(node.name == name for node in get_topology(self._config).nodes)
+
     async def _delete_registration(self, name: str) -> None:
         """A store node stays registered. Another that is still alive registers again within a second."""
-        if all(node.name != name for node in get_topology(self._config).nodes):
+        if not self._is_store_node(name):
             ranges = [(key, key + "\0") for key in (get_heartbeat_key(name), get_report_key(name))]
             await self._store.commit(expected={}, puts={}, deleted_ranges=ranges)
 

@@ -6,11 +6,13 @@ import sys
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.digests import compute_digest
+from splitrank.runtime.resources import get_worker_count
 
+ROLE_INDEX_VARIABLE = "SPLITRANK_ROLE_INDEX"
 SINGLE_THREADED_NUMPY = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 # The TLS state of a connection is scattered over the heap, so huge pages save a tenth of a handshake.
 _HUGE_PAGE_HEAP = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
@@ -39,11 +41,33 @@ def get_metrics_directory(config: NodeConfig) -> Path:
     return parent / f"splitrank-metrics-{compute_digest(bytes(config.data_directory)).hex()}"
 
 
+def get_heartbeat_progress_path(config: NodeConfig) -> Path:
+    return get_metrics_directory(config) / "heartbeat.progress"
+
+
+class ProcessSlot(NamedTuple):
+    """One process of a node, across its restarts."""
+
+    role: Role
+    role_index: int
+    progress_path: Path
+
+
+def get_process_slot(config: NodeConfig, role: Role, index: int) -> ProcessSlot:
+    return ProcessSlot(role, index, get_metrics_directory(config) / f"{role}-{index}.progress")
+
+
+def list_process_slots(config: NodeConfig) -> list[ProcessSlot]:
+    counts = {Role.GATEWAY: get_worker_count(config.gateway), Role.AGGREGATOR: not config.is_gateway_node}
+    return [get_process_slot(config, role, index) for role in Role for index in range(counts.get(role, 1))]
+
+
 async def start_child(
     role: Role,
     config_path: Path,
     *,
     environment: Mapping[str, str],
+    role_index: int = 0,
     command_prefix: Sequence[str] = (),
     log_file: IO[bytes] | None = None,
 ) -> asyncio.subprocess.Process:
@@ -58,6 +82,12 @@ async def start_child(
         stdin=asyncio.subprocess.PIPE,
         stdout=log_file,
         stderr=log_file,
-        env={**defaults, **os.environ, **SINGLE_THREADED_NUMPY, **environment},
+        env={
+            **defaults,
+            **os.environ,
+            **SINGLE_THREADED_NUMPY,
+            **environment,
+            ROLE_INDEX_VARIABLE: str(role_index),
+        },
         start_new_session=role is Role.SUPERVISOR,
     )

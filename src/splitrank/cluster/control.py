@@ -17,11 +17,14 @@ from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.announcer import NodeAnnouncer
+from splitrank.cluster.children import get_heartbeat_progress_path
+from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
-from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
+from splitrank.runtime.progress import record_progress
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import FencedError, fence_store
 from splitrank.store.interface import CorruptRecordError, StoreFormatError, StoreUnavailableError
@@ -65,9 +68,10 @@ async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds
 async def run_control(config: NodeConfig, stores: Stores) -> None:
     registry = CollectorRegistry()
     MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
-    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
-    report_builder = ReportBuilder(worker_count)
-    announcer = NodeAnnouncer(config, stores.control)
+    report_client = ReportClient(config)
+    inspector = NodeInspector(config, report_client)
+    report_builder = ReportBuilder()
+    announcer = NodeAnnouncer(config, stores.control, inspector)
     versions = VersionFollower(stores)
     operator = Operator(config, stores)
     overviews = OverviewReader(operator, announcer.membership.list_nodes)
@@ -80,9 +84,11 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             STORE_AVAILABLE.set(0)
         else:
             STORE_AVAILABLE.set(1)
+            record_progress(get_heartbeat_progress_path(config))
 
     async def share_report() -> None:
-        announcer.record_report(report := report_builder.build_report(registry.collect()))
+        problems = inspector.list_problems()
+        announcer.record_report(report := report_builder.build_report(registry.collect(), problems))
         await write_report(stores.control, config.name, report)
 
     async def maintain_stores() -> None:
@@ -128,7 +134,12 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             await report_format_error()
             raise
 
-    async with contextlib.aclosing(announcer), asyncio.TaskGroup() as group:
+    async with (
+        contextlib.AsyncExitStack() as stack,
+        contextlib.aclosing(announcer),
+        asyncio.TaskGroup() as group,
+    ):
+        stack.push_async_callback(report_client.close)
         if not config.is_gateway_node:
             group.create_task(run_service(run_publisher(config, stores)))
         for service in (
@@ -138,6 +149,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             run_admin_listener(operator, create_routes(operator, registry, overviews)),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
+            _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
             _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),

@@ -5,6 +5,7 @@ Each role imports only its own modules, which keeps start-up time and memory low
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import os
@@ -15,12 +16,20 @@ from pathlib import Path
 
 import uvloop
 
-from splitrank.cluster.children import Role, get_metrics_directory
+from splitrank.cluster.children import (
+    ROLE_INDEX_VARIABLE,
+    ProcessSlot,
+    Role,
+    get_heartbeat_progress_path,
+    get_metrics_directory,
+    get_process_slot,
+)
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
-from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
+from splitrank.runtime.progress import get_progress_time, record_loop_progress
+from splitrank.runtime.resources import get_worker_count
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.relay import RelayedStore, StoreRelay
 from splitrank.store.stores import Stores
@@ -32,8 +41,7 @@ logger = logging.getLogger(__name__)
 
 def _get_forwarder_path(config: NodeConfig) -> Path | None:
     """Return the socket through which workers send uploads. A single worker has nothing to merge."""
-    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
-    return get_metrics_directory(config) / "uploads.sock" if worker_count > 1 else None
+    return get_metrics_directory(config) / "uploads.sock" if get_worker_count(config.gateway) > 1 else None
 
 
 async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) -> None:
@@ -67,7 +75,10 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
         while not relay_path.exists():
             await asyncio.sleep(0.05)
         return await run_gateway_worker(
-            config, Stores((RelayedStore(relay_path),)), _get_forwarder_path(config)
+            config,
+            Stores((RelayedStore(relay_path),)),
+            _get_forwarder_path(config),
+            functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
         )
     async with contextlib.AsyncExitStack() as stack:
         stores = await open_stores(config)
@@ -91,6 +102,14 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
         return await run_control(config, stores)
 
 
+async def _run_process(slot: ProcessSlot, config: NodeConfig, config_path: Path) -> None:
+    recorder = asyncio.create_task(record_loop_progress(slot.progress_path))
+    try:
+        await run_until_terminated(_run_role(slot.role, config, config_path), watch_parent=True)
+    finally:
+        recorder.cancel()
+
+
 def main() -> None:
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # Until a gateway worker is able to drain.
     role, config_path = Role(sys.argv[1]), Path(sys.argv[2])
@@ -100,8 +119,9 @@ def main() -> None:
         os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     gc.set_threshold(50_000)
+    slot = get_process_slot(config, role, int(os.environ[ROLE_INDEX_VARIABLE]))
     try:
-        uvloop.run(run_until_terminated(_run_role(role, config, config_path), watch_parent=True))
+        uvloop.run(_run_process(slot, config, config_path))
     except Exception as error:
         logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))
         sys.exit(1)

@@ -11,7 +11,14 @@ from pathlib import Path
 from prometheus_client.multiprocess import mark_process_dead
 
 from splitrank.cluster.certificates import renew_certificates
-from splitrank.cluster.children import Role, get_metrics_directory, start_child
+from splitrank.cluster.children import (
+    ProcessSlot,
+    Role,
+    get_metrics_directory,
+    get_process_slot,
+    list_process_slots,
+    start_child,
+)
 from splitrank.cluster.joining import follow_store_nodes
 from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
 from splitrank.cluster.store_node import run_store_services
@@ -21,7 +28,8 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.events import wait_for_event
 from splitrank.runtime.processes import stop_process
-from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
+from splitrank.runtime.progress import get_progress_time, wait_for_stall
+from splitrank.runtime.resources import raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
 CHILD_STOP_TIMEOUT_SECONDS = 10.0
@@ -51,20 +59,28 @@ async def _notify_of_drain(role: Role, process: asyncio.subprocess.Process, drai
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
-async def _supervise_child(
-    role: Role, config_path: Path, metrics_directory: Path, draining: asyncio.Event
-) -> None:
+async def _kill_when_stalled(slot: ProcessSlot, process: asyncio.subprocess.Process) -> None:
+    await wait_for_stall(process.pid, lambda: get_progress_time(slot.progress_path))
+    logger.error("killing the %s process, which makes no progress", slot.role)
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+
+
+async def _supervise_child(slot: ProcessSlot, config_path: Path, draining: asyncio.Event) -> None:
+    role, metrics_directory = slot.role, slot.progress_path.parent
     restart_delay = _MIN_RESTART_DELAY_SECONDS
     while True:
         started_at = get_monotonic_time()
         _create_metrics_directory(metrics_directory)
         environment = {"PROMETHEUS_MULTIPROC_DIR": str(metrics_directory)}
-        process = await start_child(role, config_path, environment=environment)
+        process = await start_child(role, config_path, environment=environment, role_index=slot.role_index)
         notifier = asyncio.create_task(_notify_of_drain(role, process, draining))
+        watchdog = asyncio.create_task(_kill_when_stalled(slot, process))
         try:
             exit_code = await process.wait()
         finally:
             notifier.cancel()
+            watchdog.cancel()
             await stop_process(process, CHILD_STOP_TIMEOUT_SECONDS)
         mark_process_dead(process.pid, str(metrics_directory))  # type: ignore[no-untyped-call]
         if get_monotonic_time() - started_at > 2 * _MAX_RESTART_DELAY_SECONDS:
@@ -75,16 +91,17 @@ async def _supervise_child(
 
 
 async def _supervise_children(config: NodeConfig, config_path: Path, draining: asyncio.Event) -> None:
-    worker_count = config.gateway.get_worker_count(len(get_available_cores()), raise_open_file_limit())
-    store_roles = [] if config.is_gateway_node else [Role.AGGREGATOR]
     metrics_directory = get_metrics_directory(config)
     shutil.rmtree(metrics_directory, ignore_errors=True)
     _create_metrics_directory(metrics_directory)
-    follower = asyncio.create_task(_supervise_child(Role.FOLLOWER, config_path, metrics_directory, draining))
+    follower = asyncio.create_task(
+        _supervise_child(get_process_slot(config, Role.FOLLOWER, 0), config_path, draining)
+    )
     try:
         async with asyncio.TaskGroup() as group:
-            for role in [Role.CONTROL, *store_roles, *[Role.GATEWAY] * worker_count]:
-                group.create_task(_supervise_child(role, config_path, metrics_directory, draining))
+            for slot in list_process_slots(config):
+                if slot.role not in (Role.SUPERVISOR, Role.FOLLOWER):
+                    group.create_task(_supervise_child(slot, config_path, draining))
             await asyncio.shield(follower)
     finally:
         follower.cancel()  # Last, because the workers finish their uploads through it.

@@ -5,12 +5,16 @@ import ipaddress
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.gateway import metrics
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.runtime.secrets import SecretFiles, read_secret
+
+_MAX_NOTICE = datetime.timedelta(days=14)
 
 
 def read_certificates(path: Path) -> list[x509.Certificate]:
@@ -22,6 +26,20 @@ def read_certificates(path: Path) -> list[x509.Certificate]:
 
 def get_expiry_time(chain: list[x509.Certificate]) -> float:
     return min(certificate.not_valid_after_utc for certificate in chain).timestamp()
+
+
+def get_renewal_deadline(chain: list[x509.Certificate]) -> float:
+    """Return the Unix time after which an automatic renewal must have failed."""
+    return min(
+        each.not_valid_after_utc
+        - min((each.not_valid_after_utc - each.not_valid_before_utc) / 4, _MAX_NOTICE)
+        for each in chain
+    ).timestamp()
+
+
+def export_expiry_times(path: Path, chain: list[x509.Certificate]) -> None:
+    metrics.CERTIFICATE_EXPIRY_TIME.labels(path.name).set(get_expiry_time(chain))
+    metrics.CERTIFICATE_RENEWAL_DEADLINE.labels(path.name).set(get_renewal_deadline(chain))
 
 
 def _find_validity_error(certificate: x509.Certificate) -> str:
@@ -44,6 +62,21 @@ def _is_host_named(names: x509.GeneralNames, host: str) -> bool:
         return any(name.lower() in patterns for name in names.get_values_for_type(x509.DNSName))
 
 
+def _find_algorithm_error(certificate: x509.Certificate) -> str:
+    """OpenSSL accepts more algorithms than browsers and phones do."""
+    match certificate.public_key():
+        case ec.EllipticCurvePublicKey(curve=ec.SECP256R1() | ec.SECP384R1()):
+            pass
+        case rsa.RSAPublicKey(key_size=key_size) if 2048 <= key_size <= 8192:
+            pass
+        case _:
+            return "browsers accept only ECDSA P-256 and P-384 keys, and RSA keys of 2,048 to 8,192 bits"
+    algorithm = certificate.signature_hash_algorithm
+    if algorithm is None or algorithm.name not in ("sha256", "sha384", "sha512"):
+        return "browsers accept only RSA and ECDSA signatures with SHA-256, SHA-384 or SHA-512"
+    return ""
+
+
 def find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
     names = x509.GeneralNames([])
     for value in (extension.value for extension in certificate.extensions):
@@ -53,7 +86,7 @@ def find_identity_error(certificate: x509.Certificate, host: str | None) -> str:
             names = x509.GeneralNames(value)
     if host and not _is_host_named(names, host):
         return f"it names {[str(name.value) for name in names]}, but this node's public_host is {host!r}"
-    return ""
+    return _find_algorithm_error(certificate)
 
 
 class GatewayCertificate:

@@ -6,7 +6,6 @@ from collections.abc import Iterable
 
 from prometheus_client import Counter, Gauge, Histogram
 
-from splitrank.environment import get_monotonic_time
 from splitrank.protocol.refusals import RefusalCode
 
 
@@ -32,7 +31,6 @@ class BufferedCounter:
 def export_counters() -> None:
     for counter in _BUFFERED_COUNTERS:
         counter.export_counts()
-    EXPORT_TIME.set(get_monotonic_time())
 
 
 _BUFFERED_COUNTERS: list[BufferedCounter] = []
@@ -52,11 +50,6 @@ SYNC_LIBRARIES = BufferedCounter(
 )
 BYTES = BufferedCounter(
     "splitrank_gateway_bytes", "Bytes sent to devices, TLS included.", "direction", ["sent"]
-)
-EXPORT_TIME = Gauge(
-    "splitrank_gateway_export_time_seconds",
-    "The monotonic time at which a worker last exported its metrics.",
-    multiprocess_mode="liveall",
 )
 UPLOADS = BufferedCounter(
     "splitrank_gateway_uploads",
@@ -82,6 +75,12 @@ HANDSHAKES = BufferedCounter(
 CERTIFICATE_EXPIRY_TIME = Gauge(
     "splitrank_certificate_expiry_time_seconds",
     "Unix time of the first expiry in a certificate file; for gateway.crt, in the chain that is in use.",
+    ["file"],
+    multiprocess_mode="livemin",
+)
+CERTIFICATE_RENEWAL_DEADLINE = Gauge(
+    "splitrank_certificate_renewal_deadline_seconds",
+    "Unix time from which a certificate has a quarter of its lifetime left, and at most 14 days.",
     ["file"],
     multiprocess_mode="livemin",
 )

@@ -41,6 +41,7 @@ class SyncService:
         self, config: NodeConfig, receipt_key: bytes, get_outcome: Callable[[LogPosition], Outcome]
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
+        self.is_stale = False
         self.directory = GatewayDirectory(config)
         self._receipt_key = receipt_key
         self._get_outcome = get_outcome
@@ -59,6 +60,8 @@ class SyncService:
                 RefusalCode.RETRY_ELSEWHERE,
                 "this gateway is not ready: it is catching up with the store, or no catalog was imported",
             )
+        if self.is_stale:
+            raise RefusalError(RefusalCode.RETRY_ELSEWHERE, "this gateway has stopped following the store")
         return self.release
 
     def answer_sync(

@@ -22,19 +22,20 @@ from splitrank.gateway.admission import (
     DeviceRateLimiter,
     LoadMonitor,
 )
-from splitrank.gateway.certificate import GatewayCertificate, get_expiry_time, read_certificates
+from splitrank.gateway.certificate import GatewayCertificate, export_expiry_times, read_certificates
 from splitrank.gateway.https.connection_table import ServerLimits
 from splitrank.gateway.https.listener import get_max_waiting_count
 from splitrank.gateway.https.routes import HttpRoutes
 from splitrank.gateway.https.server import HttpServer, Port
 from splitrank.gateway.service import DeviceService
+from splitrank.gateway.staleness import StalenessDetector
 from splitrank.gateway.sync import Release, SyncService
 from splitrank.gateway.utilization import UtilizationMeter
 from splitrank.gateway.variants import SettingsFollower, VariantSelector
-from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
-from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
+from splitrank.runtime.resources import get_available_cores, get_worker_count, raise_open_file_limit
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
@@ -78,7 +79,13 @@ async def _reload_on_change(paths: list[Path], reload: Callable[[], None]) -> No
 
 
 class GatewayWorker:
-    def __init__(self, config: NodeConfig, stores: Stores, forwarder_path: Path | None = None) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        stores: Stores,
+        forwarder_path: Path | None = None,
+        get_heartbeat_time: Callable[[], float] = lambda: 0.0,
+    ) -> None:
         self._config = config
         self._secret_files = SecretFiles(config.secrets_directory)
         self._versions = VersionFollower(stores)
@@ -92,6 +99,7 @@ class GatewayWorker:
         )
         self._revocations = RevocationFollower(stores.control)
         self._settings = SettingsFollower(stores.control)
+        self._staleness = StalenessDetector((self._versions, self._catalog), get_heartbeat_time)
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(
@@ -102,7 +110,7 @@ class GatewayWorker:
         self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
         self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
         core_count = len(get_available_cores())
-        self._worker_count = config.gateway.get_worker_count(core_count, raise_open_file_limit())
+        self._worker_count = get_worker_count(config.gateway)
         self._workers_per_core = max(self._worker_count / core_count, 1)
         self._utilization_meter = UtilizationMeter(self._workers_per_core)
         self._is_draining = False
@@ -132,6 +140,7 @@ class GatewayWorker:
                 _call_periodically(self._update_release, release_poll_seconds),
                 _call_periodically(self.load_monitor.end_window, LOAD_WINDOW_SECONDS),
                 _call_periodically(self._rate_limiter.end_window, RATE_WINDOW_SECONDS),
+                _call_periodically(self._update_staleness, HEARTBEAT_INTERVAL_SECONDS),
                 _call_periodically(self._export_metrics, _EXPORT_INTERVAL_SECONDS),
                 _call_periodically(self._export_expiry_times, _EXPIRY_EXPORT_INTERVAL_SECONDS),
                 _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
@@ -192,6 +201,9 @@ class GatewayWorker:
             logger.error("%s", error)
         self._unready_reason = error or ("this gateway is draining" if self._is_draining else "")
 
+    def _update_staleness(self) -> None:
+        self._sync_service.is_stale = self._staleness.detect_staleness()
+
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
@@ -227,15 +239,17 @@ class GatewayWorker:
         metrics.SERVED_VERSION.set(release.model.version if release else 0)
 
     def _export_expiry_times(self) -> None:
-        files, gauge = self._secret_files, metrics.CERTIFICATE_EXPIRY_TIME
+        files = self._secret_files
         if self._certificate:
-            gauge.labels(files.gateway_certificate.name).set(get_expiry_time(self._certificate.chain))
+            export_expiry_times(files.gateway_certificate, self._certificate.chain)
         for path in (files.node_certificate, files.ca_certificate):
             with contextlib.suppress(SplitRankError):  # The previous value stays.
-                gauge.labels(path.name).set(get_expiry_time(read_certificates(path)))
+                export_expiry_times(path, read_certificates(path))
 
 
-async def run_gateway_worker(config: NodeConfig, stores: Stores, forwarder_path: Path | None = None) -> None:
-    worker = GatewayWorker(config, stores, forwarder_path)
+async def run_gateway_worker(
+    config: NodeConfig, stores: Stores, forwarder_path: Path | None, get_heartbeat_time: Callable[[], float]
+) -> None:
+    worker = GatewayWorker(config, stores, forwarder_path, get_heartbeat_time)
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()

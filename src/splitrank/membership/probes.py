@@ -17,6 +17,7 @@ class NodeState(StrEnum):
     DRAINING = "draining"
     FAILING = "failing"  # The gateway reports an error.
     UNRESPONSIVE = "unresponsive"  # The node sends heartbeats, but a gateway worker does not answer it.
+    DEGRADED = "degraded"  # The gateway is ready, but the node reports a problem. Never in a heartbeat.
     ISOLATED = "isolated"  # The gateway serves slates, but no heartbeat of the node can be read.
     DOWN = "down"  # The store has no recent heartbeat.
     UNREACHABLE = "unreachable"  # Neither the store nor the gateway answers the observer.

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import os
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 import psutil
+
+from splitrank.environment import get_monotonic_time
 
 _RECORD_INTERVAL_SECONDS = 0.5
 _POLL_INTERVAL_SECONDS = 1.0
@@ -23,15 +24,15 @@ def record_progress(path: Path) -> None:
     with contextlib.suppress(FileNotFoundError):  # The supervisor recreates a deleted directory.
         if not path.exists():
             path.touch()
-        os.utime(path, (0, time.monotonic()))
+        os.utime(path, (0, get_monotonic_time()))
 
 
-def get_progress_age(path: Path) -> float:
-    """Return the seconds since `record_progress(path)`, or infinity if it was never called."""
+def get_progress_time(path: Path) -> float:
+    """Return the monotonic time of the last `record_progress(path)`, or 0."""
     try:
-        return time.monotonic() - path.stat().st_mtime
+        return path.stat().st_mtime
     except FileNotFoundError:
-        return float("inf")
+        return 0.0
 
 
 async def record_loop_progress(path: Path) -> NoReturn:

@@ -4,6 +4,8 @@ import os
 import resource
 import sys
 
+from splitrank.config.gateway import GatewayConfig
+
 
 def get_available_cores() -> list[int]:
     """Return the cores on which this process may run."""
@@ -18,3 +20,8 @@ def raise_open_file_limit() -> int:
     limit = 10240 if hard_limit == resource.RLIM_INFINITY else hard_limit  # macOS refuses infinity.
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
     return limit
+
+
+def get_worker_count(config: GatewayConfig) -> int:
+    """Return the number of gateway workers on this machine."""
+    return config.get_worker_count(len(get_available_cores()), raise_open_file_limit())

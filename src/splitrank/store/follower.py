@@ -27,10 +27,17 @@ class KeyFollower(ABC):
         self.confirmed_at = -math.inf
         self._store = store
         self._key = key
+        self._is_failing = False
+        self._read_deadline = math.inf
 
     @property
     def has_polled(self) -> bool:
         return self.confirmed_at > -math.inf
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the last attempt failed or a read hangs. A long adoption is progress."""
+        return self._is_failing or get_monotonic_time() > self._read_deadline
 
     @abstractmethod
     async def _adopt_value(self, value: bytes | None) -> None:
@@ -49,24 +56,25 @@ class KeyFollower(ABC):
         return value is not None
 
     async def run(self) -> None:
-        adopted_value, has_adopted, is_failing = None, False, False
+        adopted_value, has_adopted = None, False
         while True:
             try:
-                if has_adopted and not is_failing:
+                self._read_deadline = get_monotonic_time() + 2 * CONFIRMATION_INTERVAL_SECONDS
+                if has_adopted and not self._is_failing:
                     value = await self._store.wait_for_change(
                         self._key, adopted_value, CONFIRMATION_INTERVAL_SECONDS
                     )
                 else:
                     value = await self._store.get_value(self._key)
-                read_time = get_monotonic_time()
+                read_time, self._read_deadline = get_monotonic_time(), math.inf
                 if not has_adopted or value != adopted_value:
                     await self._adopt_value(value)
-                adopted_value, has_adopted, is_failing = value, True, False
+                adopted_value, has_adopted, self._is_failing = value, True, False
                 self.confirmed_at = max(self.confirmed_at, read_time)
                 await self._wait_until_read_due()
             except SplitRankError as error:
                 _FAILURES.labels(self._key).inc()
-                if not is_failing:
+                if not self._is_failing:
                     logger.warning("cannot follow %s: %s", self._key, error)
-                is_failing = True
+                self._is_failing = True
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)

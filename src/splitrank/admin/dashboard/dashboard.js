@@ -1,14 +1,14 @@
 // The page is a function of the latest overview and its age. An overview that is too old is not shown.
 
 import { updateChildren } from "./dom.js";
-import { createPage, getTotals } from "./views.js";
+import { createPage, createSignedOutPage, getTotals } from "./views.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 7000; // A node answers within 5.5 s, also without the store.
 const MAX_AGE_MS = 12000; // From the start of the request.
 const HISTORY_MS = 180_000;
 
-const state = { overview: null, requestedAt: 0, failure: "", history: [] };
+const state = { overview: null, requestedAt: 0, failure: "", isSignedOut: false, history: [] };
 
 /** Of an expired overview, only the names and links of the nodes are still true. */
 function getCurrentOverview({ overview, requestedAt, failure }) {
@@ -24,7 +24,7 @@ function getCurrentOverview({ overview, requestedAt, failure }) {
 }
 
 function renderPage() {
-  updateChildren(document.body, createPage(getCurrentOverview(state), state.history));
+  updateChildren(document.body, state.isSignedOut ? createSignedOutPage() : createPage(getCurrentOverview(state), state.history));
 }
 
 async function fetchOverview() {
@@ -32,9 +32,10 @@ async function fetchOverview() {
   try {
     // An absolute URL without the credentials that the address bar may hold, which fetch refuses.
     const url = new URL("v1/overview", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const headers = { "X-Requested-With": "dashboard" }; // A refusal then opens no sign-in box.
+    const response = await fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.ok) return { overview: await response.json(), requestedAt, failure: "" };
-    return { failure: response.status === 401 ? "refuses this credential" : `answers with status ${response.status}` };
+    return { isSignedOut: response.status === 401, failure: `answers with status ${response.status}` };
   } catch {
     return { failure: "does not answer this browser" };
   }
@@ -43,7 +44,7 @@ async function fetchOverview() {
 async function pollOverview() {
   const time = Date.now();
   Object.assign(state, await fetchOverview());
-  setTimeout(pollOverview, Math.min(time - Date.now(), 0) + POLL_INTERVAL_MS);
+  if (!state.isSignedOut) setTimeout(pollOverview, Math.min(time - Date.now(), 0) + POLL_INTERVAL_MS);
   const overview = getCurrentOverview(state);
   state.history = state.history.filter((sample) => sample.time > time - HISTORY_MS);
   state.history.push({ time, totals: overview.status && getTotals(overview.nodes) });

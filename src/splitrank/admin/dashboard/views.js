@@ -78,7 +78,10 @@ export function getTotals(nodes) {
   if (!reports.length) return null;
   const listValues = (field) => reports.map((report) => report[field] ?? 0);
   const syncRates = mergeCounts(reports, "sync_rates");
+  const { acknowledged = 0, refused = 0 } = mergeCounts(reports, "upload_rates");
   return {
+    uploadRate: acknowledged,
+    refusedUploadRate: refused,
     syncRates,
     syncRate: sumValues(syncRates),
     latency: Math.max(...listValues("request_p99_ms")),
@@ -171,7 +174,7 @@ const REPORT_COLUMNS = {
   Busy: (report) => formatPercent(report.utilization),
   Connections: (report) => formatNumber(report.connection_count),
   "Slates/s": (report) => formatNumber(sumValues(report.sync_rates)),
-  "Uploads/s": (report) => formatNumber(sumValues(report.upload_rates)),
+  "Uploads/s": (report) => formatNumber(report.upload_rates.acknowledged ?? 0),
   "Mbit/s": (report) => formatMegabits(report.egress_rate),
   p99: (report) => formatLatency(report.request_p99_ms),
   Shedding: (report) => SHED_LEVELS[report.shed_level],
@@ -227,6 +230,11 @@ const SECTIONS = [
     ...createShareBars(libraryRates),
   ]],
   ["experiments", "Running experiments", "status", createExperiments],
+  ["uploads", "Uploads saved per second", "totals", ({ totals, history }) => [
+    createFigure(formatNumber(totals.uploadRate)),
+    createSparkline(history, "uploadRate"),
+    createNote(`${formatNumber(totals.refusedUploadRate)} more are refused`),
+  ]],
   ["buffer", "Upload buffer", "status", createBuffer],
   ["staleness", "Staleness mix", "status", createStaleness],
   ["outcomes", "Outcomes told to devices", "totals", ({ totals: { outcomeCounts } }) => [
@@ -249,6 +257,11 @@ function describeCluster({ observer_name, nodes, status }) {
   if (!status) return "";
   const catalog = status.catalog ? `${formatNumber(status.catalog.item_count)} items, catalog revision ${status.catalog.revision}. ` : "";
   return `${catalog}Figures of ${nodes.filter(hasReport).length} of ${nodes.length} nodes, as seen from ${observer_name}.`;
+}
+
+export function createSignedOutPage() {
+  const note = createNote("Your credential is no longer valid. ", createElement("a", { href: "" }, "Sign in"), " with another one.");
+  return [createElement("header", {}, createElement("h1", {}, "SplitRank")), createElement("div", { id: "alerts", role: "alert" }, note)];
 }
 
 export function createPage(overview, history) {

@@ -1,0 +1,63 @@
+"""What is wrong with this node, judged by the progress of its processes and by its store members."""
+
+from prometheus_client import Gauge
+
+from splitrank.cluster.children import Role, list_process_slots
+from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.cluster.etcd.status import MemberStatus
+from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
+from splitrank.membership.placement import get_supervised_groups
+from splitrank.runtime.progress import get_progress_time
+
+_STALL_SECONDS = 5.0
+_START_TIMEOUT_SECONDS = 12.0
+
+_IS_STALLED = Gauge(
+    "splitrank_process_stalled",
+    "1 while a process of this role hangs or keeps exiting.",
+    ["role"],
+    multiprocess_mode="livemax",
+)
+_NOT_VOTING_COUNT = Gauge(
+    "splitrank_store_members_not_voting",
+    "This node's members of store groups that do not vote or have no leader.",
+    multiprocess_mode="livemax",
+)
+
+
+class NodeInspector:
+    def __init__(self, config: NodeConfig, report_client: ReportClient) -> None:
+        self._config = config
+        self._report_client = report_client
+        self._slots = list_process_slots(config)
+        self._member_problems: list[str] = []
+        self._start_deadline = get_monotonic_time() + _START_TIMEOUT_SECONDS
+
+    def list_stalled_roles(self) -> list[Role]:
+        now = get_monotonic_time()
+        stalled_roles = {
+            slot.role
+            for slot in self._slots
+            if now > max(get_progress_time(slot.progress_path) + _STALL_SECONDS, self._start_deadline)
+        }
+        for role in Role:
+            _IS_STALLED.labels(role).set(role in stalled_roles)
+        return sorted(stalled_roles)
+
+    def list_problems(self) -> list[str]:
+        problems = [f"The {role} process hangs or keeps exiting" for role in self.list_stalled_roles()]
+        return problems + self._member_problems
+
+    async def inspect_members(self) -> None:
+        problems = []
+        for group_index in get_supervised_groups(self._config):
+            report = (await self._report_client.fetch_reports(group_index)).get(self._config.name)
+            status = MemberStatus(group_index, self._config.name, report.state if report else "no answer")
+            if not status.is_voting:
+                problems.append(
+                    f"Stop no other store node, because a member of store group {group_index} "
+                    f"does not vote ({status.state})"
+                )
+        self._member_problems = problems
+        _NOT_VOTING_COUNT.set(len(problems))
