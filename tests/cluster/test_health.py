@@ -3,12 +3,17 @@
 import contextlib
 import time
 
+import aiohttp
 import psutil
 import pytest
 
 from fixtures.admin import read_metric
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.membership.probes import probe_gateway
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import encode_message
 from splitrank.simulation.harness.resources import get_process_role
 from splitrank.store.interface import StoreUnavailableError
 
@@ -73,3 +78,22 @@ async def test_suspended_process_is_reported_and_restarted(tmp_path, role, expec
             await wait_until(lambda: not psutil.pid_exists(processes[role].pid))
             print(f"{role}: killed after {time.monotonic() - start_time:.1f} s")
         await wait_until_healthy(operator)
+
+
+async def test_gateway_refuses_devices_while_its_follower_hangs(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, operator):
+        processes = {get_process_role(process): process for process in cluster.nodes[0].list_processes()}
+        request = encode_message(SyncRequest(token=parse_token(operator.issue_token("phone"))))
+        for role in ("supervisor", "follower"):
+            processes[role].suspend()
+        await operator.roll_back(1)
+
+        async def is_unready():
+            health = await probe_gateway(cluster.config, cluster.config.address)
+            return health and "stopped following the store" in health.detail
+
+        await wait_until(is_unready)
+        async with aiohttp.request("POST", cluster.gateway_urls[0] + SYNC_PATH, data=request) as response:
+            assert (await response.json())["code"] == "retry_elsewhere"
+        processes["supervisor"].resume()
+        await cluster.wait_until_ready()
