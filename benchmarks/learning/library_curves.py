@@ -16,7 +16,7 @@ from splitrank.device.images import ImagePlanner, ImageSpending
 from splitrank.device.options import ImagePolicy
 from splitrank.evaluation.dataset import Target, build_dataset
 from splitrank.evaluation.evaluation import Evaluator
-from splitrank.evaluation.event_log import EventLogOptions, read_events
+from splitrank.evaluation.event_log import read_event_log
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate
 from splitrank.model.weights import Weights
@@ -62,9 +62,7 @@ def main() -> None:
         replace(item, image=item.image or f"/{item.item_id}.jpg")
         for item in read_catalog(arguments.catalog).items
     ]
-    dataset = build_dataset(
-        items, read_events(arguments.events, [item.item_id for item in items], EventLogOptions())
-    )
+    dataset = build_dataset(items, read_event_log(arguments.events, items))
     evaluator, targets = Evaluator(seed=arguments.seed), dataset.sample_targets(TARGET_COUNT, arguments.seed)
     server = Server(items, dataset.training_purchases)
     weights = evaluator.train_model(dataset, server).weights

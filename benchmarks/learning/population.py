@@ -16,7 +16,7 @@ from benchmarks.learning.recording import QualityMeter, Recording, create_fleet,
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import Dataset, build_dataset
-from splitrank.evaluation.event_log import EventLogOptions, read_events
+from splitrank.evaluation.event_log import read_event_log
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.projection import ExampleSample
 from splitrank.evaluation.replay import Fleet
@@ -39,7 +39,7 @@ _WARM_UP_VERSION_COUNT = 5
 
 def read_dataset(catalog_path: Path, events_path: Path, *, is_validation: bool = False) -> Dataset:
     items = read_catalog(catalog_path).items
-    log = read_events(events_path, [item.item_id for item in items], EventLogOptions())
+    log = read_event_log(events_path, items)
     return build_dataset(items, log, is_validation=is_validation)
 
 

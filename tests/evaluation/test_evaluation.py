@@ -20,7 +20,7 @@ from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
 from splitrank.evaluation.dataset import build_dataset
 from splitrank.evaluation.evaluation import Evaluator
-from splitrank.evaluation.event_log import ACTIVITY_DTYPE, EventLog, EventLogOptions, read_events
+from splitrank.evaluation.event_log import ACTIVITY_DTYPE, EventLog, read_event_log
 from splitrank.evaluation.replay import Fleet, Server
 from splitrank.evaluation.scoring import compute_hit_rate, compute_ndcg, rank_best_sellers, rank_by_item_knn
 from splitrank.evaluation.sequences import Span, UserSequences
@@ -238,9 +238,7 @@ def test_command_refuses_with_the_cause(tmp_path, monkeypatch, events, arguments
 @pytest.mark.slow
 def test_product_keeps_three_quarters_of_the_cloud_hit_rate_on_real_validation_sessions():
     items = read_catalog(get_dataset_path("uci_clothing/catalog.csv")).items
-    log = read_events(
-        get_dataset_path("uci_clothing/events.csv.gz"), [item.item_id for item in items], EventLogOptions()
-    )
+    log = read_event_log(get_dataset_path("uci_clothing/events.csv.gz"), items)
     columns = {
         name: getattr(log, name)[:40_000]
         for name in ("is_purchase", "user_indexes", "session_indexes", "item_indexes")

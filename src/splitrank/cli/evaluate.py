@@ -79,9 +79,10 @@ def evaluate_log(
     """
     from splitrank.evaluation.dataset import build_dataset
     from splitrank.evaluation.evaluation import Evaluator
-    from splitrank.evaluation.event_log import EventLogOptions, read_events
+    from splitrank.evaluation.event_log import read_event_log
     from splitrank.privacy.randomizer import DEFAULT_PRIVACY, validate_privacy
     from splitrank.protocol.versions import Mechanism
+    from splitrank.tables.events import EventOptions
 
     privacy = msgspec.structs.replace(
         DEFAULT_PRIVACY,
@@ -93,7 +94,7 @@ def evaluate_log(
         raise SplitRankError(f"--report must name a file in an existing directory, got {report_path}")
     if report_path and report_path.resolve() in (catalog_path.resolve(), events_path.resolve()):
         raise SplitRankError(f"--report would overwrite the input file {report_path}")
-    log_options = EventLogOptions(
+    log_options = EventOptions(
         columns=parse_columns("--event-column", event_columns),
         tap_events=tap_events or (),
         purchase_events=purchase_events or (),
@@ -103,7 +104,7 @@ def evaluate_log(
     with show_progress() as report_progress:
         report_progress("Reading", 0)
         items = read_catalog_file(catalog_path, catalog_options).items
-        log = read_events(events_path, [item.item_id for item in items], log_options)
+        log = read_event_log(events_path, items, log_options)
         evaluator = Evaluator(
             seed=seed,
             privacy=privacy,

@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.identifiers import find_item_indexes
 from splitrank.catalog.item import CatalogItem
 from splitrank.errors import SplitRankError
-from splitrank.tables import events as event_tables
-from splitrank.tables.events import EventKind, EventOptions
+from splitrank.tables.events import EventKind, EventOptions, read_events
 
 ACTIVITY_DTYPE = np.dtype(
     [
@@ -40,7 +39,7 @@ class EventLog:
 
 def read_event_log(path: Path, items: Sequence[CatalogItem], options: EventOptions | None = None) -> EventLog:
     """Return the purchases, and the taps and impressions with a session, of `items`."""
-    events = event_tables.read_events(path, options or EventOptions(), "--event-column")
+    events = read_events(path, options or EventOptions(), "--event-column")
     item_indexes = find_item_indexes(items, events.item_ids)[events.item_indexes]
     is_known = item_indexes >= 0
     events.ignored_counts["item_not_in_catalog"] = int(np.sum(~is_known))
@@ -61,10 +60,3 @@ def read_event_log(path: Path, items: Sequence[CatalogItem], options: EventOptio
         activity=np.asarray(activity, ACTIVITY_DTYPE)[is_known & (events.kinds != EventKind.PURCHASE)],
         ignored_counts=ignored_counts,
     )
-
-
-EventLogOptions = EventOptions
-
-
-def read_events(path: Path, item_ids: Sequence[str], options: EventOptions) -> EventLog:
-    return read_event_log(path, list(map(CatalogItem, item_ids)), options)
