@@ -5,7 +5,6 @@ markers of its new blobs still exist, so garbage collection can never leave a he
 """
 
 import asyncio
-import fcntl
 import hashlib
 import logging
 import math
@@ -20,7 +19,7 @@ from typing import IO, ClassVar, TypeVar
 import msgspec
 
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time, get_random, get_unix_time
+from splitrank.environment import get_environment, get_monotonic_time, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.resources import get_available_cores
 from splitrank.store.interface import (
@@ -223,7 +222,7 @@ class BlobStore:
         deadline = get_monotonic_time() + _DOWNLOAD_LOCK_TIMEOUT_SECONDS
         while get_monotonic_time() < deadline:
             try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                get_environment().lock_file(lock_file)
                 break
             except BlockingIOError:
                 await asyncio.sleep(0.02)

@@ -14,6 +14,7 @@ from splitrank.runtime.tls import create_mutual_tls_context
 
 JOIN_PATH = "/v1/join"  # The only path that needs no client certificate. It checks the join secret.
 PEER_TIMEOUT_SECONDS = 2.0
+_KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 
 
 @web.middleware
@@ -44,7 +45,7 @@ class PeerClient:
     def __init__(self, config: NodeConfig) -> None:
         context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context),
+            connector=aiohttp.TCPConnector(ssl=context, keepalive_timeout=_KEEPALIVE_SECONDS),
             timeout=aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS),
             raise_for_status=True,
         )

@@ -6,17 +6,33 @@ The network and the executor are those of the running event loop, so `asyncio.op
 """
 
 import base64
+import fcntl
+from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from random import Random, SystemRandom
+from typing import IO, Any
 
 from splitrank.environment.clock import Clock
+
+
+def _lock_file(file: IO[Any]) -> None:
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Environment:
     clock: Clock = field(default_factory=Clock)
     random: Random = field(default_factory=SystemRandom)
+    # Locks a file until it is closed or the process exits. Raises BlockingIOError if another holds the lock.
+    lock_file: Callable[[IO[Any]], None] = _lock_file
+    # gRPC bypasses the event loop, so a simulation supplies the channel to a URL.
+    open_virtual_channel: Callable[[str], Any] | None = None
+
+    @property
+    def is_virtual(self) -> bool:
+        """If True, the process needs none of the machine's ports or programs."""
+        return self.open_virtual_channel is not None
 
 
 _SYSTEM_ENVIRONMENT = Environment()

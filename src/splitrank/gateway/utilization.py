@@ -1,17 +1,12 @@
 """How much of the node's serving capacity is in use, as one worker can tell."""
 
-import contextlib
-from pathlib import Path
-
-from splitrank.environment import get_cpu_time, get_monotonic_time
+from splitrank.environment import get_environment
 
 
 def _read_clocks() -> tuple[float, float, float]:
     """Return the wall time, and the seconds that this thread has run and has waited for a core."""
-    wait_nanoseconds = 0
-    with contextlib.suppress(OSError):  # Only Linux reports it.
-        wait_nanoseconds = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1])
-    return get_monotonic_time(), get_cpu_time(), wait_nanoseconds / 1e9
+    clock = get_environment().clock
+    return clock.get_monotonic_time(), clock.get_cpu_time(), clock.get_run_queue_time()
 
 
 class UtilizationMeter:
