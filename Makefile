@@ -3,7 +3,7 @@ RELEASE_COMMIT := c75f5ca
 RELEASE_DIRECTORY := build/release-$(RELEASE_COMMIT)
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd schema
+.PHONY: install demo test test-lowest test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd nginx schema
 
 install: .venv/installed
 
@@ -12,6 +12,7 @@ demo: .venv/installed
 
 test: .venv/installed-dev etcd
 	-@scripts/install-program promtool prometheus prometheus
+	-@$(MAKE) nginx
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
 
 test-quick: .venv/installed-dev etcd
@@ -32,10 +33,12 @@ schema: .venv/installed-dev
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
-bench-setup: .venv/installed .venv-peers/installed etcd
+bench-setup: .venv/installed .venv-peers/installed etcd nginx
 	-@$(MAKE) .tools/release/.venv/installed
-	@scripts/install-program nginx nginx nginx libpcre2-8-0
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
+
+nginx:
+	@scripts/install-program nginx nginx nginx libpcre2-8-0 libnginx-mod-stream
 
 etcd:
 	@scripts/install-program etcd etcd=3.4 etcd-server

@@ -18,8 +18,8 @@ from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
 from splitrank.gateway.https.connection_table import ServerLimits
-from splitrank.gateway.https.messages import RequestHandler, RequestHead, Response, encode_response
-from splitrank.gateway.https.server import HttpServer, Port
+from splitrank.gateway.https.messages import RequestHandler, RequestHead, Response, encode_head
+from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
 from splitrank.membership.connections import open_stores
@@ -29,7 +29,9 @@ from splitrank.runtime.secrets import SecretFiles
 
 
 def answer_request(handle_request: RequestHandler, method: str, path: str, body: bytes) -> Response:
-    response = handle_request(RequestHead(method, path, len(body), is_persistent=True), body, 0.0)
+    response = handle_request(
+        RequestHead(method, path, len(body), is_persistent=True), body, 0.0, "127.0.0.1"
+    )
     assert isinstance(response, Response), "only requests that are answered at once are compared"
     return response
 
@@ -58,7 +60,7 @@ class HttptoolsProtocol(asyncio.Protocol):
         method, is_persistent = self._parser.get_method().decode(), self._parser.should_keep_alive()
         response = answer_request(self._handle_request, method, self._path.decode(), self._body)
         self._path = self._body = b""
-        self._transport.write(encode_response(response, method, is_persistent=is_persistent))
+        self._transport.write(encode_head(response, is_persistent=is_persistent) + response.body)
         if not is_persistent:
             self._transport.close()
 
@@ -67,7 +69,7 @@ async def serve_shipped(worker: GatewayWorker, port: int, files: SecretFiles | N
     limits = ServerLimits(max_connections=raise_open_file_limit() - 200, idle_timeout_seconds=150)
     tls = TlsTerminator(create_gateway_tls_context(files)) if files else None
     server = HttpServer(worker.routes.handle_request, worker.load_monitor, limits, tls)
-    server.listen("127.0.0.1", port, Port.MAIN)
+    server.listen("127.0.0.1", port)
     await server.run()
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel, SourceReputation
+from splitrank.gateway.admission import DeviceRateLimiter, LoadMonitor, ShedLevel
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
 
@@ -62,24 +62,11 @@ def test_byte_limit_allows_one_burst_and_then_a_low_rate():
     assert admitted_counts == [64, 1, 1, 1]
 
 
-def test_queue_of_new_connections_raises_the_level_although_established_ones_have_no_delay():
+def test_drops_and_a_queue_of_connections_raise_the_level_although_served_requests_have_no_delay():
     monitor = LoadMonitor()
     for expected_level in [ShedLevel.NONE] * 5 + [ShedLevel.UPLOADS]:
-        monitor.record_shedding()
+        monitor.record_dropped_syncs()
         assert record_window(monitor, [0.0] * 10) is expected_level
     for _ in range(10):
         monitor.record_accept_delay(0.5)
     assert record_window(monitor, [0.0] * 10) is ShedLevel.SLATE_REFRESHES
-
-
-def test_address_is_suspect_only_while_most_of_its_connections_lack_a_token():
-    reputation = SourceReputation()
-    for index in range(1000):
-        reputation.record_connection("flood")
-        reputation.record_connection("carrier")
-        if index % 3:
-            reputation.record_authentication("carrier")
-    assert reputation.is_suspect("flood") and not reputation.is_suspect("carrier")
-    for _ in range(4):
-        reputation.end_window()
-    assert not reputation.is_suspect("flood")

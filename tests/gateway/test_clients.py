@@ -184,9 +184,9 @@ async def test_client_that_expects_100_continue_gets_it(node):
         assert (await connection.read_response()).status == 200
 
 
-def start_handshake(node, port):
+def start_handshake(node, port, source_host="127.0.0.1"):
     """Send a ClientHello, as a device with a long round trip does."""
-    plain_socket = socket.create_connection(("127.0.0.1", port), timeout=30)
+    plain_socket = socket.create_connection(("127.0.0.1", port), 30, (source_host, 0))
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
     session = node.create_context().wrap_bio(incoming, outgoing)
 
@@ -209,14 +209,14 @@ def start_handshake(node, port):
 
 @pytest.mark.parametrize("flood", ["one_byte", "client_hello", "handshake", "health_check"])
 async def test_connections_without_a_token_do_not_displace_a_device(node, flood):
+    port = node.address.gateway_port
     with contextlib.ExitStack() as stack:
-        device_socket, send_upload = start_handshake(node, node.address.first_slate_port)
+        device_socket, send_upload = start_handshake(node, port, "127.0.0.2")
         stack.enter_context(device_socket).recv(1, socket.MSG_PEEK)
         for _ in range(2 * MAX_CONNECTIONS):
             if flood == "client_hello":
-                stack.enter_context(start_handshake(node, node.address.gateway_port)[0]).recv(1)
+                stack.enter_context(start_handshake(node, port)[0]).recv(1)
                 continue
-            port = node.address.first_slate_port if flood == "one_byte" else node.address.gateway_port
             client = stack.enter_context(socket.create_connection(("127.0.0.1", port)))
             if flood == "one_byte":
                 client.sendall(b"\x16")

@@ -53,9 +53,9 @@ def test_requests_are_read_however_their_bytes_are_divided(bodies, step):
 
 @given(body=st.binary(max_size=200), remainder=st.binary(max_size=50), data=st.data())
 def test_request_is_returned_exactly_when_complete(body, remainder, data):
-    request = format_request("/v1/sync?ignored", body)
+    request = format_request("/v1/sync?a=1&b", body)
     assert split_request(request[: data.draw(st.integers(0, len(request) - 1))]) is None
-    expected_head = RequestHead("POST", "/v1/sync", len(body), is_persistent=True)
+    expected_head = RequestHead("POST", "/v1/sync", len(body), is_persistent=True, query=("a=1", "b"))
     assert split_request(request + remainder) == (expected_head, body, remainder)
 
 

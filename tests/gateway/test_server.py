@@ -11,6 +11,7 @@ from http import HTTPStatus
 
 import pytest
 
+from fixtures.clocks import override_clock
 from fixtures.http_client import HttpConnection, format_request
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
@@ -19,7 +20,7 @@ from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.https.connection_table import ServerLimits
 from splitrank.gateway.https.messages import MAX_HEAD_BYTES, Response, format_head
 from splitrank.gateway.https.poller import READABLE, Poller, SelectorPoller
-from splitrank.gateway.https.server import HttpServer, Port
+from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.runtime.secrets import SecretFiles
@@ -41,12 +42,10 @@ class EchoServer:
             ServerLimits(**{"max_connections": 1000, "idle_timeout_seconds": 600} | limits),
             secret_files and TlsTerminator(create_gateway_tls_context(secret_files)),
         )
-        self.port = self.server.listen("127.0.0.1", 0, Port.MAIN)
-        self.first_slate_port = self.server.listen("127.0.0.1", 0, Port.FIRST_SLATE)
-        self.background_port = self.server.listen("127.0.0.1", 0, Port.BACKGROUND)
+        self.port = self.server.listen("127.0.0.1", 0)
         self.task = asyncio.create_task(self.server.run())
 
-    def handle_request(self, head, body, queue_delay):
+    def handle_request(self, head, body, queue_delay, source_host):
         self.bodies.append(body)
         if head.path == "/deferred":
             self.deferred_responses.append(asyncio.get_running_loop().create_future())
@@ -96,7 +95,7 @@ async def test_concurrent_fragmented_requests_get_their_own_responses(start_serv
 
     async def exchange_requests(seed):
         rng = random.Random(seed)
-        connection = await echo.connect(rng.choice([echo.port, echo.first_slate_port]))
+        connection = await echo.connect()
         bodies = [rng.randbytes(rng.randrange(8192)) for _ in range(5)]
         stream = b"".join(format_request("/echo", body) for body in bodies)
         while stream:
@@ -190,6 +189,22 @@ async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server
     assert len(echo.bodies) == 1
 
 
+@with_and_without_tls
+@pytest.mark.slow
+async def test_slow_reader_that_progresses_outlasts_the_transfer_timeout(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled, transfer_timeout_seconds=600, idle_timeout_seconds=600)
+    connection, table, body = await echo.connect(), echo.server.table, LARGE_BODY * 64
+    connection.writer.write(b"GET /deferred HTTP/1.1\r\nConnection: close\r\n\r\n")
+    (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, body))
+    await connection.reader.readuntil(b"\r\n\r\n")
+    sweep, table.close_overdue_connections = table.close_overdue_connections, lambda: None
+    for _ in range(64):
+        assert await connection.reader.readexactly(len(LARGE_BODY)) == LARGE_BODY
+        with override_clock(get_monotonic_time=lambda: table.coarse_time + 20):
+            sweep()
+    assert await connection.read_until_closed() == b""
+
+
 @pytest.mark.slow
 async def test_idle_connection_times_out(start_server):
     echo = await start_server(idle_timeout_seconds=0.1)
@@ -272,24 +287,10 @@ async def test_device_is_served_before_queued_requests_without_a_token(start_ser
     assert echo.bodies.index(b"device") < 50
 
 
-async def test_handshakes_start_in_the_order_of_their_ports(start_server, monkeypatch):
-    echo = await start_server(tls_enabled=True)
-    first_bytes = []
-    monkeypatch.setattr(
-        TlsTerminator, "continue_handshake", lambda _, __, received: (b"", first_bytes.append(received), "")
-    )
-    with contextlib.ExitStack() as stack:
-        for port, marker in [(echo.background_port, b"b"), (echo.port, b"m"), (echo.first_slate_port, b"f")]:
-            for _ in range(20):
-                stack.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(marker)
-        await wait_until(lambda: len(first_bytes) == 60)
-    assert first_bytes[0] == b"f" and first_bytes[41:] == [b"b"] * 19  # One starts in the full first round.
-
-
-async def test_saturated_worker_behind_a_proxy_answers_the_background_port(start_server, monkeypatch):
+async def test_saturated_worker_behind_a_proxy_answers_new_connections(start_server, monkeypatch):
     monkeypatch.setattr("splitrank.gateway.https.server._EVENTS_PER_ROUND", 1)
     echo = await start_server()
-    connection = await echo.connect(echo.background_port)
+    connection = await echo.connect()
     with socket.create_server(("127.0.0.1", 0)) as ready, socket.create_connection(ready.getsockname()):
         echo.server.table.poller.register(ready.fileno(), READABLE)  # It fills every round.
         echo.load_monitor.has_drained = False
@@ -316,7 +317,7 @@ async def test_requests_are_answered_while_rounds_are_coalesced_and_afterwards(s
             )
             with contextlib.closing(HttpConnection(*streams)) as connection:
                 assert (await connection.send_request("/echo", b"body")).body == b"body"
-        return echo.server._is_coalescing == is_coalescing
+        return echo.server.rounds.is_coalescing == is_coalescing
 
     for utilization in (1.0, 0.0):
         echo.load_monitor.utilization = utilization

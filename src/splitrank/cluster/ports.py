@@ -12,10 +12,10 @@ _RESERVABLE_BASE_PORTS = range(10000, 32000, PORTS_PER_NODE)  # Below Linux's ep
 def reserve_port_block() -> tuple[int, socket.socket]:
     """Return a free `base_port`, and a socket that keeps other launchers off the block while it is open."""
     for base_port in get_random().sample(_RESERVABLE_BASE_PORTS, len(_RESERVABLE_BASE_PORTS)):
-        reservation = socket.socket(type=socket.SOCK_DGRAM)  # The node needs every TCP port of the block.
+        reservation = socket.socket(type=socket.SOCK_DGRAM)
         try:
             # Reserve first: probing the ports of another launcher's block could make its node fail to listen.
-            reservation.bind(("127.0.0.1", base_port))
+            reservation.bind(("127.0.0.1", base_port + 1))  # A node uses this port only for TCP.
             for port in range(base_port, base_port + PORTS_PER_NODE):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port, reservation

@@ -25,9 +25,12 @@ class GatewayConfig(Section, frozen=True):
     # precedence too. See journal/scaling.md.
     niceness: Annotated[int, msgspec.Meta(ge=0, le=19)] = 0
     tls_enabled: bool = True  # Turn off only behind a TLS-terminating load balancer, or on loopback.
+    datagrams_enabled: bool = True  # Turn off if no UDP can reach the gateways.
     # If set, responses list this URL instead of the live nodes.
     load_balancer_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[^/\s]+)?$")] = ""
-    # The balancer's own ports for these kinds of request, so that it can limit each separately. 0 is none.
+    # Set it if datagrams arrive with the devices' own source addresses, which saves devices a round trip.
+    load_balancer_preserves_addresses: bool = False
+    # These two are ignored. A file of release 0.2.0 may have them.
     load_balancer_first_slate_port: Port = 0
     load_balancer_background_port: Port = 0
     sync_interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 60.0
@@ -35,11 +38,16 @@ class GatewayConfig(Section, frozen=True):
     max_connections: PositiveInt = 100_000  # For each worker; also bounded by its open-file limit.
     device_request_limit: PositiveInt = 100  # Requests from one device to one worker, in 10 s of wall time.
     device_byte_limit: PositiveInt = 8 << 20  # Sync bytes from one worker to one device, in about 10 minutes.
+    download_bytes_per_second: PositiveFloat = 100e6  # For each worker, of files that need no token.
     # Sent to devices; see RetryParameters in splitrank.proto for the bounds. 0 selects the SDK's default.
     initial_backoff_ms: UInt32 = 0
     max_backoff_ms: UInt32 = 0
     hedge_delay_ms: UInt32 = 0
     hedge_budget_percent: UInt32 = 0
+
+    @property
+    def are_addresses_hidden(self) -> bool:
+        return bool(self.load_balancer_url) and not self.load_balancer_preserves_addresses
 
     def get_retry_parameters(self) -> RetryParameters | None:
         values = {name: getattr(self, name) for name in RetryParameters.__struct_fields__}

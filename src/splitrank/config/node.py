@@ -41,12 +41,9 @@ class NodeAddress(Section, frozen=True):
         return self.base_port
 
     @property
-    def first_slate_port(self) -> int:
-        return self.base_port + 1
-
-    @property
-    def background_port(self) -> int:
-        return self.base_port + PORTS_PER_NODE - 1
+    def alias_ports(self) -> tuple[int, int]:
+        """They serve like `gateway_port`, and are never announced. Devices of 0.2.0 may have stored them."""
+        return self.base_port + 1, self.base_port + PORTS_PER_NODE - 1
 
     @property
     def admin_port(self) -> int:
@@ -130,7 +127,7 @@ class NodeConfig(Section, frozen=True):
 
     def get_gateway_address(self, node: NodeAddress) -> GatewayAddress:
         origin = f"{self.gateway_scheme}://{node.public_host or node.host}"
-        return GatewayAddress(f"{origin}:{node.gateway_port}", node.first_slate_port, node.background_port)
+        return GatewayAddress(f"{origin}:{node.gateway_port}")
 
     def list_gateway_addresses(self) -> list[GatewayAddress]:
         return list(map(self.get_gateway_address, self.nodes))

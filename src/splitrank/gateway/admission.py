@@ -1,4 +1,4 @@
-"""Admission control: what to shed at a given queueing delay, and the limits of one device or address."""
+"""Admission control: what to shed at a given queueing delay, and the limits of one device."""
 
 from enum import IntEnum
 
@@ -7,7 +7,6 @@ from splitrank.protocol.refusals import RefusalCode, RefusalError
 LOAD_WINDOW_SECONDS = 0.25
 RATE_WINDOW_SECONDS = 10.0
 
-_MAX_ANONYMOUS_CONNECTION_COUNT = 64
 _BYTE_REFILL_WINDOW_COUNT = 64
 
 
@@ -22,6 +21,7 @@ class ShedLevel(IntEnum):
 
 _MIN_DELAY_SECONDS = {ShedLevel.UPLOADS: 0.05, ShedLevel.PERSONALIZATION: 0.1, ShedLevel.SLATE_REFRESHES: 0.4}
 _MIN_SATURATED_WINDOW_COUNT = 6
+_RECENT_WINDOW_COUNT = 40
 _MIN_SAMPLE_COUNT = 4  # A worker with fewer samples in a window was idle or paused, not overloaded.
 
 
@@ -37,7 +37,7 @@ class LoadMonitor:
         self.has_drained = False  # A round of this window served every ready connection.
         self._delays: list[float] = []
         self._accept_delays: list[float] = []
-        self._is_shedding = False
+        self._windows_since_drop = _RECENT_WINDOW_COUNT
         self._saturated_window_count = 0  # Consecutive.
 
     def record_delay(self, queue_delay: float) -> None:
@@ -47,9 +47,13 @@ class LoadMonitor:
         """Record the wait of a request on a new connection, where a load balancer's excess queues."""
         self._accept_delays.append(queue_delay)
 
-    def record_shedding(self) -> None:
-        """Record that connections are shed before TLS, although established ones may have no delay."""
-        self._is_shedding = True
+    def record_dropped_syncs(self) -> None:
+        """Record that syncs went unanswered, although those that are served may have no delay."""
+        self._windows_since_drop = 0
+
+    @property
+    def has_recently_dropped_syncs(self) -> bool:
+        return self._windows_since_drop < _RECENT_WINDOW_COUNT
 
     def end_window(self) -> None:
         """Set the level for the next window. It falls one step at a time, which damps oscillation."""
@@ -59,37 +63,15 @@ class LoadMonitor:
         )
         reached_levels = [level for level, delay in _MIN_DELAY_SECONDS.items() if standing_delay >= delay]
         # A proxy that refuses its excess keeps the delay low, but never lets the queue drain.
-        is_saturated = self._is_shedding or (len(self._delays) >= _MIN_SAMPLE_COUNT and not self.has_drained)
+        is_saturated = not self._windows_since_drop or (
+            len(self._delays) >= _MIN_SAMPLE_COUNT and not self.has_drained
+        )
         self._saturated_window_count = self._saturated_window_count + 1 if is_saturated else 0
         is_overloaded = self._saturated_window_count >= _MIN_SATURATED_WINDOW_COUNT
         min_level = ShedLevel.UPLOADS if is_overloaded else ShedLevel.NONE
         self.shed_level = ShedLevel(max(min_level, self.shed_level - 1, *reached_levels))
-        self._delays, self._accept_delays, self._is_shedding, self.has_drained = [], [], False, False
-
-
-class SourceReputation:
-    """An address is suspect while it opens many connections, and most of them present no valid token.
-
-    Suspects are served last, not refused, since devices may share an address with such a client.
-    """
-
-    def __init__(self) -> None:
-        self._anonymous_counts: dict[str, int] = {}
-
-    def is_suspect(self, host: str) -> bool:
-        return self._anonymous_counts.get(host, 0) > _MAX_ANONYMOUS_CONNECTION_COUNT
-
-    def record_connection(self, host: str) -> None:
-        self._anonymous_counts[host] = self._anonymous_counts.get(host, 0) + 1
-
-    def record_authentication(self, host: str) -> None:
-        """Cancel the count of this connection, and of one other."""
-        if (count := self._anonymous_counts.pop(host, 0)) > 2:
-            self._anonymous_counts[host] = count - 2
-
-    def end_window(self) -> None:
-        counts = self._anonymous_counts
-        self._anonymous_counts = {host: count // 2 for host, count in counts.items() if count > 1}
+        self._delays, self._accept_delays, self.has_drained = [], [], False
+        self._windows_since_drop += 1
 
 
 class DeviceRateLimiter:

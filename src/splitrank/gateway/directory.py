@@ -80,8 +80,7 @@ class GatewayDirectory:
     def _get_address(self, node: NodeAddress) -> GatewayAddress:
         gateway = self._config.gateway
         if gateway.load_balancer_url:
-            ports = gateway.load_balancer_first_slate_port, gateway.load_balancer_background_port
-            return GatewayAddress(gateway.load_balancer_url, *ports)
+            return GatewayAddress(gateway.load_balancer_url)
         return self._config.get_gateway_address(node)
 
     def _list_indexes(self, device_id: bytes) -> tuple[int, ...]:

@@ -49,7 +49,7 @@ SYNC_LIBRARIES = BufferedCounter(
     "state",
 )
 BYTES = BufferedCounter(
-    "splitrank_gateway_bytes", "Bytes sent to devices, TLS included.", "direction", ["sent"]
+    "splitrank_gateway_bytes", "Bytes sent to devices, encryption included.", "direction", ["sent"]
 )
 UPLOADS = BufferedCounter(
     "splitrank_gateway_uploads",
@@ -61,6 +61,16 @@ REFUSALS = BufferedCounter(
     "splitrank_gateway_refusals", "Refused requests, by refusal code.", "code", RefusalCode
 )
 OUTCOMES = BufferedCounter("splitrank_gateway_outcomes", "Outcomes reported for receipts.", "status")
+DATAGRAMS = BufferedCounter(
+    "splitrank_gateway_datagrams",
+    "Request datagrams: answered, repaired, too_large, new_address, wrong_age, unknown_ticket, replayed or "
+    "invalid. Also send_failed.",
+    "result",
+    ("answered", "unknown_ticket"),
+)
+SHED_DATAGRAMS = BufferedCounter(
+    "splitrank_gateway_shed_datagrams", "Request datagrams dropped under overload.", "kind"
+)
 CONNECTION_EVENTS = BufferedCounter(
     "splitrank_gateway_connection_events",
     "Connections accepted, shed before TLS, or closed as expired, timed_out or evicted.",

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 import msgspec
 
@@ -30,6 +31,9 @@ logger = logging.getLogger(__name__)
 class Reply(msgspec.Struct, frozen=True, gc=False):
     content: bytes | Refusal  # The encoded response, or why there is none.
     is_authenticated: bool  # The request had a valid token of a device that is not revoked.
+
+
+MessageHandler = Callable[[type[DeviceRequest], bytes, float, int], Reply | asyncio.Future[Reply]]
 
 
 def convert_error(error: BaseException) -> Refusal:

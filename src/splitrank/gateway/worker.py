@@ -23,31 +23,30 @@ from splitrank.gateway.admission import (
     LoadMonitor,
 )
 from splitrank.gateway.certificate import GatewayCertificate, export_expiry_times, read_certificates
-from splitrank.gateway.https.connection_table import ServerLimits
-from splitrank.gateway.https.listener import get_max_waiting_count
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.routes import HttpRoutes
-from splitrank.gateway.https.server import HttpServer, Port
 from splitrank.gateway.service import DeviceService
 from splitrank.gateway.staleness import StalenessDetector
 from splitrank.gateway.sync import Release, SyncService
+from splitrank.gateway.transports import run_transports
 from splitrank.gateway.utilization import UtilizationMeter
 from splitrank.gateway.variants import SettingsFollower, VariantSelector
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.tokens import TokenVerifier
-from splitrank.runtime.resources import get_available_cores, get_worker_count, raise_open_file_limit
+from splitrank.runtime.resources import get_available_cores, get_worker_count
 from splitrank.runtime.secrets import SecretFiles, load_token_keys, read_secret
 from splitrank.store.stores import Stores
 from splitrank.versions.follower import VersionFollower
 
-_RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
-_COALESCING_SECONDS = 0.007  # For one worker on a core. See journal/devices-per-core.md.
 _BUSY_UTILIZATION = 0.6
 _RELEASE_POLL_SECONDS = 0.25
 _MAX_NEW_NODES_PER_POLL = 4
 _EXPORT_INTERVAL_SECONDS = 1.0
 _EXPIRY_EXPORT_INTERVAL_SECONDS = 30.0
 _RELOAD_INTERVAL_SECONDS = 1.0
+_TICKET_KEY_INTERVAL_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -113,18 +112,29 @@ class GatewayWorker:
         self._worker_count = get_worker_count(config.gateway)
         self._workers_per_core = max(self._worker_count / core_count, 1)
         self._utilization_meter = UtilizationMeter(self._workers_per_core)
-        self._is_draining = False
         self._unready_reason = ""  # If set, the worker is not ready although it answers requests.
+        self.draining = asyncio.Event()
         self.load_monitor = LoadMonitor()
+        token_keys = load_token_keys(self._secret_files.token_keys)
+        self.sealer = TicketSealer(
+            stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
+        )
         self.service = DeviceService(
-            token_verifier=TokenVerifier(load_token_keys(self._secret_files.token_keys)),
+            token_verifier=TokenVerifier(token_keys),
             sync_service=self._sync_service,
             upload_client=self._upload_client,
             load_monitor=self.load_monitor,
             rate_limiter=self._rate_limiter,
             revocations=self._revocations,
         )
-        self.routes = HttpRoutes(self.service, self._versions, self.get_unready_reason)
+        self.routes = HttpRoutes(
+            handle_message=self.service.handle_message,
+            sealer=self.sealer,
+            load_monitor=self.load_monitor,
+            downloads=DownloadService(self.load_monitor, config.gateway.download_bytes_per_second),
+            versions=self._versions,
+            get_unready_reason=self.get_unready_reason,
+        )
 
     async def run_services(self) -> None:
         """Keep `service` current until cancelled."""
@@ -146,40 +156,38 @@ class GatewayWorker:
                 _reload_on_change([self._secret_files.token_keys], self._reload_token_keys),
             ):
                 group.create_task(service)
+            if self._config.gateway.datagrams_enabled:
+                group.create_task(self.sealer.run())
+                group.create_task(_call_periodically(self.sealer.update_keys, _TICKET_KEY_INTERVAL_SECONDS))
 
     async def run(self) -> None:
         """Serve devices until cancelled, then finish the requests in progress."""
-        config, files = self._config, self._secret_files
-        certificate = self._certificate
-        limits = ServerLimits(
-            max_connections=min(
-                config.gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS
-            ),
-            max_waiting_connections=get_max_waiting_count(len(get_available_cores()) / self._worker_count),
-            coalescing_seconds=_COALESCING_SECONDS * self._workers_per_core**0.5,
-            idle_timeout_seconds=config.gateway.get_idle_timeout_seconds(),
-        )
-        server = HttpServer(
-            self.routes.handle_request,
-            self.load_monitor,
-            limits,
-            certificate.terminator if certificate else None,
-        )
-        server.listen(config.listen_host, config.address.gateway_port, Port.MAIN)
-        server.listen(config.listen_host, config.address.first_slate_port, Port.FIRST_SLATE)
-        server.listen(config.listen_host, config.address.background_port, Port.BACKGROUND)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._start_draining, server)
+        files, certificate = self._secret_files, self._certificate
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self._start_draining)
         self._update_readiness()
         self._export_expiry_times()
         try:
             async with asyncio.TaskGroup() as group:
+                group.create_task(self.serve_transports())
                 group.create_task(self.run_services())
-                group.create_task(server.run())
                 if certificate:
                     paths = [files.gateway_certificate, files.gateway_key]
                     group.create_task(_reload_on_change(paths, certificate.reload_files))
         finally:
             await self._upload_client.close()
+
+    async def serve_transports(self) -> None:
+        """This alone opens sockets for devices, so that a simulation can replace it."""
+        await run_transports(
+            self._config,
+            service=self.service,
+            routes=self.routes,
+            sealer=self.sealer,
+            load_monitor=self.load_monitor,
+            tls=self._certificate.terminator if self._certificate else None,
+            workers_per_core=self._workers_per_core,
+            draining=self.draining,
+        )
 
     def get_unready_reason(self) -> str:
         """Return why this worker should get no traffic, or an empty string."""
@@ -189,9 +197,9 @@ class GatewayWorker:
             return self._unready_reason or str(error)
         return self._unready_reason
 
-    def _start_draining(self, server: HttpServer) -> None:
+    def _start_draining(self) -> None:
         """Keep serving, but send every device and load balancer elsewhere."""
-        self._is_draining = server.table.is_draining = True
+        self.draining.set()
         self._update_readiness()
         self._update_release()
 
@@ -199,7 +207,7 @@ class GatewayWorker:
         error = self._certificate.find_error() if self._certificate else ""
         if error and error != self._unready_reason:
             logger.error("%s", error)
-        self._unready_reason = error or ("this gateway is draining" if self._is_draining else "")
+        self._unready_reason = error or ("this gateway is draining" if self.draining.is_set() else "")
 
     def _update_staleness(self) -> None:
         self._sync_service.is_stale = self._staleness.detect_staleness()
@@ -209,7 +217,7 @@ class GatewayWorker:
         service, manifest = self._sync_service, self._versions.latest
         settings = self._settings.get_settings(get_unix_time())
         live_nodes = self._membership.live_nodes
-        if self._is_draining:
+        if self.draining.is_set():
             live_nodes = tuple(node for node in live_nodes if node.name != self._config.name)
         service.directory.set_live_nodes(live_nodes, _MAX_NEW_NODES_PER_POLL if service.release else None)
         has_polled = self._membership.has_polled and self._revocations.has_polled
@@ -227,7 +235,9 @@ class GatewayWorker:
             service.release = Release(model, index, variants or VariantSelector(*inputs))
 
     def _reload_token_keys(self) -> None:
-        self.service.token_verifier = TokenVerifier(load_token_keys(self._secret_files.token_keys))
+        token_keys = load_token_keys(self._secret_files.token_keys)
+        self.service.token_verifier = TokenVerifier(token_keys)
+        self.sealer.set_token_keys(token_keys)
 
     def _export_metrics(self) -> None:
         release = self._sync_service.release
@@ -248,8 +258,12 @@ class GatewayWorker:
 
 
 async def run_gateway_worker(
-    config: NodeConfig, stores: Stores, forwarder_path: Path | None, get_heartbeat_time: Callable[[], float]
+    config: NodeConfig,
+    stores: Stores,
+    forwarder_path: Path | None,
+    get_heartbeat_time: Callable[[], float],
+    worker_type: type[GatewayWorker] = GatewayWorker,
 ) -> None:
-    worker = GatewayWorker(config, stores, forwarder_path, get_heartbeat_time)
+    worker = worker_type(config, stores, forwarder_path, get_heartbeat_time)
     gc.freeze()  # Imported modules are permanent; excluding them shortens every full collection.
     await worker.run()

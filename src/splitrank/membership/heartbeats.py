@@ -9,6 +9,7 @@ import msgspec
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.membership.probes import GatewayHealth, NodeState
+from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY
 from splitrank.membership.topology import TOPOLOGY_KEY, get_topology
 from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
 
@@ -72,8 +73,8 @@ def get_heartbeat_key(node_name: str) -> str:
 
 
 def is_node_record(key: str) -> bool:
-    """Return whether `key` describes this cluster's machines, so that a backup omits it."""
-    return key == TOPOLOGY_KEY or key.startswith(_HEARTBEAT_PREFIX)
+    """Return whether `key` describes this cluster's machines or ticket keys, so that a backup omits it."""
+    return key in (TOPOLOGY_KEY, TICKET_SEEDS_KEY) or key.startswith(_HEARTBEAT_PREFIX)
 
 
 async def send_heartbeat(

@@ -32,11 +32,11 @@ _STATE_BY_PHRASE = {"catching up": NodeState.STARTING, "draining": NodeState.DRA
 
 
 async def probe_gateway(config: NodeConfig, node: NodeAddress) -> GatewayHealth | None:
-    """Ask on the first-slate port, which is the last to shed connections. Return None without an answer.
+    """Return None without an answer.
 
     The certificate is not verified: the probe sends no secret, and it may name only the shop's public host.
     """
-    url = f"{config.gateway_scheme}://{node.host}:{node.first_slate_port}/readyz"
+    url = f"{config.gateway_scheme}://{node.host}:{node.gateway_port}/readyz"
     timeout = aiohttp.ClientTimeout(total=_TIMEOUT_SECONDS)
     try:
         async with (

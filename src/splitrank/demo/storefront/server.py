@@ -32,7 +32,7 @@ async def serve_storefront(
                 "token": operator.issue_token(
                     f"storefront-{secrets.token_hex(16)}", recent_orders=recent_orders
                 ),
-                "gateways": [{"url": each.url, "firstSlateUrl": each.first_slate_url} for each in gateways],
+                "gateways": [{"url": each.url} for each in gateways],
             }
         )
 

@@ -4,12 +4,12 @@ import asyncio
 import math
 import socket
 import ssl
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
 from splitrank.gateway import metrics
-from splitrank.gateway.admission import SourceReputation
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
 from splitrank.gateway.https.messages import (
     CONTINUE_RESPONSE,
@@ -17,7 +17,7 @@ from splitrank.gateway.https.messages import (
     RequestHead,
     RequestReader,
     Response,
-    encode_response,
+    encode_head,
     format_refusal,
 )
 from splitrank.gateway.https.poller import READABLE, WRITABLE
@@ -29,7 +29,10 @@ from splitrank.protocol.refusals import RefusalError
 # A handshake, a CORS preflight and a request in several segments stay within the maximum.
 MAX_ANONYMOUS_COST = 12
 _ANONYMOUS_RESPONSE_COST = 5
+_SOURCE_BUCKET_COUNT = 16
 _RECEIVE_BYTES = 4096
+# A longer body is sent in slices. Only one is copied at a time, and each has its own timeout.
+_SLICE_BYTES = 1 << 16
 _NON_BLOCKING = int(socket.MSG_DONTWAIT)  # As a flag, it saves a system call for each connection.
 _UNREADABLE_HEAD = RequestHead("", "", 0, is_persistent=False)
 
@@ -43,12 +46,11 @@ class _Progress(IntEnum):
 
 @dataclass(frozen=True, slots=True, eq=False)
 class ConnectionContext:
-    """What the connections of one admission queue share. They have their own eviction pools."""
+    """What the connections of one server share."""
 
     table: ConnectionTable
     tls: TlsTerminator | None
     handle_request: RequestHandler
-    reputation: SourceReputation
 
 
 class Connection:
@@ -67,6 +69,7 @@ class Connection:
         "_source_host",
         "_tls_session",
         "_unsent",
+        "_unsent_body",
         "anonymous_cost",
         "descriptor",
         "is_awaiting_handler",
@@ -89,6 +92,7 @@ class Connection:
         self._polled_events = 0
         self._reader = RequestReader()
         self._unsent = b""
+        self._unsent_body: bytes | memoryview = b""  # The plaintext that follows `_unsent`.
         self._has_buffered_request = False  # The reader holds bytes that followed the last request.
         self._is_closing = False  # The last response has been encoded.
         self._is_discarding = False  # The peer may still be sending a refused request.
@@ -187,7 +191,9 @@ class Connection:
             return CONTINUE_RESPONSE if self._reader.is_continue_due else b""
         head, body = request
         self._is_discarding = head.is_chunked and not head.is_persistent
-        response = self._context.handle_request(head, body, self._context.table.queue_delay)
+        response = self._context.handle_request(
+            head, body, self._context.table.queue_delay, self._source_host
+        )
         if isinstance(response, Response):
             return self._encode_response(head, response)
         self._await_response(head, response)
@@ -213,10 +219,7 @@ class Connection:
     def _encode_response(self, head: RequestHead, response: Response) -> bytes:
         table = self._context.table
         if response.is_authenticated:
-            self.anonymous_cost = 0
-            if self._progress is not _Progress.AUTHENTICATED:
-                self._progress = _Progress.AUTHENTICATED
-                self._context.reputation.record_authentication(self._source_host)
+            self.anonymous_cost, self._progress = 0, _Progress.AUTHENTICATED
         else:
             self.anonymous_cost += _ANONYMOUS_RESPONSE_COST
             if self._progress is not _Progress.AUTHENTICATED:
@@ -227,13 +230,15 @@ class Connection:
         self._is_closing = not (head.is_persistent and table.can_keep_connection())
         if self._reader.buffer:
             self._has_buffered_request, self._is_discarding = not self._is_closing, self._is_closing
-        return encode_response(response, head.method, is_persistent=not self._is_closing)
+        body = b"" if head.method == "HEAD" else response.body
+        if len(body) > _SLICE_BYTES:
+            self._unsent_body = memoryview(body)[_SLICE_BYTES:]
+        return encode_head(response, is_persistent=not self._is_closing) + body[:_SLICE_BYTES]
 
     def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
-        self._unsent += (
-            tls.encrypt(session, plaintext, is_last=self._is_closing) if tls and session else plaintext
-        )
+        is_last = self._is_closing and not self._unsent_body
+        self._unsent += tls.encrypt(session, plaintext, is_last=is_last) if tls and session else plaintext
 
     def _send_queued_bytes(self) -> None:
         try:
@@ -242,6 +247,11 @@ class Connection:
             sent_count = 0
         self._unsent = self._unsent[sent_count:]
         metrics.BYTES.counts["sent"] += sent_count
+        if (body := self._unsent_body) and not self._unsent:
+            self._unsent_body = body[_SLICE_BYTES:] or b""
+            self._queue_bytes(bytes(body[:_SLICE_BYTES]))
+            self._context.table.leave_pool(self)
+            self.last_response_time = self._context.table.coarse_time
 
     def _wait_for_next_step(self) -> None:
         if self._unsent:
@@ -261,15 +271,18 @@ class Connection:
             self._wait_for_transfer(READABLE)
         elif self._progress is not _Progress.AUTHENTICATED:
             self._poll_events(READABLE)
-            self._context.table.enter_pool(self, (self._context, "idle"), math.inf)
+            self._enter_pool("idle", math.inf)
         elif self._polled_events != READABLE:
             self._poll_events(READABLE)
             self._context.table.leave_pool(self)
 
     def _wait_for_transfer(self, events: int) -> None:
-        table = self._context.table
         self._poll_events(events)
-        table.enter_pool(self, (self._context, self._progress), table.limits.transfer_timeout_seconds)
+        self._enter_pool(self._progress, self._context.table.limits.transfer_timeout_seconds)
+
+    def _enter_pool(self, state: object, timeout_seconds: float) -> None:
+        source_bucket = zlib.crc32(self._source_host.encode()) % _SOURCE_BUCKET_COUNT
+        self._context.table.enter_pool(self, (source_bucket, state), timeout_seconds)
 
     def _poll_events(self, events: int) -> None:
         if events != self._polled_events:

@@ -18,13 +18,10 @@ class ServerLimits:
     max_connections: int
     idle_timeout_seconds: float
     max_evictable_connections: int = 8192
-    max_waiting_connections: int = 8192  # In the kernel, on the background port.
     transfer_timeout_seconds: float = 15.0  # For each step of a handshake, a request or a response.
     request_expiry_seconds: float = 5.0  # A device has given up on a request that has queued this long.
     drain_timeout_seconds: float = 5.0
-    coalescing_seconds: float = (
-        0.012  # A busy worker starts a round only this often, so that each has a batch.
-    )
+    coalescing_seconds: float = 0.012  # The period of a busy worker's rounds.
     max_burst_seconds: float = 1.0  # How long handshakes may queue before late ones are reset.
 
 
@@ -52,13 +49,13 @@ EvictionPool = OrderedDict[TableEntry, float]  # Deadlines, earliest first.
 class ConnectionTable:
     """A connection is evictable until it has presented a token, and during any partial transfer.
 
-    Evictable connections are pooled by origin and progress, and the oldest of the largest pool is evicted.
+    Evictable connections are pooled by source and progress, and the oldest of the largest pool is evicted.
     So a flood of one kind of connection displaces only its own kind.
     """
 
-    def __init__(self, limits: ServerLimits, schedule_round: Callable[[], None]) -> None:
+    def __init__(self, limits: ServerLimits, poller: Poller, schedule_round: Callable[[], None]) -> None:
         self.limits = limits
-        self.poller = Poller()
+        self.poller = poller
         self.connections: dict[int, TableEntry] = {}  # By descriptor.
         self.deferred_connections: deque[TableEntry] = deque()  # Not polled; served at a low priority.
         self.pools: defaultdict[Hashable, EvictionPool] = defaultdict(OrderedDict)

@@ -15,13 +15,12 @@ from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal, RefusalCode, RefusalError
 
 MAX_HEAD_BYTES = 16384
-OK_STATUS_LINE = b"HTTP/1.1 200 OK"
 CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
 _MAX_LINE_COUNT = 200  # Of a head. Each line costs a callback.
 _MAX_CHUNKED_BYTES = MAX_REQUEST_BYTES + 2048
 _HEAD_TERMINATOR = b"\r\n\r\n"
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
-_ORIGIN_PATTERN = re.compile(rb"(?i)^https?://[^/]*")  # A forward proxy may send the absolute form.
+_ORIGIN_PATTERN = re.compile(rb"(?i)^https?://[^/?]*")  # A forward proxy may send the absolute form.
 
 
 class RequestHead(msgspec.Struct, frozen=True, gc=False):
@@ -31,16 +30,18 @@ class RequestHead(msgspec.Struct, frozen=True, gc=False):
     is_persistent: bool
     is_chunked: bool = False
     expects_continue: bool = False
+    query: tuple[str, ...] = ()  # Each `name=value`.
+    byte_range: bytes = b""  # The value of `Range`.
 
 
 class Response(msgspec.Struct, frozen=True, gc=False):
     head: bytes  # From `format_head`.
-    body: bytes
+    body: bytes | memoryview
     is_authenticated: bool = False  # The request had a valid token.
 
 
-# Its last argument is the queueing delay. Neither a handler nor the future that it returns raises.
-RequestHandler = Callable[[RequestHead, bytes, float], Response | asyncio.Future[Response]]
+# It takes the head, the body, the queueing delay and the source host. Neither it nor its future raises.
+RequestHandler = Callable[[RequestHead, bytes, float, str], Response | asyncio.Future[Response]]
 
 
 def format_head(status: HTTPStatus, *header_lines: str) -> bytes:
@@ -62,12 +63,9 @@ def format_refusal(refusal: Refusal, *, is_authenticated: bool = False) -> Respo
     return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal), is_authenticated)
 
 
-def encode_response(response: Response, method: str, *, is_persistent: bool) -> bytes:
+def encode_head(response: Response, *, is_persistent: bool) -> bytes:
     connection_header = b"" if is_persistent else b"Connection: close\r\n"
-    length_header = b"Content-Length: %d\r\n\r\n" % len(response.body)
-    return b"".join(
-        (response.head, connection_header, length_header, b"" if method == "HEAD" else response.body)
-    )
+    return b"%b%bContent-Length: %d\r\n\r\n" % (response.head, connection_header, len(response.body))
 
 
 class _HeadCollector:
@@ -75,7 +73,7 @@ class _HeadCollector:
 
     def __init__(self) -> None:
         self.parser = httptools.HttpRequestParser(self)
-        self.url = b""
+        self.url = self.byte_range = b""
         self.content_length = 0
         self.transfer_encoding = b""
         self.expects_continue = False
@@ -90,6 +88,8 @@ class _HeadCollector:
             self.content_length = int(value.strip().lstrip(b"0") or 0)
         elif name == b"transfer-encoding":
             self.transfer_encoding += value.strip().lower()
+        elif name == b"range":
+            self.byte_range = value.strip()
         elif name == b"expect":
             self.expects_continue = value.strip().lower() == b"100-continue"
 
@@ -125,13 +125,16 @@ def _parse_head(head: bytes) -> RequestHead:
     if collector.transfer_encoding not in (b"", b"chunked"):
         raise RefusalError(RefusalCode.MALFORMED, "Transfer-Encoding must be absent or `chunked`")
     _check_body_length(collector.content_length)
+    path, _, query = _ORIGIN_PATTERN.sub(b"", collector.url).decode("latin-1").partition("?")
     return RequestHead(
         method=method,
-        path=_ORIGIN_PATTERN.sub(b"", collector.url.partition(b"?")[0]).decode("latin-1"),
+        path=path,
         content_length=collector.content_length,
         is_persistent=collector.is_persistent and method != "CONNECT",
         is_chunked=bool(collector.transfer_encoding),
         expects_continue=collector.expects_continue,
+        query=tuple(query.split("&", 8)) if query else (),
+        byte_range=collector.byte_range,
     )
 
 

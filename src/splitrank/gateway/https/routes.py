@@ -5,8 +5,19 @@ import re
 from collections.abc import Callable
 from http import HTTPStatus
 
+from splitrank.environment import get_unix_time
+from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
-from splitrank.gateway.service import DeviceRequest, DeviceService, Reply, convert_error
+from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
+from splitrank.protocol.datagrams import (
+    MAX_TICKET_COUNT,
+    PROBE_QUERY,
+    TICKETS_HEADER,
+    TICKETS_QUERY,
+    format_tickets,
+)
 from splitrank.protocol.framing import encode_frame
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
@@ -44,37 +55,56 @@ _PREFLIGHT = Response(
 )
 
 
-def _format_reply(reply: Reply) -> Response:
-    if isinstance(reply.content, Refusal):
-        return format_refusal(reply.content, is_authenticated=reply.is_authenticated)
-    return Response(_FRAME_HEAD, reply.content, reply.is_authenticated)
-
-
 class HttpRoutes:
     def __init__(
-        self, service: DeviceService, versions: VersionFollower, get_unready_reason: Callable[[], str]
+        self,
+        *,
+        handle_message: MessageHandler,
+        sealer: TicketSealer,
+        load_monitor: LoadMonitor,
+        downloads: DownloadService,
+        versions: VersionFollower,
+        get_unready_reason: Callable[[], str],
     ) -> None:
-        self._service = service
+        self._handle_message = handle_message
+        self._sealer = sealer
+        self._load_monitor = load_monitor
+        self._downloads = downloads
         self._versions = versions
         self._get_unready_reason = get_unready_reason
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
 
     def handle_request(
-        self, head: RequestHead, body: bytes, queue_delay: float
+        self, head: RequestHead, body: bytes, queue_delay: float = 0.0, source_host: str = "0.0.0.0"
     ) -> Response | asyncio.Future[Response]:
-        if head.method == "POST" and (request_type := _REQUEST_TYPES.get(head.path)):
-            reply = self._service.handle_message(request_type, body, queue_delay, MAX_RESPONSE_BYTES)
-            if isinstance(reply, Reply):
-                return _format_reply(reply)
-            return self._loop.create_task(self._finish_reply(reply))
         try:
-            return self._handle_public_request(head)
+            if head.method != "POST" or not (request_type := _REQUEST_TYPES.get(head.path)):
+                return self._handle_public_request(head)
+            if PROBE_QUERY in head.query and self._load_monitor.has_recently_dropped_syncs:
+                # An answer would make the device conclude that its network blocks UDP.
+                raise RefusalError(RefusalCode.OVERLOADED, "datagrams are being shed")
         except Exception as error:
             return format_refusal(convert_error(error))
+        reply = self._handle_message(request_type, body, queue_delay, MAX_RESPONSE_BYTES)
+        if isinstance(reply, Reply):
+            return self._format_reply(head, source_host, reply)
+        return self._loop.create_task(self._finish_reply(head, source_host, reply))
 
-    async def _finish_reply(self, reply: asyncio.Future[Reply]) -> Response:
-        return _format_reply(await reply)
+    async def _finish_reply(
+        self, head: RequestHead, source_host: str, reply: asyncio.Future[Reply]
+    ) -> Response:
+        return self._format_reply(head, source_host, await reply)
+
+    def _format_reply(self, head: RequestHead, source_host: str, reply: Reply) -> Response:
+        if isinstance(reply.content, Refusal):
+            return format_refusal(reply.content, is_authenticated=reply.is_authenticated)
+        response_head = _FRAME_HEAD
+        if TICKETS_QUERY in head.query:
+            address = self._sealer.encode_address((source_host, 0))
+            if tickets := self._sealer.issue_tickets(MAX_TICKET_COUNT, address, int(get_unix_time())):
+                response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
+        return Response(response_head, reply.content, reply.is_authenticated)
 
     def _handle_public_request(self, head: RequestHead) -> Response | asyncio.Future[Response]:
         if head.method == "OPTIONS":

@@ -6,7 +6,6 @@ import sys
 
 _TCP_ESTABLISHED = 1
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` of Linux's `struct tcp_info`.
-_ACCEPT_QUEUE = struct.Struct("=24xII")  # For a listening socket, the queue's length and its limit.
 
 
 def get_queue_delay(connection: socket.socket) -> float:
@@ -25,12 +24,3 @@ def has_peer_closed(connection: socket.socket) -> bool:
     if sys.platform != "linux":
         return False
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
-
-
-def get_accept_queue_size(listening: socket.socket) -> tuple[int, int]:
-    """Return the length and the limit of the kernel's queue. Only Linux reports them."""
-    if sys.platform != "linux":
-        return 0, socket.SOMAXCONN
-    tcp_info = listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACCEPT_QUEUE.size)
-    length, limit = _ACCEPT_QUEUE.unpack(tcp_info)
-    return length, limit

@@ -1,0 +1,1 @@
+"""The datagram transport. docs/contributor/datagrams.md specifies it."""

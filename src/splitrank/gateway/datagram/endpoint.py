@@ -1,0 +1,211 @@
+"""The gateway's side of the datagram protocol. The caller performs all I/O."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Iterable
+from typing import Any, Generic, TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from splitrank.environment import get_monotonic_time, get_random, get_unix_time
+from splitrank.gateway import metrics
+from splitrank.gateway.datagram.tickets import SocketAddress, TicketSealer
+from splitrank.gateway.service import MessageHandler, Reply
+from splitrank.protocol.datagrams import (
+    AMPLIFICATION_FACTOR,
+    DATAGRAM_VERSION,
+    MAX_DATAGRAM_BYTES,
+    MAX_PART_COUNT,
+    MIN_REQUEST_BYTES,
+    REQUEST_HEADER,
+    RESPONSE_ID_SIZE,
+    DatagramResponse,
+    RequestKind,
+    ResponseStatus,
+    decrypt_request,
+    derive_ciphers,
+    encode_unknown_ticket,
+    encrypt_response,
+    get_message_limit,
+)
+from splitrank.protocol.messages import SyncRequest, UploadRequest
+from splitrank.protocol.refusals import Refusal
+
+MAX_AGE_ERROR_SECONDS = 10
+ADDRESS_VALIDITY_SECONDS = 86400
+MAX_REPAIR_COUNT = 4
+_REPAIR_SECONDS = 2.0
+
+# As `socket.recvmsg` returns it: the datagram, ancillary data, flags and the source.
+Packet = tuple[bytes, Any, int, SocketAddress]
+_Answer = tuple[str, list[bytes]]  # The label for metrics.DATAGRAMS, and the datagrams to send.
+ValueT = TypeVar("ValueT")
+
+
+class _ExpiringMap(Generic[ValueT]):
+    """Keeps an entry for at least `lifetime_seconds`, unless `max_count` others follow it."""
+
+    def __init__(self, lifetime_seconds: float, max_count: int) -> None:
+        self.current: dict[bytes, ValueT] = {}
+        self.previous: dict[bytes, ValueT] = {}
+        self._lifetime_seconds = lifetime_seconds
+        self._max_count = max_count
+        self._rotation_time = 0.0
+
+    def expire_entries(self, now: float) -> None:
+        if now >= self._rotation_time or len(self.current) >= self._max_count:
+            self.previous, self.current = self.current, {}
+            self._rotation_time = now + self._lifetime_seconds
+
+
+class _Exchange(msgspec.Struct, gc=False):
+    packet: Packet
+    address: bytes
+    is_address_validated: bool
+    request_id: bytes
+    sealed_ticket: bytes
+    response_cipher: AESGCM
+    ticket_count: int
+    is_upload: bool
+    message: bytes
+
+    def get_repair_key(self, response_id: bytes) -> bytes:
+        """It includes the address, because tickets must reach only the address that they name."""
+        return response_id + self.request_id + self.address + self.sealed_ticket
+
+
+class DatagramEndpoint:
+    def __init__(
+        self,
+        handle_message: MessageHandler,
+        sealer: TicketSealer,
+        send_datagrams: Callable[[list[bytes], Packet], None],
+    ) -> None:
+        """`send_datagrams` replies to a packet. All of its datagrams but the last have MAX_DATAGRAM_BYTES."""
+        self.pending_count = 0  # Requests that await their reply.
+        self._handle_message = handle_message
+        self._sealer = sealer
+        self._send_datagrams = send_datagrams
+        self._draw_bytes = get_random().randbytes
+        self._counts = metrics.DATAGRAMS.counts
+        # A datagram passes the check of its ticket's age during twice the allowed error.
+        self._nonces = _ExpiringMap[None](2 * MAX_AGE_ERROR_SECONDS + 1, 1 << 19)
+        self._repairs = _ExpiringMap[tuple[list[bytes], int]](_REPAIR_SECONDS, 4096)  # With the number left.
+
+    def answer_packets(self, packets: Iterable[Packet], queue_delay: float) -> None:
+        """Run each stage for all packets in turn. The processor's caches hold the code of one stage only."""
+        if not self._sealer.active_key_id:
+            return  # Reporting every ticket as unknown would move every device to HTTPS.
+        unix_time = int(get_unix_time())
+        for entries in (self._nonces, self._repairs):
+            entries.expire_entries(get_monotonic_time())
+        exchanges, answers = [], []
+        for packet in packets:
+            if isinstance(opened := self._open_packet(packet, unix_time), _Exchange):
+                exchanges.append(opened)
+            else:
+                answers.append((opened, packet))
+        replies = [
+            self._handle_message(
+                UploadRequest if exchange.is_upload else SyncRequest,
+                exchange.message,
+                queue_delay,
+                get_message_limit(MAX_PART_COUNT, exchange.ticket_count),
+            )
+            for exchange in exchanges
+        ]
+        for exchange, reply in zip(exchanges, replies, strict=True):
+            if isinstance(reply, Reply):
+                answers.append((self._encrypt_reply(exchange, reply, unix_time), exchange.packet))
+            else:
+                self.pending_count += 1
+                reply.add_done_callback(functools.partial(self._finish_exchange, exchange))
+        for answer, packet in answers:
+            self._send_answer(answer, packet)
+
+    def _send_answer(self, answer: _Answer, packet: Packet) -> None:
+        result, datagrams = answer
+        self._counts[result] += 1
+        if datagrams:
+            self._send_datagrams(datagrams, packet)
+
+    def _open_packet(self, packet: Packet, unix_time: int) -> _Exchange | _Answer:
+        """Return the packet's request if the service must handle it, and otherwise its answer."""
+        datagram = packet[0]
+        if not MIN_REQUEST_BYTES <= len(datagram) <= MAX_DATAGRAM_BYTES:
+            return "invalid", []
+        version, kind, request_id, sealed, nonce = REQUEST_HEADER.unpack_from(datagram)
+        if version != DATAGRAM_VERSION or kind > RequestKind.FIRST_SLATE_SYNC:
+            return "invalid", []
+        if nonce in self._nonces.current or nonce in self._nonces.previous:
+            return "replayed", []
+        try:
+            secret, issue_time, ticket_address = self._sealer.open_ticket(sealed)
+        except (KeyError, InvalidTag):
+            return "unknown_ticket", [encode_unknown_ticket(request_id)]
+        request_cipher, cipher = derive_ciphers(secret)
+        try:
+            age, count, response_id, received_mask, message = decrypt_request(request_cipher, nonce, datagram)
+        except InvalidTag:
+            return "invalid", []
+        self._nonces.current[nonce] = None
+        address, true_age = self._sealer.encode_address(packet[3]), unix_time - issue_time
+        is_validated = address == ticket_address and true_age < ADDRESS_VALIDITY_SECONDS
+        is_upload = kind == RequestKind.UPLOAD
+        exchange = _Exchange(
+            packet, address, is_validated, request_id, sealed, cipher, count, is_upload, message
+        )
+        if abs(true_age - age) > MAX_AGE_ERROR_SECONDS:
+            return "wrong_age", self._encrypt_retry(exchange, unix_time)
+        if received_mask and (missing := self._list_missing_parts(exchange, response_id, received_mask)):
+            return "repaired", missing
+        return exchange
+
+    def _list_missing_parts(self, exchange: _Exchange, response_id: bytes, received_mask: int) -> list[bytes]:
+        key, repairs = exchange.get_repair_key(response_id), self._repairs
+        parts, remaining_count = repairs.current.pop(key, repairs.previous.pop(key, ([], 0)))
+        if remaining_count > 1:
+            repairs.current[key] = parts, remaining_count - 1
+        missing = [part for index, part in enumerate(parts) if not received_mask >> index & 1]
+        return missing if _may_send(exchange, missing) else []
+
+    def _finish_exchange(self, exchange: _Exchange, reply: asyncio.Future[Reply]) -> None:
+        self.pending_count -= 1
+        if not reply.cancelled():
+            self._send_answer(
+                self._encrypt_reply(exchange, reply.result(), int(get_unix_time())), exchange.packet
+            )
+
+    def _encrypt_reply(self, exchange: _Exchange, reply: Reply, unix_time: int) -> _Answer:
+        status, message, result = ResponseStatus.OK, reply.content, "answered"
+        if isinstance(message, Refusal):
+            status, message = ResponseStatus.REFUSED, msgspec.json.encode(message)
+        if len(message) > get_message_limit(MAX_PART_COUNT, exchange.ticket_count):
+            status, message, result = ResponseStatus.USE_HTTPS, b"", "too_large"
+        ticket_count = exchange.ticket_count if reply.is_authenticated else 0
+        tickets = self._sealer.issue_tickets(ticket_count, exchange.address, unix_time)
+        response, response_id = DatagramResponse(status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
+        parts = encrypt_response(
+            exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
+        )
+        if not _may_send(exchange, parts):
+            return "new_address", self._encrypt_retry(exchange, unix_time)
+        if len(parts) > 1:
+            self._repairs.current[exchange.get_repair_key(response_id)] = parts, MAX_REPAIR_COUNT
+        return result, parts
+
+    def _encrypt_retry(self, exchange: _Exchange, unix_time: int) -> list[bytes]:
+        """It is within the amplification limit of the smallest request."""
+        tickets = self._sealer.issue_tickets(1, exchange.address, unix_time, exchange.sealed_ticket)
+        response, response_id = DatagramResponse(ResponseStatus.RETRY, tickets), bytes(RESPONSE_ID_SIZE)
+        return encrypt_response(
+            exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
+        )
+
+
+def _may_send(exchange: _Exchange, datagrams: list[bytes]) -> bool:
+    return exchange.is_address_validated or sum(map(len, datagrams)) <= AMPLIFICATION_FACTOR * len(
+        exchange.packet[0]
+    )

@@ -1,0 +1,112 @@
+"""One worker's UDP socket, and the order in which its requests are served or dropped."""
+
+import asyncio
+import contextlib
+from collections import deque
+
+from splitrank.environment import get_monotonic_time
+from splitrank.gateway import metrics
+from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from splitrank.gateway.datagram.endpoint import DatagramEndpoint, Packet
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import UdpSocket
+from splitrank.gateway.rounds import RoundScheduler
+from splitrank.gateway.service import MessageHandler
+from splitrank.protocol.datagrams import RequestKind
+
+_RECEIVES_PER_ROUND = 4096
+_REQUESTS_PER_ROUND = 192
+_LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
+_EXPIRY_SECONDS = 0.5
+_DRAIN_TIMEOUT_SECONDS = 5.0
+
+
+class PacketQueue:
+    """Serves the highest kind first, and drops what has waited too long.
+
+    Within a kind it serves the oldest, or the newest if the oldest is late: in order, all would be late.
+    """
+
+    def __init__(self, load_monitor: LoadMonitor) -> None:
+        self._load_monitor = load_monitor
+        # For each kind's byte, highest first: the packets of each round, with the time of their arrival.
+        self._batches: dict[bytes, deque[tuple[float, list[Packet]]]] = {
+            bytes([kind]): deque() for kind in reversed(RequestKind)
+        }
+
+    def __bool__(self) -> bool:
+        return any(self._batches.values())
+
+    def add_packets(self, packets: list[Packet], now: float) -> None:
+        by_kind: dict[bytes, list[Packet]] = {kind: [] for kind in self._batches}
+        invalid: list[Packet] = []
+        for packet in packets:
+            by_kind.get(packet[0][1:2], invalid).append(packet)
+        metrics.DATAGRAMS.counts["invalid"] += len(invalid)
+        for kind, batch in by_kind.items():
+            if batch:
+                self._batches[kind].append((now, batch))
+
+    def take_packets(self, max_count: int, now: float) -> tuple[list[Packet], float]:
+        """Return the packets to serve, and the longest time that one of them has waited."""
+        packets: list[Packet] = []
+        queue_delay, monitor = 0.0, self._load_monitor
+        for kind, batches in self._batches.items():
+            is_upload = kind[0] == RequestKind.UPLOAD
+            is_shed = is_upload and monitor.shed_level >= ShedLevel.UPLOADS
+            while batches and (is_shed or now - batches[0][0] > _EXPIRY_SECONDS):
+                metrics.SHED_DATAGRAMS.counts[RequestKind(kind[0]).name.lower()] += len(batches.popleft()[1])
+                if not is_upload:
+                    monitor.record_dropped_syncs()
+            while batches and (count := max_count - len(packets)):
+                index = -1 if now - batches[0][0] > _LATE_SECONDS else 0
+                arrival_time, batch = batches[index]
+                packets += batch[:count]
+                del batch[:count]
+                if not batch:
+                    del batches[index]
+                queue_delay = max(queue_delay, now - arrival_time)
+        return packets, queue_delay
+
+
+class DatagramServer:
+    def __init__(
+        self,
+        udp_socket: UdpSocket,
+        handle_message: MessageHandler,
+        sealer: TicketSealer,
+        load_monitor: LoadMonitor,
+        coalescing_seconds: float,
+    ) -> None:
+        self._socket = udp_socket
+        self._endpoint = DatagramEndpoint(handle_message, sealer, udp_socket.send_datagrams)
+        self._queue = PacketQueue(load_monitor)
+        self._load_monitor = load_monitor
+        self._rounds = RoundScheduler(
+            udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds
+        )
+
+    async def run(self) -> None:
+        """Serve until cancelled, and then answer the requests in progress."""
+        try:
+            while True:
+                await asyncio.sleep(1)
+                self._rounds.update_mode()
+        finally:
+            self._rounds.close()
+            with self._socket, contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
+                    while self._endpoint.pending_count:
+                        await asyncio.sleep(0.05)
+
+    def _serve_round(self) -> bool:
+        now = get_monotonic_time()
+        self._queue.add_packets(self._socket.receive_packets(_RECEIVES_PER_ROUND), now)
+        packets, queue_delay = self._queue.take_packets(_REQUESTS_PER_ROUND, now)
+        if packets:
+            self._rounds.recent_sources.add(packets[0][3])
+            self._endpoint.answer_packets(packets, queue_delay)
+            metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
+        has_backlog = bool(self._queue)
+        self._load_monitor.has_drained |= not has_backlog
+        return has_backlog

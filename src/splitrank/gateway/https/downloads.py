@@ -1,0 +1,60 @@
+"""Responses with immutable files, which need no token: byte ranges, an egress limit and shedding."""
+
+import re
+from http import HTTPStatus
+
+from splitrank.environment import get_monotonic_time
+from splitrank.gateway.admission import LoadMonitor, ShedLevel
+from splitrank.gateway.https.messages import RequestHead, Response, format_head
+from splitrank.protocol.messages import CONTENT_TYPE
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+
+_RANGE_PATTERN = re.compile(rb"(?i)bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
+_BURST_SECONDS = 2.0
+_RETRY_AFTER_MS = 30_000
+_HEADER_LINES = (
+    f"Content-Type: {CONTENT_TYPE}",
+    "Cache-Control: public, max-age=31536000, immutable",
+    "Accept-Ranges: bytes",
+)
+_WHOLE_HEAD = format_head(HTTPStatus.OK, *_HEADER_LINES)
+_PARTIAL_HEAD = format_head(
+    HTTPStatus.PARTIAL_CONTENT, *_HEADER_LINES, "Access-Control-Expose-Headers: Content-Range"
+)
+_UNSATISFIABLE_HEAD = format_head(HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
+
+
+def _select_range(byte_range: bytes, content: bytes | memoryview) -> Response:
+    """As RFC 9110 allows, a `Range` header that is invalid or has several ranges is ignored."""
+    match, length = _RANGE_PATTERN.fullmatch(byte_range), len(content)
+    if not match or (match[2] and int(match[2]) < int(match[1])):
+        return Response(_WHOLE_HEAD, content)
+    start = int(match[1]) if match[1] else max(length - int(match[3]), 0)
+    end = min(int(match[2] or length) + 1, length)
+    if start >= length:
+        return Response(_UNSATISFIABLE_HEAD + b"Content-Range: bytes */%d\r\n" % length, b"")
+    range_header = b"Content-Range: bytes %d-%d/%d\r\n" % (start, end - 1, length)
+    return Response(_PARTIAL_HEAD + range_header, memoryview(content)[start:end])
+
+
+class DownloadService:
+    """Downloads are shed together with uploads, before any sync is affected."""
+
+    def __init__(self, load_monitor: LoadMonitor, bytes_per_second: float) -> None:
+        self._load_monitor = load_monitor
+        self._bytes_per_second = bytes_per_second
+        self._refill_time = 0.0  # When the token bucket of bytes will be full again.
+
+    def answer_download(self, head: RequestHead, content: bytes | memoryview) -> Response:
+        """Return the requested part of `content` without copying it, or raise the `overloaded` refusal."""
+        now = get_monotonic_time()
+        if self._load_monitor.shed_level >= ShedLevel.UPLOADS:
+            raise RefusalError(RefusalCode.OVERLOADED, "downloads are being shed", _RETRY_AFTER_MS)
+        if self._refill_time > now + _BURST_SECONDS:
+            raise RefusalError(
+                RefusalCode.OVERLOADED, "downloads exceed gateway.download_bytes_per_second", _RETRY_AFTER_MS
+            )
+        response = _select_range(head.byte_range, content)
+        if head.method == "GET":
+            self._refill_time = max(self._refill_time, now) + len(response.body) / self._bytes_per_second
+        return response

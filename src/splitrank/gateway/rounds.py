@@ -1,0 +1,74 @@
+"""When a transport serves its next batch of requests."""
+
+import asyncio
+from collections.abc import Callable
+
+from splitrank.gateway.admission import LoadMonitor
+
+_COALESCING_UTILIZATION = 0.3
+_COALESCING_HOST_COUNT = 16
+
+
+class RoundScheduler:
+    """Starts a round as soon as `descriptor` is readable. A busy worker instead starts one in each period.
+
+    That suits many independent clients, but would throttle a few in a closed loop.
+    """
+
+    def __init__(
+        self,
+        descriptor: int,
+        serve_round: Callable[[], bool],
+        load_monitor: LoadMonitor,
+        period_seconds: float,
+    ) -> None:
+        """`serve_round` returns whether work remains."""
+        self.recent_sources: set[object] = set()  # The transport adds each new client's address.
+        self.is_coalescing = self.has_work = False
+        self._next_round: asyncio.Handle | None = None
+        self._descriptor = descriptor
+        self._serve_round = serve_round
+        self._load_monitor = load_monitor
+        self._period_seconds = period_seconds
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(descriptor, self._run_round)
+
+    def request_round(self) -> None:
+        self._next_round = self._next_round or self._loop.call_soon(self._run_round)
+
+    def update_mode(self) -> None:
+        """Call it every second."""
+        min_utilization = _COALESCING_UTILIZATION / (2 if self.is_coalescing else 1)
+        was_coalescing = self.is_coalescing
+        self.is_coalescing = (
+            len(self.recent_sources) >= _COALESCING_HOST_COUNT
+            and self._load_monitor.utilization >= min_utilization
+        )
+        self.recent_sources.clear()
+        if self.is_coalescing:
+            self._loop.remove_reader(self._descriptor)
+            self.request_round()
+        elif was_coalescing:
+            self._loop.add_reader(self._descriptor, self._run_round)
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._descriptor)
+        self._cancel_round()
+
+    def _cancel_round(self) -> None:
+        if self._next_round:
+            self._next_round.cancel()
+            self._next_round = None
+
+    def _run_round(self) -> None:
+        self._cancel_round()
+        self.has_work, period = True, self._period_seconds
+        # Periods start at multiples of their length, so that one wake-up serves both transports.
+        next_time = (round(self._loop.time() / period) + 1) * period
+        try:
+            self.has_work = self._serve_round()
+        finally:
+            if self.has_work:
+                self.request_round()
+            elif self.is_coalescing and not self._next_round:
+                self._next_round = self._loop.call_at(next_time, self._run_round)

@@ -1,0 +1,51 @@
+"""Opens the sockets of one worker, and runs its transports."""
+
+import asyncio
+
+from splitrank.config.node import NodeConfig
+from splitrank.gateway.admission import LoadMonitor
+from splitrank.gateway.datagram.server import DatagramServer
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import UdpSocket
+from splitrank.gateway.https.connection_table import ServerLimits
+from splitrank.gateway.https.routes import HttpRoutes
+from splitrank.gateway.https.server import HttpServer
+from splitrank.gateway.https.tls import TlsTerminator
+from splitrank.gateway.service import DeviceService
+from splitrank.runtime.resources import raise_open_file_limit
+
+_RESERVED_DESCRIPTORS = 200  # For the store, the aggregators and the catalog's files.
+_COALESCING_SECONDS = 0.007  # For one worker on a core. See journal/devices-per-core.md.
+
+
+async def run_transports(
+    config: NodeConfig,
+    *,
+    service: DeviceService,
+    routes: HttpRoutes,
+    sealer: TicketSealer,
+    load_monitor: LoadMonitor,
+    tls: TlsTerminator | None,
+    workers_per_core: float,
+    draining: asyncio.Event,
+) -> None:
+    """Serve devices until cancelled, then finish the requests in progress."""
+    gateway, host, port = config.gateway, config.listen_host, config.address.gateway_port
+    period_seconds = _COALESCING_SECONDS * workers_per_core**0.5
+    limits = ServerLimits(
+        max_connections=min(gateway.max_connections, raise_open_file_limit() - _RESERVED_DESCRIPTORS),
+        coalescing_seconds=period_seconds,
+        idle_timeout_seconds=gateway.get_idle_timeout_seconds(),
+    )
+    udp_socket = UdpSocket(host, port) if gateway.datagrams_enabled else None
+    server = HttpServer(routes.handle_request, load_monitor, limits, tls)
+    for tcp_port in (port, *config.address.alias_ports):
+        server.listen(host, tcp_port)
+    async with asyncio.TaskGroup() as group:
+        group.create_task(server.run())
+        if udp_socket:
+            group.create_task(
+                DatagramServer(udp_socket, service.handle_message, sealer, load_monitor, period_seconds).run()
+            )
+        await draining.wait()
+        server.table.is_draining = True
