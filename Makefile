@@ -1,6 +1,6 @@
 PYTHON ?= python3
-RELEASE_COMMIT := c75f5ca
-RELEASE_DIRECTORY := build/release-$(RELEASE_COMMIT)
+RELEASE_COMMIT_0.1.0 := c75f5ca
+RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: install demo test test-lowest test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd nginx schema
@@ -55,15 +55,15 @@ test-lowest: .venv-lowest/installed etcd
 	.venv-lowest/bin/pytest --numprocesses 4 --dist worksteal $(ARGS) tests/cli tests/catalog tests/model \
 		tests/privacy tests/admin/test_api.py tests/gateway/test_worker.py tests/store/test_contract.py
 
-# Upgrades clusters and device storage of the previous release to this checkout, by the documented steps.
-test-upgrade: .venv/installed-dev $(RELEASE_DIRECTORY)/installed etcd
+# Upgrades clusters and device storage of each release to this checkout, by the documented steps.
+test-upgrade: .venv/installed-dev build/release-0.1.0/installed build/release-0.2.0/installed etcd
 	rm -f dist/wheels/splitrank-*.whl
 	.venv/bin/pip wheel --quiet --constraint constraints.txt --wheel-dir dist/wheels .
-	RELEASE_DIRECTORY=$(RELEASE_DIRECTORY) .venv/bin/pytest --numprocesses 2 tests/upgrade $(ARGS)
+	RELEASES_DIRECTORY=build .venv/bin/pytest --numprocesses auto --maxprocesses 4 tests/upgrade $(ARGS)
 
-$(RELEASE_DIRECTORY)/installed:
+build/release-%/installed:
 	mkdir -p $(@D)/source
-	git archive --output $(@D)/source.tar $(RELEASE_COMMIT)
+	git archive --output $(@D)/source.tar $(RELEASE_COMMIT_$*)
 	tar --extract --file $(@D)/source.tar --directory $(@D)/source
 	$(PYTHON) -m venv --clear $(@D)/venv
 	$(@D)/venv/bin/pip install --quiet --constraint $(@D)/source/constraints.txt $(@D)/source

@@ -1,4 +1,4 @@
-"""Clusters and device storage that the previous release wrote, upgraded as CHANGELOG.md says."""
+"""Clusters and device storage that each release wrote, upgraded as CHANGELOG.md says."""
 
 import itertools
 import os
@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 import tomli_w
 
-from fixtures.releases import RELEASED_PYTHON, Machine, Phone, list_values, poll_until, run_process
+from fixtures.releases import Machine, Phone, Release, list_values, poll_until, run_process
 from splitrank.cluster.ports import reserve_port_block
 from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.tokens import issue_token
@@ -21,7 +21,7 @@ from splitrank.runtime.secrets import load_token_keys
 
 pytestmark = [
     pytest.mark.slow,
-    pytest.mark.skipif("RELEASE_DIRECTORY" not in os.environ, reason="run `make test-upgrade`"),
+    pytest.mark.skipif("RELEASES_DIRECTORY" not in os.environ, reason="run `make test-upgrade`"),
 ]
 
 LANGUAGES = ("python", "typescript")
@@ -62,8 +62,8 @@ def repeat_in_background(*functions):
 class Shop:
     """The operator's and the phones' side of an upgrade, and all that the cluster has acknowledged."""
 
-    def __init__(self, directory, resources):
-        self.directory, self.resources = directory, resources
+    def __init__(self, directory, resources, release):
+        self.directory, self.resources, self.release = directory, resources, release
         self.machines, self.phones, self.numbers = [], [], itertools.count()
         self.backup_path, self.catalog_path = directory / "released.backup", directory / "catalog.csv"
         self.items = {f"item-{index}": self.create_item(f"item-{index}", index) for index in range(120)}
@@ -76,7 +76,7 @@ class Shop:
         return {"item_id": item_id, "title": f"Café {item_id}", "category": category, "price": f"{index}.50"}
 
     def add_machine(self, name, node_directory):
-        machine = Machine(self.directory / name, node_directory)
+        machine = Machine(self.directory / name, node_directory, self.release)
         self.resources.callback(lambda: print(name, machine.process and machine.log_path.read_text()[-1500:]))
         self.resources.callback(machine.stop)
         return machine
@@ -88,9 +88,9 @@ class Shop:
 
     def create_phone(self, language, token=None, machines=None):
         name, machines = f"phone-{next(self.numbers)}", machines or self.machines
-        command = [RELEASED_PYTHON, "-m", "splitrank", "token", name, "--config", machines[0].config_path]
+        command = [self.release.python, "-m", "splitrank", "token", name, "--config", machines[0].config_path]
         token = token or run_process(*command).stdout.strip()
-        return Phone(self.directory / name, language, token, machines, TAPPED_CATEGORY)
+        return Phone(self.directory / name, language, token, machines, TAPPED_CATEGORY, self.release)
 
     def issue_shard_token(self, shard):
         keys = load_token_keys(self.machines[0].node_directory / "secrets/token-keys.json")
@@ -136,6 +136,8 @@ class Shop:
 
     def is_converted_model_served(self):
         """An upgraded phone trains only on a version in this release's shape."""
+        if self.release.version != "0.1.0":
+            return True
         numbers = [number for number, each in self.list_versions().items() if each["kind"] == "shape"]
         nodes = self.machines[0].read_json("status", "--json")["nodes"]
         return bool(numbers) and all(node["report"]["model_version"] >= min(numbers) for node in nodes)
@@ -163,11 +165,20 @@ class Shop:
 
     def upgrade_outdated_phone(self, phone):
         """Its original has already sent the same queued upload."""
-        expected_error = "upgrade the app" if phone.language == "python" else "404 not_found"
-        assert expected_error in list_values(phone.run_app("fail_sync"), "error", "error")[0]
+        if self.release.version == "0.1.0":
+            expected_error = "upgrade the app" if phone.language == "python" else "404 not_found"
+            assert expected_error in list_values(phone.run_app("fail_sync"), "error", "error")[0]
         self.check_cached_feed(phone)
         phone.is_upgraded = True
         phone.run_app("upload")
+
+    def use_released_client(self, language):
+        """An app with protocol 2 keeps re-ranking and uploading."""
+        phone = self.upload_from_new_phone(language)
+        (tiles,) = list_values(phone.run_app("sync", "list_tiles"), "tiles", "tiles")
+        assert len(tiles) >= 100
+        for item_id, _, price, is_reranked in tiles:
+            assert is_reranked and (item_id.startswith("added-") or price == self.items[item_id]["price"])
 
     def resolve_receipts(self, phone):
         phone.is_upgraded = True
@@ -188,6 +199,8 @@ class Shop:
         poll_until(self.is_converted_model_served)
         run_in_parallel(self.upgrade_returning_phone, self.returning_phones)
         run_in_parallel(self.upgrade_outdated_phone, self.outdated_phones)
+        if self.release.version != "0.1.0":
+            run_in_parallel(self.use_released_client, LANGUAGES)
         machine.run_command("publish")
         run_in_parallel(self.resolve_receipts, self.phones)
         counts = Counter(
@@ -221,11 +234,12 @@ class Shop:
 
 
 @pytest.fixture
-def shop(tmp_path):
+def shop(tmp_path, released_version):
     with ExitStack() as resources:
-        yield Shop(tmp_path, resources)
+        yield Shop(tmp_path, resources, Release(released_version))
 
 
+@pytest.mark.parametrize("released_version", ["0.1.0", "0.2.0"])
 def test_single_node_under_up(shop):
     cluster_directory = shop.directory / "splitrank-data"
     shop.machines.append(machine := shop.add_machine("machine", cluster_directory / "node-1"))
@@ -242,9 +256,9 @@ def test_single_node_under_up(shop):
     shop.check_restored_backup()
 
 
-def test_rolling_upgrade_of_three_nodes(shop):
+def prepare_three_nodes(shop):
     deployment = shop.directory / "deployment"
-    run_process(RELEASED_PYTHON, "-c", CREATE_CLUSTER, deployment)
+    run_process(shop.release.python, "-c", CREATE_CLUSTER, deployment)
     base_ports = {f"node-{number}": shop.reserve_base_port() for number in (1, 2, 3)}
 
     def start_machine(name):
@@ -260,7 +274,30 @@ def test_rolling_upgrade_of_three_nodes(shop):
     machines[0].run_command("catalog", "import", shop.catalog_path)
     run_in_parallel(Machine.wait_until_ready, machines)
     shop.use_previous_release()
+    run_process("splitrank", "cluster", "upgrade", "--directory", deployment)
+    return machines
 
+
+def upgrade_stopped_machine(machine):
+    secrets_directory = machine.directory.parent / "deployment" / machine.directory.name / "secrets"
+    for name in ("ca.crt", "authority.pem", "join-secret"):
+        shutil.copy(secrets_directory / name, machine.ca_path.parent)
+    machine.install_wheel()
+    machine.start()
+
+
+@pytest.mark.parametrize("released_version", ["0.1.0"])
+def test_upgrade_of_three_stopped_nodes(shop):
+    machines = prepare_three_nodes(shop)
+    for step in (Machine.stop, upgrade_stopped_machine, Machine.wait_until_ready):
+        run_in_parallel(step, machines)
+    shop.check_upgraded_cluster()
+    shop.check_restored_backup()
+
+
+@pytest.mark.parametrize("released_version", ["0.2.0"])
+def test_rolling_upgrade_of_three_nodes(shop):
+    machines = prepare_three_nodes(shop)
     serving_machines, change_statuses = set(machines), Counter()
 
     def check_readiness():
@@ -273,15 +310,11 @@ def test_rolling_upgrade_of_three_nodes(shop):
                 shop.upsert_item(machine, shop.create_item(f"added-{next(shop.numbers)}", 0))
             ] += 1
 
-    run_process("splitrank", "cluster", "upgrade", "--directory", deployment)
     with repeat_in_background(check_readiness, send_changes):
         for index, machine in enumerate(machines):
             serving_machines.remove(machine)
             machine.stop()
-            for name in ("ca.crt", "authority.pem", "join-secret"):
-                shutil.copy(deployment / machine.directory.name / "secrets" / name, machine.ca_path.parent)
-            machine.install_wheel()
-            machine.start()
+            upgrade_stopped_machine(machine)
             machine.wait_until_ready()
             serving_machines.add(machine)
             if index == 0:
@@ -294,8 +327,6 @@ def test_rolling_upgrade_of_three_nodes(shop):
                     shop.upload_from_new_phone(LANGUAGES[shard % 2], [gateway], is_upgraded, token)
 
             run_in_parallel(upload_to_shard, range(SHARD_COUNT))
-            for outdated_machine in machines[index + 1 :]:
-                assert outdated_machine.run_command("publish", check=False).returncode == 1
             assert machine.read_json("publish", "--json")["counted_upload_count"] >= SHARD_COUNT
             if index == 1:
                 time.sleep(max(migration_time + COLLECTION_SECONDS - time.monotonic(), 0))
