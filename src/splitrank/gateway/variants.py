@@ -1,14 +1,11 @@
 """Following the shop's experiments and campaigns, and selecting those of a device."""
 
-import asyncio
-import logging
 from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitrank.candidates.variants import CampaignSet, FeedVariant
-from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
 from splitrank.feed_settings.records import SETTINGS_KEY, FeedSettings, decode_settings, list_frozen_versions
 from splitrank.membership.heartbeats import Controls
@@ -20,14 +17,11 @@ from splitrank.protocol.rules import ArmAssignment, FeedRules
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Manifest, Model
 from splitrank.protocol.wire import encode_fields
-from splitrank.store.interface import Store
+from splitrank.store.follower import KeyFollower
+from splitrank.store.interface import StoreReader
 from splitrank.versions.manifests import require_manifest
 
-_WATCH_TIMEOUT_SECONDS = 30.0
-_RETRY_DELAY_SECONDS = 0.5
 _MAX_VARIANT_COUNT = 8192
-
-logger = logging.getLogger(__name__)
 
 
 class ServedSettings(NamedTuple):
@@ -35,11 +29,11 @@ class ServedSettings(NamedTuple):
     frozen_manifests: Mapping[int, Manifest]
 
 
-class SettingsFollower:
+class SettingsFollower(KeyFollower):
     """Keeps the last settings while the store is down."""
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: StoreReader) -> None:
+        super().__init__(store, SETTINGS_KEY)
         self._served: ServedSettings | None = None
 
     def get_settings(self, unix_time: float) -> ServedSettings | None:
@@ -53,25 +47,11 @@ class SettingsFollower:
                 self._served = ServedSettings(replace(settings, campaigns=current), manifests)
         return self._served
 
-    async def run(self) -> None:
-        store, known_value, is_failing = self._store, None, False
-        while True:
-            try:
-                if self._served is None:
-                    value = await store.get_value(SETTINGS_KEY)
-                else:
-                    value = await store.wait_for_change(SETTINGS_KEY, known_value, _WATCH_TIMEOUT_SECONDS)
-                if self._served is None or value != known_value:
-                    settings = decode_settings(value)
-                    versions = list_frozen_versions(settings)
-                    manifests = {version: await require_manifest(store, version) for version in versions}
-                    self._served = ServedSettings(settings, manifests)
-                known_value, is_failing = value, False
-            except SplitRankError as error:
-                if not is_failing:
-                    logger.warning("cannot follow experiments and campaigns: %s", error)
-                is_failing = True
-                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+    async def _adopt_value(self, value: bytes | None) -> None:
+        settings = decode_settings(value)
+        versions = list_frozen_versions(settings)
+        manifests = {version: await require_manifest(self._store, version) for version in versions}
+        self._served = ServedSettings(settings, manifests)
 
 
 def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
