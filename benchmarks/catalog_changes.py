@@ -67,11 +67,23 @@ async def measure_changes(directory: Path, arguments: argparse.Namespace) -> Non
                 )
             ]
 
+        async def send_during_sale() -> list[tuple[int, float]]:
+            upserts = [
+                {"item_id": item.item_id, "sale_price": "2.00"}
+                for item in rng.sample(items, min(len(items), 50_000))
+            ]
+            sale, results = asyncio.create_task(send_upserts(1, upserts)), []
+            while not sale.done():
+                results.append(await send_upserts(1))
+            print("sale of 50,000 random items: status {} after {:.1f} s".format(*sale.result()))
+            return results
+
         for name, requests in {
             "one request at a time": send_in_sequence(),
             "eight requests at a time": send_from_clients(),
             "open loop to one node": send_at_rate(1),
             "open loop to three nodes": send_at_rate(3),
+            "one request at a time during that sale": send_during_sale(),
             "sale of 50,000 items": send_sale(),
         }.items():
             start, first_revision = time.monotonic(), (await operator.catalog.get_summary()).revision

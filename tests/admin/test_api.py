@@ -11,10 +11,11 @@ from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.admin.routes import MAX_BODY_BYTES
-from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
+from splitrank.catalog.head import COMMIT_LEASE_KEY
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.store.fencing import start_incarnation
+from splitrank.store.leases import hold_lease
 
 pytestmark = pytest.mark.slow
 

@@ -29,3 +29,31 @@ async def test_chunked_changes_count_with_their_actual_size(client):
         yield b" " * (MAX_BODY_BYTES + 1)
 
     assert await send_chunked(generate_excess()) == 413
+
+
+async def test_recall_is_listed_reported_and_lifted(client):
+    async def call_api(method, path, body=None):
+        return await (await client.request(method, "/v1/" + path, json=body, raise_for_status=True)).json()
+
+    assert (await call_api("POST", "catalog/recalls", {"item_ids": ["item-1", "a/b"]}))["updated_count"] == 1
+    result = await call_api(
+        "POST", "catalog/changes", {"upserts": [{"item_id": "item-1", "available": True}]}
+    )
+    assert result["recalled_item_ids"] == ["item-1"]
+    assert (await call_api("GET", "catalog/items?item_id=item-1"))["items"][0]["is_recalled"]
+    (warning,) = (await call_api("PUT", "campaigns/a", {"item_ids": ["item-1", "item-2"]}))["warnings"]
+    assert warning.endswith("unavailable: item-1")
+    assert (await call_api("DELETE", "catalog/recalls?item_id=item-1"))["updated_count"] == 1
+    assert await call_api("GET", "catalog/recalls") == {"item_ids": ["a/b"]}
+
+
+async def test_second_pin_at_one_position_gets_a_warning(client):
+    for name, expected_count in (("a", 0), ("b", 1)):
+        body = {"item_ids": [f"item-{expected_count}"], "action": "pin", "positions": [3]}
+        result = await (await client.put(f"/v1/campaigns/{name}", json=body)).json()
+        assert len(result.get("warnings", [])) == expected_count
+
+
+async def test_only_a_deletion_empties_the_related_items(client):
+    assert (await client.put("/v1/catalog/related-items", json={"related_items": {}})).status == 400
+    assert (await client.delete("/v1/catalog/related-items")).status == 204

@@ -2,15 +2,13 @@ import json
 
 import msgspec
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fixtures.catalog import create_item, open_catalog
 from splitrank.admin.catalog_api import UpsertBody
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
-from splitrank.catalog.patches import apply_patch, compute_patch
-from splitrank.catalog.validation import check_item, validate_item
+from splitrank.catalog.patches import apply_patch
+from splitrank.catalog.validation import check_item
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import TokenKeys, TokenVerifier, issue_token
 
@@ -82,24 +80,6 @@ def test_regional_price_does_not_inherit_a_sale_in_another_currency():
     assert not KNIFE.resolve_offer("DE").available
 
 
-PRICES = st.sampled_from(["", "1", "2.50"])
-SALE = {"price": PRICES, "sale_price": PRICES, "sale_end": st.sampled_from([None, 5, 9])}
-OFFERS = st.builds(Offer, st.sampled_from(["DE", "A.B"]), available=st.none() | st.booleans(), **SALE)
-ITEMS = st.builds(
-    CatalogItem,
-    st.just("a"),
-    available=st.booleans(),
-    attributes=st.lists(st.tuples(st.sampled_from(["a", "b.c"]), PRICES)),
-    offers=st.lists(OFFERS, max_size=2),
-    **SALE,
-).map(validate_item)
-
-
-@given(ITEMS, ITEMS)
-def test_computed_patch_turns_one_item_into_the_other(old_item, new_item):
-    assert apply_patch(old_item, compute_patch(old_item, new_item)) == new_item
-
-
 async def test_partial_upsert_keeps_fields_across_a_stockout_and_reports_what_it_skipped(tmp_path):
     async with open_catalog(tmp_path, [KNIFE, create_item(1)]) as catalog:
         await catalog.writer.apply_changes([parse_upsert(available=False)], [])
@@ -133,3 +113,50 @@ async def test_identifier_is_normalized_alike_in_upserts_removals_and_tokens(tmp
     keys = TokenKeys(1, {1: bytes(32)})
     tokens = [parse_token(issue_token(keys, "a", recent_orders=[item_id])) for item_id in (spelling, "AB 12")]
     assert len({TokenVerifier(keys).verify_token(token, 0) for token in tokens}) == 1
+
+
+SALE = {"sale_price": "5.00", "sale_start": 1000, "sale_end": 2000}
+
+
+@pytest.mark.parametrize(
+    ("stored_fields", "patch_fields"),
+    [
+        (SALE, {"sale_price": "4.00"}),
+        ({"offers": (Offer("DE", "9.00", **SALE),)}, {"offers": {"DE": {"sale_price": "4.00"}}}),
+        ({"offers": (Offer("DE", **SALE),)}, {"sale_price": "4.00"}),
+    ],
+)
+async def test_sale_price_after_an_ended_sale_starts_a_new_one(tmp_path, stored_fields, patch_fields):
+    async with open_catalog(tmp_path, [create_item(0, **stored_fields)]) as catalog:
+        await catalog.writer.apply_changes([parse_upsert("item-0", **patch_fields)], [])
+        offer = (await catalog.get_served_items(region="DE"))["item-0"].offer
+    assert (offer.sale_price, offer.sale_start, offer.sale_end) == ("4.00", None, None)
+
+
+async def test_unavailable_item_is_hidden_in_every_region_that_the_upsert_does_not_exempt(tmp_path):
+    offers = (Offer("DE", "9.00", available=True), Offer("FR", available=True), Offer("IT", available=False))
+    async with open_catalog(tmp_path, [create_item(0, offers=offers)]) as catalog:
+        for fields, expected_regions in [
+            ({"available": False, "offers": {"FR": {"available": True}}}, ["FR"]),
+            ({"available": False, "offers": {"FR": {"price": "8.00"}}}, []),
+            ({"available": True}, ["US", "DE", "FR"]),
+        ]:
+            await catalog.writer.apply_changes([parse_upsert("item-0", **fields)], [])
+            regions = [
+                each for each in ("US", "DE", "FR", "IT") if await catalog.get_served_items(region=each)
+            ]
+            assert regions == expected_regions
+
+
+@pytest.mark.parametrize("blank", [None, "", " \t"])
+async def test_no_upsert_or_import_creates_a_blank_tile(tmp_path, blank):
+    async with open_catalog(tmp_path, [create_item(0), CatalogItem("first", price="1.00")]) as catalog:
+        result = await catalog.writer.import_items([create_item(0), CatalogItem("second", price="1.00")])
+        assert result.unknown_item_ids == ["second"]
+        result = await catalog.writer.apply_changes([parse_upsert("new", title=blank, price="1.00")], [])
+        assert result.unknown_item_ids == ["new"]
+        with pytest.raises(CatalogError, match="'item-0' would be a blank tile"):
+            await catalog.writer.apply_changes(
+                [parse_upsert("item-0", title=blank, category=blank, image=blank)], []
+            )
+        assert (await catalog.get_served_items()).keys() == {"item-0"}

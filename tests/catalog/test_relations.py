@@ -30,5 +30,9 @@ async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_pa
         assert await get_first_item() == ([7], 255)
         with pytest.raises(CatalogError, match="none of the 1 item identifiers"):
             await writer.import_orders([("a", "SKU-1")])
-        await writer.import_related_items({})
+        for empty_table in ({}, {"item-1": []}, {"item-1": ["gone"]}, {"item-1": ["item-1"]}):
+            with pytest.raises(CatalogError, match="no pair"):
+                await writer.import_related_items(empty_table)
+        assert await get_first_item() == ([7], 255)
+        await writer.import_related_items(None)
         assert await get_first_item() == ([2], 255)

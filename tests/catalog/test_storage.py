@@ -11,7 +11,6 @@ from fixtures.catalog import IndexClient, create_item, create_items, open_catalo
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
-from splitrank.catalog import leases
 from splitrank.catalog.blobs import BlobStore, MissingBlobError
 from splitrank.catalog.head import HEAD_KEY, commit_head, encode_head, read_head, read_space_condition
 from splitrank.catalog.item import CatalogError
@@ -25,6 +24,7 @@ from splitrank.model.weights import (
     create_initial_weights,
 )
 from splitrank.protocol.items import compute_bucket
+from splitrank.store import leases
 from splitrank.store.interface import get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores

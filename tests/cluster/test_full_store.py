@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fixtures.cluster import create_items, run_cluster
 from splitrank.catalog import maintenance
 from splitrank.catalog.blobs import BlobStore
-from splitrank.catalog.leases import REBUILD_LEASE_KEY
+from splitrank.catalog.head import REBUILD_LEASE_KEY
 from splitrank.errors import SplitRankError
 from splitrank.store.sqlite import SqliteStore
 

@@ -1,5 +1,6 @@
 """The gateway's responses, through the Python SDK."""
 
+import base64
 from datetime import UTC, datetime
 from random import Random
 
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 from fixtures.catalog import create_item
 from fixtures.feed_settings import LocalShop, create_experiment
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
+from splitrank.candidates.local import LocalCatalog
 from splitrank.device.behaviour import BEHAVIOUR_KEY, BEHAVIOUR_RECORD_SIZE
+from splitrank.feed_settings.campaigns import Campaign, list_conflicts
 from splitrank.feed_settings.experiments import Arm
 from splitrank.protocol.digests import compute_name_code
 from splitrank.protocol.refusals import RefusalError
@@ -156,3 +159,37 @@ def test_device_refuses_rules_beyond_the_limits(rule_count, position_count, expe
     phone.gateway.response_overrides = {"rules": FeedRules(campaigns=(rule,) * rule_count)}
     phone.open_feed()
     assert phone.device.model_version == expected_version
+
+
+@pytest.mark.slow
+def test_every_promoted_item_of_the_largest_size_reaches_the_device(shop):
+    random = Random(1)
+
+    def draw_url():
+        return "https://cdn.example/" + base64.b85encode(random.randbytes(1120)).decode()
+
+    shop.catalog = LocalCatalog(
+        [create_item(i, image=draw_url(), url=draw_url()) for i in range(1600)], slot_count=1024
+    )
+    shop.model = replace(shop.model, feature_space=shop.catalog.feature_space)
+    shop.set_campaign("a", "boost", range(1088, 1600), interval=1, label="Ad")
+    assert len(run_session(shop.open_phone(), 512)) == 512
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_text"),
+    [
+        ({}, "'a' also pins position 3; 'a' takes precedence"),
+        ({"arms": ("other/a",), "segments": ("vip",)}, "also pins"),
+        ({"action": "bury", "positions": ()}, "pin takes precedence"),
+        ({"positions": (4,)}, ""),
+        ({"regions": ("FR",)}, ""),
+        ({"arms": ("test/b",)}, ""),
+        ({"start": datetime(2090, 1, 1, tzinfo=UTC)}, ""),
+    ],
+)
+def test_campaigns_conflict_only_for_a_common_audience_and_period(fields, expected_text):
+    pin = {"item_ids": ("item-1",), "action": "pin", "positions": (3,)}
+    other = Campaign(**pin, regions=("DE",), arms=("test/a",), end=datetime(2090, 1, 1, tzinfo=UTC))
+    conflicts = list_conflicts("b", Campaign(**pin | fields), {"a": other})
+    assert len(conflicts) == bool(expected_text) and expected_text in "".join(conflicts)

@@ -31,6 +31,7 @@ class OfferBody(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     sale_start: _Time = UNSET
     sale_end: _Time = UNSET
     available: bool | UnsetType | None = UNSET
+    expiration_date: _Time = UNSET
 
     def get_present_values(self) -> dict[str, Any]:
         return {
@@ -81,6 +82,10 @@ class RelatedItemsBody(msgspec.Struct, forbid_unknown_fields=True):
     related_items: dict[str, list[str]]
 
 
+class Recalls(msgspec.Struct, forbid_unknown_fields=True):
+    item_ids: list[str]
+
+
 class ItemsResult(msgspec.Struct):
     items: list[dict[str, Any]]
 
@@ -119,6 +124,21 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
         """Get the stored items, each in the form of an upsert."""
         return ItemsResult(list(map(describe_item, (await operator.catalog.find_items(item_id)).values())))
 
+    @routes.add("GET", "/v1/catalog/recalls")
+    async def list_recalls() -> Recalls:
+        """List the recalled items."""
+        return Recalls(await operator.catalog.list_recalls())
+
+    @routes.add("POST", "/v1/catalog/recalls")
+    async def recall_items(body: Recalls) -> ChangeResult:
+        """Hide items in every region, through all later imports and changes, until the recall is lifted."""
+        return await operator.set_recalls(body.item_ids, is_recalled=True)
+
+    @routes.add("DELETE", "/v1/catalog/recalls")
+    async def lift_recalls(item_id: list[str]) -> ChangeResult:
+        """Show recalled items again."""
+        return await operator.set_recalls(item_id, is_recalled=False)
+
     @routes.add("PUT", "/v1/catalog/orders")
     async def import_orders(body: OrdersBody) -> RelationCounts:
         """Replace the orders from which demand and related items are estimated."""
@@ -129,5 +149,10 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
     async def import_related_items(body: RelatedItemsBody) -> RelationCounts:
         """Replace the shop's own lists of related items."""
         return await operator.import_related_items(body.related_items)
+
+    @routes.add("DELETE", "/v1/catalog/related-items")
+    async def clear_related_items() -> None:
+        """Delete the shop's own lists of related items."""
+        await operator.import_related_items(None)
 
     return routes

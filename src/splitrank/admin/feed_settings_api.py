@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 from splitrank.admin.operator import Operator
 from splitrank.admin.routes import RouteTable, Scope
-from splitrank.feed_settings.campaigns import Campaign
+from splitrank.feed_settings.campaigns import Campaign, CampaignResult
 from splitrank.feed_settings.experiment_report import ExperimentReport, create_report
 from splitrank.feed_settings.experiments import CandidateSource, ExperimentSummary, Fraction
 from splitrank.feed_settings.records import require_name
@@ -41,10 +41,6 @@ class ReportBody(msgspec.Struct, forbid_unknown_fields=True):
     revenues: Annotated[dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e15)]], msgspec.Meta(min_length=1)]
     devices: dict[str, str] | None = None
     device_count: Annotated[int, msgspec.Meta(ge=1, le=10**12)] | None = None
-
-
-class CampaignResult(msgspec.Struct):
-    unknown_item_ids: list[str]
 
 
 def create_experiment_routes(operator: Operator) -> RouteTable:
@@ -101,7 +97,7 @@ def create_campaign_routes(operator: Operator) -> RouteTable:
     @routes.add("PUT", "/v1/campaigns/{name}")
     async def set_campaign(name: str, body: Campaign) -> CampaignResult:
         """Create or replace a campaign."""
-        return CampaignResult(await operator.set_campaign(name, **asdict(body)))
+        return await operator.set_campaign(name, **asdict(body))
 
     @routes.add("DELETE", "/v1/campaigns/{name}")
     async def delete_campaign(name: str) -> None:

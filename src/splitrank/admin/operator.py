@@ -24,6 +24,7 @@ from splitrank.catalog.patches import Upsert
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
+from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
@@ -111,11 +112,16 @@ class Operator:
         await self.change_log.record_item_change(stores.control, detail)
         return result
 
+    async def set_recalls(self, item_ids: Sequence[str], *, is_recalled: bool) -> ChangeResult:
+        action = "catalog recall" if is_recalled else "catalog lift-recall"
+        async with self.run_command(action, _join_names(item_ids)) as (_, catalog, _):
+            return await catalog.set_recalls(item_ids, is_recalled=is_recalled)
+
     async def import_orders(self, orders: Orders) -> RelationCounts:
         async with self.run_command("catalog import-orders") as (_, catalog, _):
             return await catalog.import_orders(orders)
 
-    async def import_related_items(self, related_items: RelatedItems) -> RelationCounts:
+    async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
         async with self.run_command("catalog import-related") as (_, catalog, _):
             return await catalog.import_related_items(related_items)
 
@@ -205,11 +211,22 @@ class Operator:
             upload_count = await erase_uploads(self.config, stores, device_ids)
             return ErasureResult(len(device_ids), upload_count)
 
-    async def set_campaign(self, name: str, /, **fields: object) -> list[str]:
-        """See `SettingsEditor.set_campaign`. Return the identifiers that the catalog lacks so far."""
-        item_ids = (await self.feed.set_campaign(name, **fields)).item_ids
-        items = await self.catalog.find_items(item_ids) if await self.catalog.get_summary() else {}
-        return [item_id for item_id in item_ids if item_id not in items]
+    async def set_campaign(self, name: str, /, **fields: object) -> CampaignResult:
+        """See `SettingsEditor.set_campaign`. The result names what keeps items from being placed."""
+        campaign = await self.feed.set_campaign(name, **fields)
+        items = await self.catalog.find_items(campaign.item_ids) if await self.catalog.get_summary() else {}
+        warnings = list_conflicts(name, campaign, (await self.feed.read_settings()).campaigns)
+
+        def is_available(item: CatalogItem) -> bool:
+            offers = map(item.resolve_offer, campaign.regions)
+            return any(offer.available for offer in offers) if campaign.regions else item.is_listed
+
+        unavailable_ids = sorted(item_id for item_id, item in items.items() if not is_available(item))
+        if unavailable_ids and campaign.action != "bury":
+            warnings.append(
+                f"these items are not placed while they are unavailable: {', '.join(unavailable_ids)}"
+            )
+        return CampaignResult([item_id for item_id in campaign.item_ids if item_id not in items], warnings)
 
     async def get_status(self) -> ClusterStatus:
         return await StatusReader(self.config, self.stores, self.catalog).read_status()

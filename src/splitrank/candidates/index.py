@@ -15,12 +15,15 @@ from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
 from splitrank.environment import get_cpu_time, get_monotonic_time
 from splitrank.protocol.framing import create_frame
-from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncRequest, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
 _ITEM_NUMBER = struct.Struct("<I")
+_FALLBACK_BLOCK_COUNT = (
+    2  # These fit a response beside the promoted items, even if all have the largest size.
+)
 
 
 class CatalogState(NamedTuple):
@@ -243,4 +246,8 @@ class CandidateIndex:
         if not cursor[0] and (cursor[1] or group_scores):
             dictionary = self.state.view.display_dictionary
             fields += _encode_prefix("display_dictionary", len(dictionary)), dictionary
-        return b"".join([create_frame(b"".join(fields)), *contents, *group_contents])
+        body = b"".join([create_frame(b"".join(fields)), *contents, *group_contents])
+        if len(body) < MAX_RESPONSE_BYTES or request.max_block_count <= _FALLBACK_BLOCK_COUNT:
+            return body
+        request = replace(request, block_count=0, max_block_count=_FALLBACK_BLOCK_COUNT)
+        return self.answer_sync(request, claims, model, other_fields, server_time, 0, False, variant)

@@ -19,7 +19,7 @@ from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 from splitrank.candidates.frames import FrameEncoder, Frames, Plan, SlotRevisions, find_changed_slots
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
-from splitrank.catalog.view import DICTIONARY, PLANS, Availability, CatalogView, ItemNumbers
+from splitrank.catalog.view import DICTIONARY, Availability, CatalogView, ItemNumbers
 from splitrank.environment import get_monotonic_time
 from splitrank.model.arrays import MaskArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
@@ -75,7 +75,7 @@ def _read_library(encoder: FrameEncoder) -> LibraryStep:
 def compute_step(last_step: LibraryStep, view: CatalogView, revision: int) -> LibraryStep:
     _, previous, categories, slot_revisions, *_ = last_step
     region, plan = previous.region, previous.plan
-    if view.get_chain(PLANS + view.get_plan_region(region)).max_revision > previous.revision:
+    if view.get_plan_revision(region) > previous.revision:
         plan = Plan(*view.get_plan(region))
     encoder = FrameEncoder(view, revision, region, previous.feature_space, plan)
     changed_items = encoder.list_changed_items(previous.revision)

@@ -13,7 +13,6 @@ from splitrank.catalog import indexing
 from splitrank.catalog.differences import (
     ChangeResult,
     count_listing_changes,
-    has_descriptions,
     number_items,
     resolve_changes,
 )
@@ -24,9 +23,10 @@ from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.plans import plan_libraries
 from splitrank.catalog.revisions import find_merge_start
+from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
 from splitrank.catalog.source import apply_entries
-from splitrank.catalog.view import AVAILABILITIES, PLANS, CatalogView
+from splitrank.catalog.view import AVAILABILITIES, CatalogView
 from splitrank.environment import get_unix_time
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import decode_weights
@@ -133,7 +133,7 @@ class LocalCatalog:
             self.entries,
             upserts,
             removed_item_ids,
-            requires_description=has_descriptions(self.entries.values()),
+            ChangeRules(requires_description=has_descriptions(each.item for each in self.entries.values())),
         )
         item_count, first_new_number, next_number = self._counts
         if entries := differences.list_entries(next_number):
@@ -165,6 +165,4 @@ class LocalCatalog:
 
     def apply_model(self, model: Model) -> None:
         weights = decode_weights(model.weights, get_layout(model.shape).weight_count)
-        self._append_segment(
-            plan_pages(self.view, model.feature_space, weights, self.view.list_suffixes(PLANS))
-        )
+        self._append_segment(plan_pages(self.view, model.feature_space, weights, self.view.planned_regions))

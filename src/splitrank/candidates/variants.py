@@ -13,13 +13,12 @@ from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, PRICES, PRIORS, REVISION_DTYPE, Availability
 from splitrank.feed_settings.campaigns import Campaign
 from splitrank.protocol.digests import compute_digest, compute_item_key, compute_name_code
-from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncRequest, SyncResponse
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 from splitrank.protocol.rules import NO_RULES, RULES_DIGEST_SIZE, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.wire import encode_fields, encode_message
 
 _MAX_CACHED_UPDATE_COUNT = 32
-_MAX_PROMOTED_BYTES = 300_000  # Of display fields, ten times the usual. Later items are left out.
 
 
 class CampaignSet:
@@ -71,7 +70,7 @@ class CampaignSet:
             plan = Plan(numbers, np.ones(len(numbers), np.uint64))
             encoder = replace(library.encoder, plan=plan)
             changed = find_changed_slots(encoder.read_slot_revisions(plan.sorted_slots), since_revision)
-            frames = encoder.encode_overlay(changed, _MAX_PROMOTED_BYTES)
+            frames = encoder.encode_overlay(changed, MAX_RESPONSE_BYTES)
             self._updates[since_revision] = encode_fields(SyncResponse, promoted_updates=frames.content)
         return self._updates[since_revision]
 

@@ -4,12 +4,14 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from splitrank.catalog.blobs import MissingBlobError
-from splitrank.catalog.head import HEAD_KEY, CatalogHead, commit_head, decode_head
+from splitrank.catalog.head import COMMIT_LEASE_KEY, HEAD_KEY, CatalogHead, commit_head, decode_head
 from splitrank.catalog.item import CatalogBusyError, CatalogError
-from splitrank.catalog.leases import COMMIT_LEASE_KEY, hold_lease
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.store.interface import Store
+from splitrank.store.leases import hold_lease
 from splitrank.store.quota import retry_when_full
 
 _MAX_ATTEMPT_COUNT = 5
@@ -31,6 +33,14 @@ class Committer:
 
     async def update_head(self, build_head: BuildHead) -> CatalogHead:
         return await retry_when_full(self._store, lambda: self.commit_next_head(build_head))
+
+    async def reserve_item_numbers(self, count: int) -> int:
+        """Return the first of `count` consecutive numbers that no other writer will assign."""
+
+        async def advance_number(head: CatalogHead) -> CatalogHead:
+            return replace(head, next_item_number=head.next_item_number + count)
+
+        return (await self.update_head(advance_number)).next_item_number - count
 
     async def commit_next_head(self, build_head: BuildHead, *, is_optimistic: bool = False) -> CatalogHead:
         """With `is_optimistic`, the first attempt takes no lease, and commits only if nobody holds it."""

@@ -2,18 +2,17 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 
 import msgspec
 
 from splitrank.catalog.encoder import compute_numbering_key
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, Upsert, apply_patch, compute_patch
+from splitrank.catalog.patches import Upsert
+from splitrank.catalog.rules import ChangeRules
 from splitrank.catalog.source import SourceEntry, apply_entries
 from splitrank.catalog.validation import check_item, check_unique_ids, clean_item_id
 
 _MAX_ITEM_NUMBER = 2**32 - 1
-_DESCRIPTION_SAMPLE_SIZE = 256
 
 
 class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,6 +22,7 @@ class ChangeResult(msgspec.Struct, frozen=True, kw_only=True):
     removed_count: int
     unchanged_count: int
     unknown_item_ids: list[str]  # Removals and partial upserts that were skipped.
+    recalled_item_ids: list[str]  # Upserted items that stay hidden until their recall is lifted.
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,13 +31,21 @@ class Change:
 
     upserts: Sequence[Upsert]
     removed_item_ids: Collection[str]
+    refreshed_item_ids: Collection[str] = ()  # Items whose recall or expiration may have changed.
 
     @property
     def item_count(self) -> int:
-        return len(self.upserts) + len(self.removed_item_ids)
+        return len(self.upserts) + len(self.removed_item_ids) + len(self.refreshed_item_ids)
 
     def list_item_ids(self) -> list[str]:
-        return [*self.removed_item_ids, *(item.item_id for item in self.upserts)]
+        return [*self.removed_item_ids, *self.refreshed_item_ids, *(item.item_id for item in self.upserts)]
+
+    def select_items(self, item_ids: Collection[str]) -> "Change":
+        return Change(
+            [upsert for upsert in self.upserts if upsert.item_id in item_ids],
+            [item_id for item_id in self.removed_item_ids if item_id in item_ids],
+            [item_id for item_id in self.refreshed_item_ids if item_id in item_ids],
+        )
 
 
 def create_change(upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> Change:
@@ -49,18 +57,13 @@ def create_change(upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) ->
     return Change(upserts, removed)
 
 
-def has_descriptions(entries: Iterable[SourceEntry]) -> bool:
-    """Some shops send identifiers alone, and their apps look up what to display."""
-    items = (entry.item for entry in islice(entries, _DESCRIPTION_SAMPLE_SIZE) if entry.item)
-    return any(getattr(item, name) for item in items for name in DESCRIPTIVE_FIELDS)
-
-
 @dataclass(slots=True)
 class Differences:
     removals: list[SourceEntry] = field(default_factory=list)
     updates: list[SourceEntry] = field(default_factory=list)
     added_items: list[CatalogItem] = field(default_factory=list)
     unknown_item_ids: list[str] = field(default_factory=list)
+    recalled_item_ids: list[str] = field(default_factory=list)
     unchanged_count: int = 0
 
     @property
@@ -78,6 +81,7 @@ class Differences:
             removed_count=len(self.removals),
             unchanged_count=self.unchanged_count,
             unknown_item_ids=self.unknown_item_ids,
+            recalled_item_ids=self.recalled_item_ids,
         )
 
 
@@ -92,26 +96,29 @@ def resolve_changes(
     stored_entries: Mapping[str, SourceEntry],
     upserts: Iterable[Upsert],
     removed_item_ids: Iterable[str],
-    *,
-    requires_description: bool,
+    rules: ChangeRules,
+    refreshed_item_ids: Iterable[str] = (),
 ) -> Differences:
-    """With `requires_description`, a patch adds an item only if it has one of DESCRIPTIVE_FIELDS.
-
-    Otherwise a price or stock feed would turn each removed or unpublished product into a blank tile.
-    """
     differences = Differences()
+    for item_id in refreshed_item_ids:
+        if not (entry := stored_entries.get(item_id)):
+            differences.unknown_item_ids.append(item_id)
+        elif entry.item and (restricted := rules.restrict_item(entry.item)) != entry.item:
+            differences.updates.append(SourceEntry(item_id, entry.item_number, restricted))
+        else:
+            differences.unchanged_count += 1
     for item_id in removed_item_ids:
         if entry := stored_entries.get(item_id):
             differences.removals.append(SourceEntry(item_id, entry.item_number, None))
         else:
             differences.unknown_item_ids.append(item_id)
-    for item in upserts:
-        entry = stored_entries.get(item.item_id)
-        if isinstance(item, ItemPatch):
-            if not entry and requires_description and item.values.keys().isdisjoint(DESCRIPTIVE_FIELDS):
-                differences.unknown_item_ids.append(item.item_id)
-                continue
-            item = apply_patch(entry.item if entry and entry.item else CatalogItem(item.item_id), item)
+    for upsert in upserts:
+        entry = stored_entries.get(upsert.item_id)
+        if (item := rules.apply_upsert(entry.item if entry else None, upsert)) is None:
+            differences.unknown_item_ids.append(upsert.item_id)
+            continue
+        if item.is_recalled:
+            differences.recalled_item_ids.append(item.item_id)
         if not entry:
             differences.added_items.append(check_item(item))
         elif entry.item != item:
@@ -125,7 +132,7 @@ def resolve_batch(
     stored_entries: Mapping[str, SourceEntry],
     changes: Iterable[Change],
     next_number: int,
-    requires_description: bool,
+    rules: ChangeRules,
 ) -> tuple[list[Differences | CatalogError], list[SourceEntry], int]:
     """Apply `changes` in order. Return the outcome of each, the final entries and the next item number."""
     current = dict(stored_entries)
@@ -134,7 +141,7 @@ def resolve_batch(
     for change in changes:
         try:
             differences = resolve_changes(
-                current, change.upserts, change.removed_item_ids, requires_description=requires_description
+                current, change.upserts, change.removed_item_ids, rules, change.refreshed_item_ids
             )
         except CatalogError as error:
             outcomes.append(error)
@@ -145,16 +152,6 @@ def resolve_batch(
         changed.update((entry.item_id, entry) for entry in entries)
         outcomes.append(differences)
     return outcomes, list(changed.values()), next_number
-
-
-def rebase_entry(entry: SourceEntry, base: SourceEntry | None, imported: SourceEntry | None) -> SourceEntry:
-    """Apply the change from `base` to `entry`, which was committed during an import, to `imported`."""
-    if not (entry.item and base and base.item) or entry.item_number != base.item_number:
-        return entry
-    if not (imported and imported.item):
-        return SourceEntry(entry.item_id, entry.item_number, None)
-    item = apply_patch(imported.item, compute_patch(base.item, entry.item))
-    return SourceEntry(entry.item_id, entry.item_number, check_item(item))
 
 
 def count_listing_changes(stored_entries: Mapping[str, SourceEntry], entries: Iterable[SourceEntry]) -> int:

@@ -13,7 +13,12 @@ from splitrank.versions.manifests import require_manifest
 
 HEAD_KEY = "catalog/head"
 SPACES_KEY = "catalog/spaces"  # Changes with the head's list of feature spaces; absent until then.
-FORMAT_VERSION = 4  # Covers the head and every blob that it refers to.
+COMMIT_LEASE_KEY = "catalog/leases/commit"
+REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
+FORMAT_VERSION = 5  # Covers the head and every blob that it refers to.
+# A subset of FORMAT_VERSION. A head keeps it until it needs more, so that changes reach the nodes of the
+# previous release during a rolling upgrade.
+_COMPATIBLE_FORMAT_VERSION = 4
 EPOCH_SHIFT = 21  # An epoch is at most 2**31, and a revision must fit the protocol's 53 bits.
 _MIGRATED_FORMAT_VERSION = 3  # Its head decodes as one without an index, which the next writer builds.
 
@@ -24,7 +29,14 @@ class Space(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     segments: tuple[BlobReference, ...] = ()  # The index of format 3, kept until it is migrated.
 
 
+class RunningImport(msgspec.Struct, frozen=True, kw_only=True):
+    import_id: bytes
+    start_time: float  # Unix time.
+    journal_start: int  # The index in the journal of the first record since then.
+
+
 class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = _COMPATIBLE_FORMAT_VERSION
     revision: int
     item_count: int  # Listed items.
     next_item_number: int
@@ -38,6 +50,10 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
     index: tuple[BlobReference, ...] = ()  # Segments, likewise.
     spaces: tuple[Space, ...]  # Newest first. Every one is at `revision`.
     served_feature_spaces: tuple[bytes, ...] = ()  # The served space, then the one served before it.
+    recalls: BlobReference | None = None  # The recalled identifiers, including those that the catalog lacks.
+    imports: tuple[RunningImport, ...] = ()
+    journal: tuple[BlobReference, ...] = ()  # The changes since the oldest of `imports`; see journal.py.
+    journal_length: int = 0  # In records.
 
     @property
     def feature_spaces(self) -> tuple[bytes, ...]:
@@ -48,15 +64,15 @@ class CatalogHead(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_blobs(self) -> list[BlobReference]:
         space_blobs = (blob for space in self.spaces for blob in (space.encoder, *space.segments))
-        return [*self.source, *self.index, *space_blobs]
+        return [*self.source, *self.index, *space_blobs, *self.journal, *filter(None, [self.recalls])]
 
 
 def encode_head(head: CatalogHead) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(head)
+    return bytes([head.format_version]) + msgspec.msgpack.encode(head)
 
 
 def decode_head(encoded: bytes) -> CatalogHead:
-    if encoded[0] not in (FORMAT_VERSION, _MIGRATED_FORMAT_VERSION):
+    if encoded[0] not in (FORMAT_VERSION, _COMPATIBLE_FORMAT_VERSION, _MIGRATED_FORMAT_VERSION):
         raise CatalogError(
             f"the stored catalog has format {encoded[0]}, but this release reads format {FORMAT_VERSION}; "
             "run the same SplitRank release on every node"

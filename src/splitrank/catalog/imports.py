@@ -1,27 +1,24 @@
 """Imports: replacing the whole catalog, its order history or its related items."""
 
 import asyncio
-from collections import ChainMap
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
+from contextlib import asynccontextmanager, nullcontext
 from functools import partial
 
-from msgspec.structs import replace
-
-from splitrank.catalog import indexing
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.differences import (
     ChangeResult,
     Differences,
     count_listing_changes,
-    has_descriptions,
-    rebase_entry,
     resolve_changes,
 )
-from splitrank.catalog.head import CatalogHead, commit_head, read_head
+from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
 from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.journal import Journal, replay_operations
 from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts, index_orders, index_related_items
 from splitrank.catalog.patches import create_patch
 from splitrank.catalog.planner import Planner
+from splitrank.catalog.prepared import prepare_delta
 from splitrank.catalog.rebuilds import (
     RebuildBase,
     Rebuilder,
@@ -31,16 +28,14 @@ from splitrank.catalog.rebuilds import (
     ignore_progress,
 )
 from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.rules import ChangeRules, has_description, has_descriptions
 from splitrank.catalog.segments import (
     Segment,
-    estimate_size,
-    merge_segments,
 )
-from splitrank.catalog.source import SourceEntry, encode_source
+from splitrank.catalog.source import SourceEntry, select_entries
 from splitrank.catalog.validation import check_unique_ids
 from splitrank.catalog.view import CatalogView
 from splitrank.store.interface import Store
-from splitrank.store.quota import wait_for_space
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
 
@@ -53,12 +48,20 @@ class Importer:
         committer: Committer,
         rebuilder: Rebuilder,
         planner: Planner,
+        journal: Journal,
     ) -> None:
         self._store = store
         self._builder = builder
         self._committer = committer
         self._rebuilder = rebuilder
         self._planner = planner
+        self._journal = journal
+
+    @asynccontextmanager
+    async def start_import(self) -> AsyncIterator[None]:
+        """Give later changes precedence over an `import_items` in the body, which may first read a file."""
+        async with self._journal.register_import() if await read_head(self._store) else nullcontext():
+            yield
 
     async def import_items(
         self,
@@ -84,42 +87,59 @@ class Importer:
                 if await read_head(self._store) is None:
                     return await self._import_first_items(items, report_progress)
         report_progress("Comparing with the live catalog", 0.0)
-        async with self._rebuilder.start_rebuild() as base:
+        await self._rebuilder.migrate()
+        async with self._journal.register_import(), self._rebuilder.start_rebuild() as base:
             if check_replacement:
                 check_replacement(base.head.item_count)
+            rules = await self._builder.load_rules(base.head)
             differences = await asyncio.to_thread(
                 resolve_changes,
                 base.entries,
                 items if field_paths is None else (create_patch(item, field_paths) for item in items),
                 base.entries.keys() - {item.item_id for item in items},
-                requires_description=has_descriptions(base.entries.values()),
+                rules,
             )
-            if unknown_ids := differences.unknown_item_ids:
+            if (unknown_ids := differences.unknown_item_ids) and not any(map(has_description, items)):
                 raise CatalogError(
                     f"{len(unknown_ids)} new items, such as {unknown_ids[0]!r}, would be blank tiles: the "
                     "file has no title, category or image column; `splitrank catalog update` skips such items"
                 )
             if not differences.change_count:
                 return differences.create_result(base.head.revision)
-            await self._import_differences(base, differences, report_progress)
+            await self._import_differences(base, rules, differences, report_progress)
         report_progress("Planning the libraries", 0.0)
         return differences.create_result((await self._planner.plan_libraries()).revision)
 
     async def import_orders(self, orders: Orders) -> RelationCounts:
         return await self._import_relations(partial(index_orders, orders))
 
-    async def import_related_items(self, related_items: RelatedItems) -> RelationCounts:
-        return await self._import_relations(partial(index_related_items, related_items))
+    async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
+        """Replace the table. None deletes it; a table without a known pair is refused as a failed export."""
+
+        def index_table(
+            view: CatalogView, stored: Mapping[str, SourceEntry]
+        ) -> tuple[Segment, RelationCounts]:
+            segment, counts = index_related_items(related_items or {}, view, stored)
+            if related_items is not None and not counts.item_count:
+                raise CatalogError(
+                    f"the related items have no pair of items that are in the catalog ({counts.unknown_count}"
+                    " identifiers are unknown); `splitrank catalog clear-related` deletes the stored table"
+                )
+            return segment, counts
+
+        return await self._import_relations(index_table)
 
     async def _import_first_items(
         self, items: Sequence[CatalogItem], report_progress: ReportProgress
     ) -> ChangeResult:
-        differences = await asyncio.to_thread(resolve_changes, {}, items, (), requires_description=False)
+        rules = ChangeRules(requires_description=has_descriptions(items))
+        differences = await asyncio.to_thread(resolve_changes, {}, items, (), rules)
         entries = await asyncio.to_thread(differences.list_entries, 0)
         head = CatalogHead(
+            format_version=FORMAT_VERSION,
             revision=1,
             item_count=count_listing_changes({}, entries),
-            next_item_number=len(items),
+            next_item_number=len(entries),
             source=(),
             spaces=((await self._rebuilder.create_space(entries, report_progress))[0],),
         )
@@ -130,43 +150,39 @@ class Importer:
         return differences.create_result(head.revision)
 
     async def _import_differences(
-        self, base: RebuildBase, differences: Differences, report_progress: ReportProgress
+        self,
+        base: RebuildBase,
+        base_rules: ChangeRules,
+        differences: Differences,
+        report_progress: ReportProgress,
     ) -> None:
         added_count = len(differences.added_items)
-
-        async def reserve_numbers(head: CatalogHead) -> CatalogHead:
-            return replace(head, next_item_number=head.next_item_number + added_count)
-
-        first_number = (await self._committer.update_head(reserve_numbers)).next_item_number - added_count
+        first_number = await self._committer.reserve_item_numbers(added_count)
         entries = await asyncio.to_thread(differences.list_entries, first_number)
-        index_changes = partial(
-            indexing.index_changes, base.view, await self._builder.load_encoders(base.head)
-        )
-
-        def index_entries() -> Segment:
-            report_progress("Encoding items", 0.0)
-            return index_changes(indexing.list_changes(base.entries, entries))
-
-        segment = await asyncio.to_thread(index_entries)
-        source = await asyncio.to_thread(encode_source, entries)
-        report_progress("Saving the catalog", 0.0)
-        await wait_for_space(self._store, len(source) + estimate_size(segment))
-        source_blob = await self._builder.blobs.put_blob(source)
+        delta = await prepare_delta(self._store, self._builder, base, entries, report_progress)
 
         async def append_entries(head: CatalogHead, later: Mapping[str, SourceEntry]) -> CatalogHead:
-            conflicts = {entry.item_id: entry for entry in entries if entry.item_id in later}
-            rebased = [
-                rebase_entry(later[key], base.entries.get(key), entry) for key, entry in conflicts.items()
-            ]
-            # A row of such an item is that of the import if it has one, and otherwise that of the change.
-            corrections = [index_changes(indexing.list_changes(old, rebased)) for old in (conflicts, later)]
-            item_count = head.item_count + count_listing_changes(ChainMap(dict(later), base.entries), entries)
-            item_count += count_listing_changes(conflicts, rebased)
-            head = replace(head, item_count=item_count, source=(*head.source, source_blob))
-            if added_count > _MAX_NEW_FRACTION * item_count:
-                head = forget_new_items(head)
-            rows = await asyncio.to_thread(merge_segments, [segment, *corrections])
-            return await self._builder.append_revision(head, rows, rebased)
+            operations, rules = (
+                await self._journal.read_operations(head),
+                await self._builder.load_rules(head),
+            )
+            item_ids = sorted(
+                {*operations, *later, *(rules.recalled_item_ids ^ base_rules.recalled_item_ids)}
+            )
+            current = select_entries(item_ids, later, base.entries)
+            imported = select_entries(item_ids, delta.entries, base.entries)
+
+            def replay_item(item_id: str) -> CatalogItem | None:
+                imported_item, item = (
+                    each[item_id].item if item_id in each else None for each in (imported, current)
+                )
+                return replay_operations(imported_item, operations.get(item_id, ()), item, rules)
+
+            conflicts = await asyncio.to_thread(
+                lambda: {item_id: replay_item(item_id) for item_id in item_ids}
+            )
+            head = await delta.append_revision(head, current, conflicts)
+            return forget_new_items(head) if added_count > _MAX_NEW_FRACTION * head.item_count else head
 
         await self._rebuilder.commit_rebuild(base, append_entries)
 

@@ -19,6 +19,8 @@ from splitrank.catalog.view import (
     DEFAULT_REGION,
     DESCRIPTION_DTYPE,
     DICTIONARY,
+    EXPIRATION_DTYPE,
+    EXPIRATIONS,
     ITEMS,
     KEY_DTYPE,
     KEYS,
@@ -171,16 +173,24 @@ def _list_prices(item: CatalogItem) -> _RegionalRows:
 
 
 def _list_availabilities(item: CatalogItem) -> _RegionalRows:
-    if item.available and not (item.regions or item.offers):
+    is_available = item.is_offer_available()
+    if is_available and not (item.regions or item.offers):
         return _AVAILABLE_EVERYWHERE
-    flags = dict.fromkeys(item.regions or [DEFAULT_REGION], item.available)
+    flags = dict.fromkeys(item.regions or [DEFAULT_REGION], is_available)
     for offer in item.offers:
-        if offer.available is not None and (offer.region in flags or not item.regions):
-            flags[offer.region] = offer.available
+        if (offer.region in flags or not item.regions) and (
+            offer.available is not None or offer.expiration_date
+        ):
+            flags[offer.region] = item.is_offer_available(offer)
     return {
         region: (True, Availability.AVAILABLE if is_available else Availability.OUT_OF_STOCK)
         for region, is_available in flags.items()
     }
+
+
+def _list_expirations(item: CatalogItem) -> _RegionalRows:
+    dates = [date for date in item.list_expiration_dates() if date > item.passed_expiration_date]
+    return {DEFAULT_REGION: (min(dates),)} if dates else {}
 
 
 def _index_regional_rows(
@@ -222,8 +232,15 @@ def _index_batch(
         ]
 
     segment = _index_regional_rows(AVAILABILITIES, AVAILABILITY_DTYPE, _list_availabilities, changes)
-    upserts = (change for change in changes if change[1].item)
-    segment |= _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, upserts)
+    # A removal also unsets regional prices, which would count toward MAX_REGION_COUNT.
+    priced = ((old, entry) for old, entry in changes if entry.item or (old and old.offers))
+    segment |= _index_regional_rows(PRICES, PRICE_DTYPE, _list_prices, priced)
+    expiring = (
+        (old, entry)
+        for old, entry in changes
+        if (old and old.list_expiration_dates()) or (entry.item and entry.item.list_expiration_dates())
+    )
+    segment |= _index_regional_rows(EXPIRATIONS, EXPIRATION_DTYPE, _list_expirations, expiring)
     if described := [entry for _, entry in select_changes(_get_description)]:
         for feature_space, encoder in encoders.items():
             segment |= index_vectors(feature_space, encoder, described)
@@ -246,6 +263,11 @@ def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segmen
         distances = [abs(stored[name].astype(np.int16) - column) for name, column in priors.columns.items()]
         segment = segment | {PRIORS: priors.select_rows(np.maximum(*distances) >= MIN_PRIOR_CHANGE)}
     segment = assign_revision(segment, revision)
-    if (region_count := len(view.named_regions | CatalogView([segment]).named_regions)) > MAX_REGION_COUNT:
-        raise CatalogError(f"a catalog names at most {MAX_REGION_COUNT} regions, got {region_count}")
+    if (
+        len(view.named_regions | (regions := CatalogView([segment]).list_used_regions())) > MAX_REGION_COUNT
+        and regions
+    ):
+        region_count = len(CatalogView([*view.segments, segment]).list_used_regions())
+        if region_count > MAX_REGION_COUNT:
+            raise CatalogError(f"a catalog names at most {MAX_REGION_COUNT} regions, got {region_count}")
     return segment

@@ -23,6 +23,10 @@ class Offer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_un
     sale_start: int | None = None
     sale_end: int | None = None
     available: bool | None = None  # None: the item's own availability applies.
+    expiration_date: int | None = None  # The item's own applies too.
+
+
+DEFAULT_OFFER = Offer("")
 
 
 class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, forbid_unknown_fields=True):
@@ -46,11 +50,29 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
     attributes: tuple[tuple[str, str], ...] = ()  # Free-form names and values, sorted by name.
     offers: tuple[Offer, ...] = ()  # Regional exceptions, sorted by region.
     skus: tuple[str, ...] = ()  # Other identifiers, by which orders name the variants. No device gets them.
+    expiration_date: int | None = None  # The Unix time from which the item is not served.
+    # `ChangeRules.restrict_item` derives these two at each write, so the index depends on no clock.
+    passed_expiration_date: int = 0  # The latest one, of the item or of an offer.
+    is_recalled: bool = False
 
     @property
     def is_listed(self) -> bool:
         """Whether the item is available by default or in some region."""
-        return self.available or any(offer.available for offer in self.offers)
+        return self.is_offer_available() or any(map(self.is_offer_available, self.offers))
+
+    def is_offer_available(self, offer: Offer = DEFAULT_OFFER) -> bool:
+        has_expired = self.passed_expiration_date and any(
+            date and date <= self.passed_expiration_date
+            for date in (self.expiration_date, offer.expiration_date)
+        )
+        is_in_stock = self.available if offer.available is None else offer.available
+        return is_in_stock and not (self.is_recalled or has_expired)
+
+    def list_expiration_dates(self) -> list[int]:
+        dates = (
+            [offer.expiration_date for offer in self.offers if offer.expiration_date] if self.offers else []
+        )
+        return [*dates, self.expiration_date] if self.expiration_date else dates
 
     def resolve_offer(self, region: str) -> Offer:
         """Return the offer that applies in `region`, with the item's own values filled in."""
@@ -59,7 +81,6 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
         price = regional.price or self.price
         if price and sale.sale_price and float(sale.sale_price) >= float(price):
             sale = Offer(region)  # A partial update has lowered the regular price.
-        is_available = self.available if regional.available is None else regional.available
         return Offer(
             region,
             price,
@@ -67,5 +88,5 @@ class CatalogItem(msgspec.Struct, frozen=True, gc=False, omit_defaults=True, for
             sale.sale_price,
             sale.sale_start,
             sale.sale_end,
-            is_available and (not self.regions or region in self.regions),
+            self.is_offer_available(regional) and (not self.regions or region in self.regions),
         )

@@ -1,4 +1,4 @@
-"""Background work: planning libraries and pages, compaction and garbage collection."""
+"""Background work: planning libraries and pages, expiration, compaction and garbage collection."""
 
 import asyncio
 import logging
@@ -7,8 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.compaction import find_compaction_start
-from splitrank.catalog.head import HEAD_KEY, decode_head, read_head
-from splitrank.catalog.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, REBUILD_LEASE_KEY, hold_lease
+from splitrank.catalog.head import HEAD_KEY, REBUILD_LEASE_KEY, decode_head, read_head
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, POPULARITY_OFFSETS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
@@ -18,6 +17,7 @@ from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manife
 from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, hold_lease
 from splitrank.store.quota import is_store_crowded
 from splitrank.store.stores import Stores
 
@@ -31,6 +31,7 @@ PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
 _CROWDED_REPLACED_TIMEOUT_SECONDS = 2.0
 _MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
+_EXPIRATION_INTERVAL_SECONDS = 1.0
 _MARKERS_PER_COLLECTION = 10_000
 _LEASE_KEY = "catalog/leases/maintenance"
 
@@ -117,6 +118,9 @@ async def run_catalog_maintenance(
                 GarbageCollector(store).collect_while_crowded,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
+            step_tasks.append(
+                tasks.create_task(_repeat_step(indexer.expire_items, _EXPIRATION_INTERVAL_SECONDS))
+            )
             await renewal
             for task in step_tasks:
                 task.cancel()
@@ -128,13 +132,15 @@ async def run_catalog_maintenance(
             tasks.create_task(_repeat_step(lead_maintenance))
 
 
-async def _repeat_step(run_step: Callable[[], Awaitable[None]]) -> None:
+async def _repeat_step(
+    run_step: Callable[[], Awaitable[None]], interval_seconds: float | None = None
+) -> None:
     while True:
         try:
             await run_step()
         except SplitRankError as error:
             logger.warning("catalog maintenance failed and will be retried: %s", error)
-        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(interval_seconds or _POLL_INTERVAL_SECONDS)
 
 
 class _Indexer:
@@ -172,6 +178,10 @@ class _Indexer:
             self._plans_due_at = start_time + (get_monotonic_time() - start_time) / _MAX_PLANNING_DUTY_CYCLE
             if has_swaps:
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
+
+    async def expire_items(self) -> None:
+        if await read_head(self._store):
+            await self._writer.expire_items()
 
     async def compact_if_needed(self) -> None:
         head = await read_head(self._store)

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, create_table
-from splitrank.catalog.view import PAGES, PLANS, SINGLE_KEY, Availability, CatalogView
+from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, CatalogView
 from splitrank.model.arrays import IndexArray, count_earlier_occurrences
 from splitrank.model.ranking import compute_item_priors
 from splitrank.model.weights import Weights
@@ -46,11 +46,12 @@ PageSets = dict[int, list[Page]]  # By the block count of the prefix.
 
 def plan_pages(view: CatalogView, feature_space: bytes, weights: Weights, regions: Iterable[str]) -> Segment:
     """Return the pages of those `regions` in which they differ from the stored ones."""
-    max_page_count = min(MAX_PAGE_COUNT, _MAX_TOTAL_PAGE_COUNT // len(view.list_suffixes(PLANS)))
+    regional_page_count = min(MAX_PAGE_COUNT, _MAX_TOTAL_PAGE_COUNT // len(view.planned_regions))
     sales_ranks = 2 ** (np.arange(255, -1, -1) / POPULARITY_PER_DOUBLING)
     demand_by_popularity = (sales_ranks + _DEMAND_RANK_OFFSET) ** -_DEMAND_EXPONENT
     segment = {}
     for region in regions:
+        max_page_count = regional_page_count if region else MAX_PAGE_COUNT
         plan = view.get_plan(region)[0]
         records = view.get_records(plan, feature_space, region)
         scores = records["popularity"] + _compute_score_scale(weights) * _compute_learned_log_odds(

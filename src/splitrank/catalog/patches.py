@@ -6,12 +6,12 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from splitrank.catalog.item import CatalogItem, Offer
+from splitrank.catalog.item import DEFAULT_OFFER, CatalogItem, Offer
 
 DESCRIPTIVE_FIELDS = ("title", "category", "image")
 
 _EMPTY_ITEM = CatalogItem("")
-_EMPTY_OFFER = Offer("")
+_NO_SALE_PERIOD = {"sale_start": None, "sale_end": None}
 
 
 class ItemPatch(msgspec.Struct, frozen=True):
@@ -22,9 +22,40 @@ class ItemPatch(msgspec.Struct, frozen=True):
 
     item_id: str
     values: Mapping[str, Any]
+    is_regional: bool = False  # If true, `available` applies only to the regions that have none of their own.
 
 
 Upsert = CatalogItem | ItemPatch  # A CatalogItem replaces every field.
+
+
+def complete_patch(item: CatalogItem, patch: ItemPatch, unix_time: float) -> ItemPatch:
+    """Make `patch` also clear the stored values of `item` that would cancel its effect.
+
+    Those are an ended sale, for a new `sale_price`, and regional availability, for `available: false`.
+    """
+
+    def has_ended(sale: CatalogItem | Offer) -> bool:
+        return sale.sale_end is not None and sale.sale_end <= unix_time
+
+    def renew_sale(sale: CatalogItem | Offer, values: Mapping[str, Any]) -> Mapping[str, Any]:
+        return {**_NO_SALE_PERIOD, **values} if values.get("sale_price") and has_ended(sale) else values
+
+    values = renew_sale(item, patch.values)
+    if item.offers and isinstance(offers := values.get("offers", {}), Mapping):
+        offers = dict(offers)
+        for offer in item.offers:
+            if (offer_values := offers.get(offer.region, {})) is not None:
+                offers[offer.region] = offer_values = dict(renew_sale(offer, offer_values))
+                if offer.available and values.get("available") is False and not patch.is_regional:
+                    offer_values.setdefault("available", None)
+                if (
+                    values.get("sale_price")
+                    and has_ended(offer)
+                    and not (offer.price or "sale_end" in offer_values)
+                ):
+                    offer_values.setdefault("sale_price", None)
+        values = {**values, "offers": offers}
+    return ItemPatch(patch.item_id, values)
 
 
 def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
@@ -37,7 +68,7 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
         for region, offer_values in values["offers"].items():
             offer = offers.pop(region, Offer(region))
             if offer_values is not None:
-                offers[region] = replace(offer, **_fill_defaults(offer_values, _EMPTY_OFFER))
+                offers[region] = replace(offer, **_fill_defaults(offer_values, DEFAULT_OFFER))
         values["offers"] = tuple(offer for region, offer in sorted(offers.items()) if offer != Offer(region))
     return replace(item, **values)
 
@@ -45,7 +76,7 @@ def apply_patch(item: CatalogItem, patch: ItemPatch) -> CatalogItem:
 def _fill_defaults(values: Mapping[str, Any], defaults: CatalogItem | Offer) -> dict[str, Any]:
     filled = {name: getattr(defaults, name) if value is None else value for name, value in values.items()}
     # Dates that outlived their sale would silently limit the next one.
-    return filled | {"sale_start": None, "sale_end": None} if filled.get("sale_price") == "" else filled
+    return filled | _NO_SALE_PERIOD if filled.get("sale_price") == "" else filled
 
 
 def create_patch(item: CatalogItem, field_paths: Collection[str]) -> ItemPatch:
@@ -59,29 +90,15 @@ def create_patch(item: CatalogItem, field_paths: Collection[str]) -> ItemPatch:
             values.setdefault(name, {})[key] = dict(item.attributes).get(key)
         else:
             region, _, offer_field = key.rpartition(".")
-            offer = next((offer for offer in item.offers if offer.region == region), _EMPTY_OFFER)
+            offer = next((offer for offer in item.offers if offer.region == region), DEFAULT_OFFER)
             values.setdefault(name, {}).setdefault(region, {})[offer_field] = getattr(offer, offer_field)
     return ItemPatch(item.item_id, values)
 
 
-def compute_patch(old_item: CatalogItem, new_item: CatalogItem) -> ItemPatch:
-    """Return the smallest patch that turns `old_item` into `new_item`."""
-    return create_patch(new_item, {path for path, _ in _flatten_item(old_item) ^ _flatten_item(new_item)})
-
-
-def _flatten_item(item: CatalogItem) -> set[tuple[str, object]]:
-    values = msgspec.structs.asdict(item)
-    values |= {f"attributes.{name}": value for name, value in values.pop("attributes")}
-    for offer in values.pop("offers"):
-        offer_values = msgspec.to_builtins(offer)
-        region = offer_values.pop("region")
-        values |= {f"offers.{region}.{name}": value for name, value in offer_values.items()}
-    return set(values.items())
-
-
 def describe_item(item: CatalogItem) -> dict[str, Any]:
-    """Return the fields that are set, in the form of an upsert."""
+    """Return the fields that are set, in the form of an upsert, and `is_recalled`."""
     values: dict[str, Any] = msgspec.to_builtins(item)
+    values.pop("passed_expiration_date", None)
     if item.attributes:
         values["attributes"] = dict(item.attributes)
     if item.offers:

@@ -15,7 +15,15 @@ from splitrank.catalog.rebuilds import (
 )
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table
-from splitrank.catalog.view import OFFSET_DTYPE, PLANS, POPULARITY_OFFSETS, PRIORS, RELATED, CatalogView
+from splitrank.catalog.view import (
+    OFFSET_DTYPE,
+    PLANS,
+    POPULARITY_OFFSETS,
+    PRIORS,
+    RELATED,
+    RETIREMENTS,
+    CatalogView,
+)
 from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
 from splitrank.store.quota import allow_reserved_space
@@ -36,7 +44,7 @@ class Planner:
 
         def create_pages(view: CatalogView, revision: int) -> Segment:
             return assign_revision(
-                plan_pages(view, feature_space, weights, view.list_suffixes(PLANS)), revision
+                plan_pages(view, feature_space, weights, sorted(view.planned_regions)), revision
             )
 
         await self._append_plans(create_pages)
@@ -71,13 +79,15 @@ class Planner:
 
         async def append_segment(head: CatalogHead) -> CatalogHead:
             revisions = {
-                view.get_max_revision(PLANS, RELATED)
+                view.get_max_revision(PLANS, RETIREMENTS, RELATED)
                 for view in (base_view, await self._builder.load_view(head))
             }
             if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
                 return head
             head = replace(
-                head, revision=head.revision + any(name.startswith((PLANS, PRIORS)) for name in segment)
+                head,
+                revision=head.revision
+                + any(name.startswith((PLANS, RETIREMENTS, PRIORS)) for name in segment),
             )
             return await self._builder.append_segment(head, assign_revision(segment, head.revision))
 

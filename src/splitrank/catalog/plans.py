@@ -8,15 +8,18 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.demand import order_library
 from splitrank.catalog.indexing import finish_segment
-from splitrank.catalog.pages import plan_pages
+from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.view import (
     AVAILABILITIES,
     DEFAULT_REGION,
     ITEMS,
+    OVERRIDE_DTYPE,
     PLANS,
     RELATED,
     RELATED_DTYPE,
+    RETIREMENTS,
+    SINGLE_KEY,
     SUPPLIED,
     Availability,
     CatalogView,
@@ -30,7 +33,8 @@ from splitrank.protocol.tables import MAX_SLOT_COUNT
 MAX_LIBRARY_BYTES = 2_670_000  # On the wire, over the life of an installation.
 # Text is paid for again whenever a title, an image or the item itself is replaced.
 _TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see journal/library-simulation.md.
-MAX_TOTAL_SLOT_COUNT = 1 << 22  # Of all plans. It first limits a plan at 65 regions.
+_MAX_WITHHELD_ITEM_COUNT = PAGE_SIZE - SLATE_SIZE  # A region that lacks no more shares the default plan.
+_MAX_UNNEEDED_PLAN_COUNT = 8  # Retiring a plan makes its devices refill, and stock-outs come and go.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
 _ROW_BYTES = 24  # Besides the display fields and related slots.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
@@ -41,12 +45,29 @@ _MAX_OVERSIZE_FACTOR = 1.5
 # In items times plans. Maintenance plans what a commit leaves out.
 _FREE_PLANNING_COST = 5000
 _PLANNING_COST_PER_CHANGE = 200
-_MAX_PLANNING_COST = 2_000_000
+_MAX_PLANNING_COST = 250_000  # Other changes wait for the commit.
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 
 
-def list_plan_regions(view: CatalogView) -> list[str]:
-    return sorted(view.list_suffixes(AVAILABILITIES) | view.list_suffixes(PLANS) | {DEFAULT_REGION})
+def _needs_own_plan(view: CatalogView, region: str) -> bool:
+    item_numbers = view.list_overrides(AVAILABILITIES + region)
+    in_region, by_default = (
+        view.get_availabilities(each, item_numbers) == Availability.AVAILABLE
+        for each in (region, DEFAULT_REGION)
+    )
+    return bool((in_region & ~by_default).any() or (by_default & ~in_region).sum() > _MAX_WITHHELD_ITEM_COUNT)
+
+
+def _select_plan_regions(view: CatalogView) -> tuple[list[str], Segment]:
+    """Return the regions to plan, and the rows that retire the plans of others or end a retirement."""
+    regions = {each for each in view.named_regions if _needs_own_plan(view, each)} | {DEFAULT_REGION}
+    if len(view.planned_regions - regions) <= _MAX_UNNEEDED_PLAN_COUNT:
+        regions |= view.planned_regions
+    resumed_regions = view.list_suffixes(RETIREMENTS) & (regions - view.planned_regions)
+    return sorted(regions), {
+        RETIREMENTS + region: create_table(SINGLE_KEY, np.array([(region not in regions,)], OVERRIDE_DTYPE))
+        for region in sorted((view.planned_regions - regions) | resumed_regions)
+    }
 
 
 def complete_delta(view: CatalogView, segment: Segment, revision: int, item_count: int) -> Segment:
@@ -56,7 +77,7 @@ def complete_delta(view: CatalogView, segment: Segment, revision: int, item_coun
     if row_count:
         view = CatalogView([*view.segments, segment])
         max_cost = min(_FREE_PLANNING_COST + _PLANNING_COST_PER_CHANGE * row_count, _MAX_PLANNING_COST)
-        if item_count * len(list_plan_regions(view)) <= max_cost:
+        if item_count * len(view.list_suffixes(AVAILABILITIES) | view.planned_regions) <= max_cost:
             return merge_segments([segment, plan_libraries(view, revision)])
     return segment
 
@@ -78,15 +99,14 @@ def plan_libraries(
     text_sizes = view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
     related_items = view.get_related_items(item_numbers)
     sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes + 2 * (related_items != NO_ITEM_NUMBER).sum(axis=1)
-    regions = list_plan_regions(view)
-    max_count = min(MAX_SLOT_COUNT, MAX_TOTAL_SLOT_COUNT // len(regions))
-    segment, regions_without_pages = {}, []
+    regions, segment = _select_plan_regions(view)
+    regions_without_pages = []
     has_moved_relative = np.zeros(len(item_numbers), np.bool_)
     for region in regions:
         old_plan, old_revisions = view.get_plan(region)
         order = _order_candidates(view, region, records, old_plan)
         fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
-        capacity = min(slot_count or fitting_count, max_count)
+        capacity = min(slot_count or fitting_count, MAX_SLOT_COUNT)
         plan = _assign_slots(old_plan, item_numbers[order], capacity, swap_count)
         if plan is None:
             plan, kept_slots = item_numbers[order[:capacity]], np.zeros(0, np.intp)
@@ -94,7 +114,7 @@ def plan_libraries(
             moved_items = np.concatenate([np.delete(plan, kept_slots), np.delete(old_plan, kept_slots)])
             indexes = np.flatnonzero(np.isin(item_numbers, plan))
             has_moved_relative[indexes] |= np.isin(related_items[indexes], moved_items).any(axis=1)
-        slots = np.arange(max(len(plan), len(old_plan), 1), dtype=np.uint16)
+        slots = np.arange(max(len(plan), len(old_plan), view.count_plan_rows(region), 1), dtype=np.uint16)
         revisions = np.full(len(slots), revision, np.uint64)
         revisions[kept_slots] = old_revisions[kept_slots]
         padded_plan = np.pad(plan, (0, len(slots) - len(plan)), constant_values=NO_ITEM_NUMBER)
@@ -102,7 +122,11 @@ def plan_libraries(
         # A new region's plan starts as a copy of the default one, so its devices keep their libraries.
         is_copy = view.get_plan_region(region) != region or not view.get_chain(PLANS).tables
         if is_copy or len(plan) or len(old_plan):
-            segment[PLANS + region] = table if is_copy else table.select_rows(revisions == revision)
+            segment[PLANS + region] = (
+                table
+                if is_copy
+                else table.select_rows((revisions == revision) & (slots < max(len(plan), len(old_plan))))
+            )
             if is_copy or 2 * len(kept_slots) <= len(plan):
                 regions_without_pages.append(region)
     # Devices hold related items as slots, so these rows are rewritten to have them sent again.

@@ -17,9 +17,8 @@ from splitrank.catalog import indexing
 from splitrank.catalog.committer import Committer
 from splitrank.catalog.compaction import merge_chains
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
-from splitrank.catalog.head import CatalogHead, Space, commit_head
+from splitrank.catalog.head import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, CatalogHead, Space, commit_head
 from splitrank.catalog.item import CatalogBusyError
-from splitrank.catalog.leases import COMMIT_LEASE_KEY, REBUILD_LEASE_KEY, hold_lease
 from splitrank.catalog.plans import create_snapshot
 from splitrank.catalog.revisions import RevisionBuilder
 from splitrank.catalog.segments import (
@@ -31,6 +30,7 @@ from splitrank.catalog.source import SourceEntry, apply_entries, encode_source, 
 from splitrank.catalog.view import PRIORS, CatalogView
 from splitrank.environment import get_random, get_unix_time
 from splitrank.store.interface import Store
+from splitrank.store.leases import hold_lease
 from splitrank.store.quota import allow_reserved_space, wait_for_space
 
 ReportProgress = Callable[[str, float], None]
@@ -48,8 +48,12 @@ def ignore_progress(stage: str, fraction: float) -> None:
     pass
 
 
+def is_rebuilt(base_head: CatalogHead, head: CatalogHead) -> bool:
+    return (head.catalog_id, head.rebuild_count) != (base_head.catalog_id, base_head.rebuild_count)
+
+
 def _count_rebuild(base_head: CatalogHead, head: CatalogHead) -> CatalogHead:
-    if (head.catalog_id, head.rebuild_count) != (base_head.catalog_id, base_head.rebuild_count):
+    if is_rebuilt(base_head, head):
         raise CatalogBusyError("another process rebuilt the catalog meanwhile; try again")
     return replace(head, rebuild_count=head.rebuild_count + 1)
 
@@ -124,13 +128,9 @@ class Rebuilder:
 
         async def add_later_entries(head: CatalogHead) -> CatalogHead:
             head = _count_rebuild(base.head, head)
-            entries = await self._builder.load_entries([b for b in head.source if b not in base.head.source])
-            later = {
-                item_id: entry
-                for item_id, entry in entries.items()
-                if (entry if entry.item else None) != base.entries.get(item_id)
-            }
-            return await build_head(head, later)
+            return await build_head(
+                head, await self._builder.load_later_entries(base.head, base.entries, head)
+            )
 
         await self._committer.update_head(add_later_entries)
 

@@ -1,18 +1,20 @@
 """Preparing the next head. Each method uploads pending blobs, invisible until the head is committed."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from splitrank.catalog.blobs import BlobReference, BlobStore
 from splitrank.catalog.encoder import ItemEncoder, deserialize_encoder
-from splitrank.catalog.head import CatalogHead
+from splitrank.catalog.head import FORMAT_VERSION, CatalogHead
 from splitrank.catalog.plans import complete_delta
+from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, decode_segment, encode_segment, merge_segments
 from splitrank.catalog.source import SourceEntry, SourceTable, decode_source, encode_source, merge_sources
-from splitrank.catalog.view import CatalogView
+from splitrank.catalog.view import RETIREMENTS, CatalogView
 
 Chain = tuple[BlobReference, ...]  # A snapshot, then deltas from oldest to newest.
 
@@ -30,6 +32,15 @@ def merge_source_blobs(blobs: _Blobs) -> bytes:
 
 def merge_index_blobs(blobs: _Blobs) -> bytes:
     return encode_segment(merge_segments(map(decode_segment, blobs)))
+
+
+def upgrade_format(head: CatalogHead, entries: Iterable[SourceEntry]) -> CatalogHead:
+    """Return `head` with the current format if `entries` have a field that the previous one lacks."""
+    items = (entry.item for entry in entries if entry.item)
+    is_outdated = head.format_version < FORMAT_VERSION and any(
+        item.skus or item.list_expiration_dates() for item in items
+    )
+    return replace(head, format_version=FORMAT_VERSION) if is_outdated else head
 
 
 def find_merge_start(sizes: Sequence[int], max_size: float = float("inf")) -> int:
@@ -74,6 +85,28 @@ class RevisionBuilder:
     async def load_entries(self, references: Sequence[BlobReference]) -> dict[str, SourceEntry]:
         return await asyncio.to_thread(merge_sources, await self.load_tables(references))
 
+    async def load_recalls(self, head: CatalogHead) -> frozenset[str]:
+        decoder = msgspec.msgpack.Decoder(frozenset[str])
+        return await self._load_blob(head.recalls, decoder.decode) if head.recalls else frozenset()
+
+    async def load_rules(self, head: CatalogHead) -> ChangeRules:
+        (snapshot,) = await self.load_tables(head.source[:1])
+        return ChangeRules(
+            requires_description=has_descriptions(entry.item for entry in snapshot.read_entries()),
+            recalled_item_ids=await self.load_recalls(head),
+        )
+
+    async def load_later_entries(
+        self, base_head: CatalogHead, base_entries: Mapping[str, SourceEntry], head: CatalogHead
+    ) -> dict[str, SourceEntry]:
+        """Return the entries that were written since `base_head` and differ from `base_entries`."""
+        entries = await self.load_entries([blob for blob in head.source if blob not in base_head.source])
+        return {
+            item_id: entry
+            for item_id, entry in entries.items()
+            if (entry if entry.item else None) != base_entries.get(item_id)
+        }
+
     async def append_revision(
         self, head: CatalogHead, segment: Segment, entries: Sequence[SourceEntry] = ()
     ) -> CatalogHead:
@@ -81,16 +114,21 @@ class RevisionBuilder:
         segment = await asyncio.to_thread(complete_delta, view, segment, revision, head.item_count)
         if entries:
             content = await asyncio.to_thread(encode_source, entries)
-            head = replace(head, source=await self._append_delta(head.source, content, merge_source_blobs))
+            head = replace(
+                upgrade_format(head, entries),
+                source=await self.append_delta(head.source, content, merge_source_blobs),
+            )
         return await self.append_segment(replace(head, revision=revision), segment)
 
     async def append_segment(self, head: CatalogHead, segment: Segment) -> CatalogHead:
         if not segment:
             return head
+        if any(name.startswith(RETIREMENTS) for name in segment):
+            head = replace(head, format_version=FORMAT_VERSION)
         content = await asyncio.to_thread(encode_segment, segment)
-        return replace(head, index=await self._append_delta(head.index, content, merge_index_blobs))
+        return replace(head, index=await self.append_delta(head.index, content, merge_index_blobs))
 
-    async def _append_delta(
+    async def append_delta(
         self, chain: Chain, content: bytes, merge_blobs: Callable[[_Blobs], bytes]
     ) -> Chain:
         """Append `content`, merged with the newest small deltas that are not much larger than it."""

@@ -2,7 +2,7 @@
 
 import zlib
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 
 import msgspec
@@ -28,6 +28,8 @@ class SourceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(list[SourceEntry])
+_LAZY_BATCH_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, msgspec.Raw]])
+_ITEM_DECODER = msgspec.msgpack.Decoder(CatalogItem | None)
 
 
 class SourceTable(msgspec.Struct, frozen=True):
@@ -94,9 +96,10 @@ def find_entries(tables: Sequence[SourceTable], item_ids: Collection[str]) -> di
             for key in missing_keys.values()
             if (index := bisect_left(keys, key)) < len(keys) and keys[index] == key
         }
-        for entry in table.read_entries(indexes):
-            if missing_keys.pop(entry.item_id, None) is not None and entry.item:
-                entries[entry.item_id] = entry
+        for index in indexes:
+            for item_id, number, encoded in _LAZY_BATCH_DECODER.decode(zlib.decompress(table.batches[index])):
+                if missing_keys.pop(item_id, None) is not None and (item := _ITEM_DECODER.decode(encoded)):
+                    entries[item_id] = SourceEntry(item_id, number, item)
     return entries
 
 
@@ -110,3 +113,11 @@ def apply_entries(
         else:
             stored_entries.pop(entry.item_id, None)
     return stored_entries
+
+
+def select_entries(
+    item_ids: Iterable[str], newer: Mapping[str, SourceEntry], older: Mapping[str, SourceEntry]
+) -> dict[str, SourceEntry]:
+    """Return the newest entry of each of `item_ids` that has one and is not removed."""
+    entries = (newer.get(item_id) or older.get(item_id) for item_id in item_ids)
+    return {entry.item_id: entry for entry in entries if entry and entry.item}

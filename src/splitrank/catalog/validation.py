@@ -90,7 +90,7 @@ def clean_currency(text: str) -> str:
     return currency
 
 
-def check_sale_time(field: str, unix_time: int) -> int:
+def check_time(field: str, unix_time: int) -> int:
     if not 1 <= unix_time <= MAX_SALE_TIME:
         raise CatalogError(f"{field} must lie between 1970 and 2106, got Unix time {unix_time} seconds")
     return unix_time
@@ -157,7 +157,7 @@ def _clean_offers(offers: Mapping[str, Mapping[str, Any] | None]) -> dict[str, M
 
 _CLEANERS: dict[str, Callable[[Any], Any]] = {
     **{field: partial(clean_text, field) for field in ("title", "brand")},
-    **{field: partial(check_sale_time, field) for field in ("sale_start", "sale_end")},
+    **{field: partial(check_time, field) for field in ("sale_start", "sale_end", "expiration_date")},
     "category": clean_category,
     "price": partial(clean_price, "price"),
     "sales_rank": check_sales_rank,
@@ -190,6 +190,7 @@ def validate_patch(item_id: str, values: Mapping[str, Any]) -> ItemPatch:
 def validate_item(item: CatalogItem) -> CatalogItem:
     """Return `item` in normal form, or raise a CatalogError that names the field."""
     values = msgspec.structs.asdict(item)
+    del values["passed_expiration_date"], values["is_recalled"]
     values["attributes"] = dict(item.attributes)
     values["offers"] = {offer.pop("region"): offer for offer in map(msgspec.structs.asdict, item.offers)}
     patch = validate_patch(values.pop("item_id"), values)

@@ -22,12 +22,14 @@ PRIORS = "priors"
 POPULARITY_OFFSETS = "priors/offsets"  # Written by release 0.2.0, and added to the popularity in PRIORS.
 PRICES = "prices/"
 AVAILABILITIES = "availabilities/"
+EXPIRATIONS = "expirations"  # The next expiration date of the item or its offers; 0 for none.
 VECTORS = "vectors/"
 RELATED = "related/"  # From the order history, unless SUPPLIED overrides it as a region would.
 SUPPLIED = "supplied"
 # Other tables.
 KEYS = "keys"  # By the item key that tokens carry.
 PLANS = "plans/"  # By slot.
+RETIREMENTS = "retirements/"  # One row, set while the region has returned from its own plan to the default.
 PAGES = "pages/"  # One row, whose content is a PageSets.
 DICTIONARY = "dictionary"  # One row, whose content is the display dictionary.
 HELD_OUT = "held_out/"  # One row for each source, whose content is its held-out sequences.
@@ -43,6 +45,7 @@ KEY_DTYPE = _select_fields("item_number", "category")
 PLAN_DTYPE = _select_fields("item_number")
 VECTOR_DTYPE = _select_fields("vector")
 OFFSET_DTYPE = np.dtype([("popularity_offset", "i1")])
+EXPIRATION_DTYPE = np.dtype([("time", "<u4")])
 REVISION_DTYPE = np.dtype([("revision", "<u8")])
 # A regional row without `is_set` records that the default applies again.
 OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
@@ -88,7 +91,33 @@ class CatalogView:
 
     @cached_property
     def named_regions(self) -> set[str]:
-        return set().union(*map(self.list_suffixes, (PRICES, AVAILABILITIES, PLANS))) - {DEFAULT_REGION}
+        """Includes those that no item uses any more, whose devices must learn that the defaults apply."""
+        return set().union(*map(self.list_suffixes, (PRICES, AVAILABILITIES, PLANS, RETIREMENTS))) - {
+            DEFAULT_REGION
+        }
+
+    @cached_property
+    def planned_regions(self) -> set[str]:
+        """Those that have a plan of their own."""
+        return {
+            region
+            for region in self.list_suffixes(PLANS)
+            if not len(self.list_overrides(RETIREMENTS + region))
+        }
+
+    def list_overrides(self, name: str) -> ItemNumbers:
+        """Return the keys whose newest row in a regional table is set."""
+        chain = self.get_chain(name)
+        keys = [table.keys[table.columns["is_set"] > 0] for table in chain.tables]
+        unique_keys: ItemNumbers = np.unique(np.concatenate([SINGLE_KEY[:0], *keys]), return_counts=True)[0]
+        return unique_keys.compress(chain.get_rows(unique_keys, OVERRIDE_DTYPE)["is_set"])
+
+    def list_used_regions(self) -> set[str]:
+        return {
+            region
+            for region in self.named_regions
+            if any(len(self.list_overrides(prefix + region)) for prefix in (PRICES, AVAILABILITIES))
+        }
 
     @cached_property
     def display_dictionary(self) -> bytes:
@@ -149,26 +178,38 @@ class CatalogView:
         return records
 
     def get_plan_region(self, region: str) -> str:
-        """Regions in which the same items are available share the default plan."""
-        return region if PLANS + region in self._chains else DEFAULT_REGION
+        """Regions in which about the same items are available share the default plan."""
+        return region if region in self.planned_regions else DEFAULT_REGION
+
+    def get_plan_revision(self, region: str) -> int:
+        names = PLANS + self.get_plan_region(region), RETIREMENTS + region
+        return max(self.get_chain(name).max_revision for name in names)
+
+    def count_plan_rows(self, region: str) -> int:
+        return max((int(table.keys[-1]) + 1 for table in self.get_chain(PLANS + region).tables), default=0)
 
     def get_plan(self, region: str) -> tuple[NDArray[np.uint32], NDArray[np.uint64]]:
         """Return each slot's item number, and the revision that assigned it."""
-        chain = self.get_chain(PLANS + self.get_plan_region(region))
-        slots = np.arange(max((int(table.keys[-1]) + 1 for table in chain.tables), default=0))
+        plan_region = self.get_plan_region(region)
+        chain, slots = self.get_chain(PLANS + plan_region), np.arange(self.count_plan_rows(plan_region))
         rows = chain.get_rows(slots, np.dtype(PLAN_DTYPE.descr + REVISION_DTYPE.descr))
         rows = rows[rows["item_number"] != NO_ITEM_NUMBER]  # The end of an earlier, longer plan.
-        return rows["item_number"].copy(), rows["revision"].copy()
+        # A retirement reassigns every slot.
+        min_revision = self.get_chain(RETIREMENTS + region).max_revision if plan_region != region else 0
+        return rows["item_number"].copy(), np.maximum(rows["revision"], min_revision)
 
 
 def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[bytes]) -> Segment:
-    """Merge a whole chain, without the vectors of other spaces and the rows of removed items."""
+    """Merge a whole chain, without retired plans, the vectors of other spaces and removed items."""
     kept_vectors = {VECTORS + tag.hex() for tag in feature_spaces}
+    view = CatalogView(segments)
+    retired_regions = view.list_suffixes(PLANS) - view.planned_regions
+    retired_names = {prefix + region for region in retired_regions for prefix in (PLANS, PAGES)}
     merged = merge_segments(
         {
             name: table
             for name, table in segment.items()
-            if name in kept_vectors or not name.startswith(VECTORS)
+            if name in kept_vectors or not (name.startswith(VECTORS) or name in retired_names)
         }
         for segment in segments
     )
@@ -185,6 +226,6 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             name == AVAILABILITIES
         ):  # A device of any age must learn that an item of its library was removed.
             merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
-        elif not name.startswith((PLANS, PAGES, DICTIONARY, HELD_OUT)):
+        elif not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
     return merged

@@ -10,6 +10,7 @@ from splitrank.cli.common import (
     JsonOption,
     TimeOption,
     console,
+    error_console,
     print_json,
     print_table,
     run_operator,
@@ -51,10 +52,12 @@ def set_campaign(
     options |= {"label": label, "daily_cap": daily_cap, "start": start, "end": end}
     options |= {"regions": region, "segments": segment, "arms": arm}
     fields = {key: value for key, value in options.items() if value is not None}
-    unknown_ids = run_operator(config, lambda operator: operator.set_campaign(name, **fields))
+    result = run_operator(config, lambda operator: operator.set_campaign(name, **fields))
     console.print(f"Saved campaign {name}. Devices receive it with their next sync.")
-    if unknown_ids:
-        console.print(f"Not in the catalog yet: {', '.join(unknown_ids)}")
+    if result.unknown_item_ids:
+        console.print(f"Not in the catalog yet: {', '.join(result.unknown_item_ids)}")
+    for warning in result.warnings:
+        error_console.print(f"warning: {warning}")
 
 
 @commands.command("delete")

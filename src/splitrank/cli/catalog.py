@@ -1,5 +1,6 @@
 """Commands that read catalog files and change the live catalog."""
 
+import asyncio
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -25,6 +26,7 @@ from splitrank.cli.common import (
     JsonOption,
     console,
     error_console,
+    lower_priority,
     print_json,
     print_table,
     run_operator,
@@ -33,6 +35,7 @@ from splitrank.cli.common import (
 from splitrank.tables.delimited import DEFAULT_ENCODING
 
 if TYPE_CHECKING:
+    from splitrank.admin.operator import Operator
     from splitrank.catalog.differences import ChangeResult
     from splitrank.catalog.orders import RelationCounts
     from splitrank.catalog.readers.files import CatalogFile
@@ -71,6 +74,13 @@ def _print_result(result: "ChangeResult") -> None:
         )
     else:
         console.print(f"Nothing changed; the catalog stays at revision {result.revision}.")
+    if result.recalled_item_ids:
+        console.print(f"Recalled, so stored but not shown: {_describe_ids(result.recalled_item_ids)}")
+
+
+def _print_skipped_ids(item_ids: list[str]) -> None:
+    if item_ids:
+        console.print(f"Skipped {_describe_ids(item_ids)}: a new item needs a title, category or image.")
 
 
 def _describe_ids(item_ids: list[str]) -> str:
@@ -146,11 +156,10 @@ def import_catalog(
 
     Example: splitrank catalog import products.csv
     """
-    with show_progress() as report_progress:
-        catalog = _read_file(path, catalog_options, report_progress)
+    lower_priority(config)
 
-        items = catalog.items + catalog.unavailable_items
-        previous_count = len(catalog.items)
+    async def import_file(operator: "Operator") -> tuple["CatalogFile", "ChangeResult", int]:
+        previous_count: int
 
         def check_replacement(item_count: int) -> None:
             nonlocal previous_count
@@ -161,16 +170,21 @@ def import_catalog(
                     "`splitrank catalog update` for a partial file, or pass --allow-shrink"
                 )
 
-        result = run_operator(
-            config,
-            lambda operator: operator.import_catalog(
+        async with (await operator.start_command()).catalog.start_import():
+            catalog = await asyncio.to_thread(_read_file, path, catalog_options, report_progress)
+            items, previous_count = catalog.items + catalog.unavailable_items, len(catalog.items)
+            result = await operator.import_catalog(
                 items, report_progress, field_paths=catalog.field_paths, check_replacement=check_replacement
-            ),
-        )
+            )
+        return catalog, result, previous_count
+
+    with show_progress() as report_progress:
+        catalog, result, previous_count = run_operator(config, import_file)
     console.print(
         f"Imported {len(catalog.items)} items (revision {result.revision}); left out {catalog.excluded_count}"
     )
     _print_result(result)
+    _print_skipped_ids(result.unknown_item_ids)
     if unavailable_count := len(catalog.unavailable_items):
         console.print(f"The revision includes {unavailable_count} out of stock, stored but not shown.")
     if len(catalog.items) > 2 * previous_count:
@@ -201,17 +215,14 @@ def update_items(
             config, lambda operator: operator.apply_catalog_changes(patches, [*removed_ids])
         )
     _print_result(result)
-    if skipped_ids := [item_id for item_id in result.unknown_item_ids if item_id not in removed_ids]:
-        console.print(
-            f"Skipped {_describe_ids(skipped_ids)}: a new item needs a title, category or image column."
-        )
+    _print_skipped_ids([item_id for item_id in result.unknown_item_ids if item_id not in removed_ids])
     if catalog.ignored_columns and not catalog.field_paths:
         console.print(f"Ignored the columns {_describe_ids(catalog.ignored_columns)}; see --column.")
 
 
 @app.command("remove")
 def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
-    """Remove items. Devices drop them at their next sync.
+    """Remove items until a file or a change adds them again. For a lasting removal, see `catalog recall`.
 
     Example: splitrank catalog remove sku-1 sku-2
     """
@@ -219,6 +230,43 @@ def remove_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH
     _print_result(result)
     if result.unknown_item_ids:
         console.print(f"Not in the catalog: {_describe_ids(result.unknown_item_ids)}")
+
+
+@app.command("recall")
+def recall_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Hide items in every region, through all later imports and changes, until `catalog lift-recall`.
+
+    Example: splitrank catalog recall sku-1 sku-2
+    """
+    result = run_operator(config, lambda operator: operator.set_recalls(item_ids, is_recalled=True))
+    console.print(f"Recalled {_describe_ids(item_ids)} (revision {result.revision}).")
+    if result.unknown_item_ids:
+        console.print(f"Not in the catalog, and hidden if added: {_describe_ids(result.unknown_item_ids)}")
+
+
+@app.command("lift-recall")
+def lift_recalls(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Show recalled items again, with their current fields.
+
+    Example: splitrank catalog lift-recall sku-1
+    """
+    result = run_operator(config, lambda operator: operator.set_recalls(item_ids, is_recalled=False))
+    console.print(f"Lifted the recall of {result.updated_count} stored items (revision {result.revision}).")
+    if result.unknown_item_ids:
+        console.print(f"Not in the catalog, and shown if added: {_describe_ids(result.unknown_item_ids)}")
+
+
+@app.command("recalls")
+def list_recalls(config: ConfigOption = DEFAULT_CONFIG_PATH, as_json: JsonOption = False) -> None:
+    """List the recalled items.
+
+    Example: splitrank catalog recalls
+    """
+    item_ids = run_operator(config, lambda operator: operator.catalog.list_recalls())
+    if as_json:
+        print_json(item_ids)
+    else:
+        console.print("\n".join(item_ids) or "No item is recalled.")
 
 
 @app.command("show")
@@ -295,12 +343,23 @@ def import_related_items(
     )
 
 
+@app.command("clear-related")
+def clear_related_items(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
+    """Delete the table of `catalog import-related`.
+
+    Example: splitrank catalog clear-related
+    """
+    run_operator(config, lambda operator: operator.import_related_items(None))
+    console.print("Deleted the shop's own table of related items.")
+
+
 @app.command("reencode")
 def reencode_catalog(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
     """Build a new feature space from the current items, and publish a version in it.
 
     Example: splitrank catalog reencode
     """
+    lower_priority(config)
     with show_progress() as report_progress:
         model = run_operator(config, lambda operator: operator.reencode_catalog(report_progress)).model
     console.print(f"Published version {model.version} in feature space {model.feature_space.hex()}.")

@@ -1,6 +1,6 @@
 """Campaigns: named lists of items that devices boost, bury or pin."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from datetime import datetime
 from typing import Annotated, Literal
 
@@ -39,6 +39,7 @@ class Campaign(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         self.item_ids = tuple(dict.fromkeys(map(normalize_text, self.item_ids)))
+        self.label = normalize_text(self.label)
         self.positions = tuple(sorted(set(self.positions)))
         self.regions = tuple(region.strip().upper() for region in self.regions)
         self.segments = tuple(map(normalize_segment, self.segments))
@@ -57,6 +58,46 @@ class Campaign(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def has_ended(self, unix_time: float) -> bool:
         return self.end is not None and self.end.timestamp() <= unix_time
+
+    def overlaps_campaign(self, other: "Campaign") -> bool:
+        """Whether both can apply to one device at one time."""
+        are_consecutive = any(
+            a.start and b.has_ended(a.start.timestamp()) for a, b in ((self, other), (other, self))
+        )
+        audiences = (self.regions, other.regions), (self.segments, other.segments)
+        # A device is in one arm of each experiment.
+        arm_conflicts = [a != b and a.split("/")[0] == b.split("/")[0] for a in self.arms for b in other.arms]
+        return not (
+            are_consecutive
+            or any(a and b and set(a).isdisjoint(b) for a, b in audiences)
+            or (arm_conflicts and all(arm_conflicts))
+        )
+
+
+class CampaignResult(msgspec.Struct, omit_defaults=True):
+    unknown_item_ids: list[str]  # They are placed once the catalog has them.
+    warnings: list[str] = []
+
+
+def list_conflicts(name: str, campaign: Campaign, campaigns: Mapping[str, Campaign]) -> list[str]:
+    """Describe each of `campaigns` that overrides a part of `campaign`, or that it overrides."""
+    conflicts = []
+    for other_name, other in campaigns.items():
+        if other_name == name or not campaign.overlaps_campaign(other):
+            continue
+        if positions := sorted({*campaign.positions} & {*other.positions}):
+            conflicts.append(
+                f"campaign {other_name!r} also pins position {', '.join(map(str, positions))};"
+                f" {min(name, other_name)!r} takes precedence"
+            )
+        item_ids = sorted({*campaign.item_ids} & {*other.item_ids})
+        if item_ids and (campaign.action == "bury") != (other.action == "bury"):
+            action = "pin" if "pin" in (campaign.action, other.action) else "bury"
+            conflicts.append(
+                f"campaign {other_name!r} has the action {other.action} for {len(item_ids)} of these items,"
+                f" such as {item_ids[0]!r}; {action} takes precedence"
+            )
+    return conflicts
 
 
 def _match_audiences(audiences: Sequence[Collection[str]]) -> FloatArray:

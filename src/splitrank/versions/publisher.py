@@ -11,10 +11,12 @@ from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.model.shapes import DEFAULT_SHAPE
 from splitrank.store.fencing import fence_store
+from splitrank.store.leases import yield_to_holder
 from splitrank.store.stores import Stores
 from splitrank.versions.clock import ClockDriver
 from splitrank.versions.folding import fold_logs
 from splitrank.versions.lineage import Draft, Version, commit_version, create_reshaped_manifest, read_parent
+from splitrank.versions.precedence import RELEASE_LEASE_KEY
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +79,7 @@ async def run_publisher(config: NodeConfig, stores: Stores) -> None:
                 await asyncio.sleep(tick_seconds)
             clock = ClockDriver(fenced_stores.control, config.time_scale)
             while True:
+                await yield_to_holder(fenced_stores.control, RELEASE_LEASE_KEY)
                 if (cluster_time := await clock.advance_clock()) is not None:
                     if not await publish_if_due(config.aggregation, fenced_stores, cluster_time):
                         await asyncio.sleep(2 * tick_seconds)  # Another node may reach every shard.

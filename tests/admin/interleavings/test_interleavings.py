@@ -68,7 +68,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.timeout(7200 if SELECTION == "all" e
 def set_limits(monkeypatch):
     """No timer may fire, so that an operation makes the same calls in every run."""
     for name, value in {
-        "catalog.leases.LEASE_TIMEOUT_SECONDS": 3600,
+        "store.leases.LEASE_TIMEOUT_SECONDS": 3600,
         "catalog.blobs._MAX_INLINE_BYTES": 0,
         "aggregation.shard.REPLY_DEADLINE_SECONDS": 120,
         "aggregation.shard._LOADING_DEADLINE_SECONDS": 120,

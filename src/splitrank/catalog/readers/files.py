@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, ItemPatch, create_patch
 from splitrank.catalog.readers import flat, merchant_xml
@@ -26,7 +28,7 @@ from splitrank.tables.currencies import CURRENCY_CODES
 from splitrank.tables.delimited import TableError, normalize_name, open_table
 
 _SALE_FIELDS = ("sale_price", "sale_start", "sale_end")
-_OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available"})
+_OFFER_FIELDS = frozenset({*PRICE_FIELDS, "available", "expiration_date"})
 # The fields of an item or an offer that a reader's field supplies, where their names differ.
 _SUPPLIED_FIELDS = {
     "structured_title": ("title",),
@@ -76,10 +78,13 @@ class CatalogFile:
             regional_paths = {f"offers.{region}.{field}" for region in regions for field in fields}
             return [*(paths if "" in regions else ()), *(regional_paths & self.field_paths)]
 
-        return [
+        patches = [
             create_patch(item, list_paths(frozenset(self.row_regions.get(item.item_id, [""]))))
             for item in self.items + self.unavailable_items
         ]
+        return (
+            [replace(patch, is_regional=True) for patch in patches] if "region" in self.columns else patches
+        )
 
     def list_warnings(self, *, is_partial: bool) -> list[str]:
         warnings = []

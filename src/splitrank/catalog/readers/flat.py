@@ -23,7 +23,7 @@ from splitrank.catalog.readers.values import (
     parse_sales_rank,
     parse_vector,
 )
-from splitrank.catalog.validation import clean_image, clean_skus, clean_text, clean_url
+from splitrank.catalog.validation import MAX_SALE_TIME, clean_image, clean_skus, clean_text, clean_url
 from splitrank.protocol.digests import normalize_text
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.tables.columns import ColumnNames, Row
@@ -106,7 +106,7 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             item_id, variant_id, group_id, title, structured_title, category, subcategory, taxonomy_category,
             brand, price, compare_at_price, currency, sale_price, on_sale, sale_period, sale_start, sale_end,
             image, url, sales_rank, popularity_rank, units_sold, vector, regions, offer_regions, availability,
-            _, _, _, _, _, _,
+            _, _, _, _, _, expiration_date,
         ) = row  # fmt: skip
         item_id = parse_item_id(item_id)
         if structured_title and not title.strip():
@@ -138,12 +138,25 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
             sale_price, start_time, end_time = context.parse_sale(sale_price, sale_start, sale_end)
             item = replace(item, sale_price=sale_price, sale_start=start_time, sale_end=end_time)
         exclusion = find_exclusion(row[_STATE_INDEX:]) if has_state else None
+        if expiration_date and not exclusion:
+            item = replace(item, expiration_date=_parse_expiration(expiration_date, context))
         is_available = parse_flag("availability", availability) if availability and not exclusion else None
         row_id = f"{item_id} ({variant_id.strip()})" if variant_id else item_id
         if offer_regions and (codes := parse_regions(offer_regions)):
             prices = (item.price, item.currency, item.sale_price, item.sale_start, item.sale_end)
-            item = replace(item, price="", currency="", sale_price="", sale_start=None, sale_end=None)
-            offers = (Offer(code, *prices, False if exclusion else is_available) for code in codes)
+            offers = [
+                Offer(code, *prices, False if exclusion else is_available, item.expiration_date)
+                for code in codes
+            ]
+            item = replace(
+                item,
+                price="",
+                currency="",
+                sale_price="",
+                sale_start=None,
+                sale_end=None,
+                expiration_date=None,
+            )
             return [
                 Listing(
                     line_number,
@@ -162,6 +175,12 @@ def read_listings(rows: Iterable[tuple[int, Row]], context: ReadContext) -> Iter
     return context.convert_rows(rows, convert_row)
 
 
+def _parse_expiration(text: str, context: ReadContext) -> int | None:
+    """Exports write a date such as 9999-12-31 for a product that never expires."""
+    unix_time = context.times.parse_time("expiration_date", text, True)
+    return None if unix_time is None or unix_time > MAX_SALE_TIME else unix_time
+
+
 def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:
     published, status, visible, pause, disclosure_date, expiration_date = cells
     if _STATUS_CODE.fullmatch(published.strip()):
@@ -177,7 +196,7 @@ def _find_exclusion(cells: Row, context: ReadContext) -> Exclusion | None:
         return Exclusion.UNPUBLISHED
     if parse_flag("visible", visible) is False or pause.strip().casefold() == "all":
         return Exclusion.HIDDEN
-    expiration_time = times.parse_time("expiration_date", expiration_date, True)
+    expiration_time = _parse_expiration(expiration_date, context)
     return None if expiration_time is None or expiration_time > times.current_time else Exclusion.EXPIRED
 
 

@@ -1,5 +1,6 @@
 """How the listings of variants and regions fold into products."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -127,6 +128,7 @@ def _fold_variants(parents: list[CatalogItem], variants: list[CatalogItem], unix
         **_choose_prices(listed_variants if has_variant_prices else sources, unix_time),
         sales_rank=min(filter(None, (source.sales_rank for source in sources)), default=None),
         regions=tuple(dict.fromkeys(code for codes in regions for code in codes)) if all(regions) else (),
+        expiration_date=_find_last_expiration(listed_variants or parents),
         available=all(parent.available for parent in parents)
         and any(source.available for source in variants or parents),
         attributes=tuple(
@@ -148,9 +150,17 @@ def _fold_offers(product: CatalogItem, variants: list[CatalogItem], unix_time: f
             values["available"] = not product.available
         elif any(o.region == region and o.available is not None for each in variants for o in each.offers):
             values["available"] = product.available
+        regional_offers = (next((o for o in each.offers if o.region == region), each) for each in variants)
+        if (expiration_date := _find_last_expiration(regional_offers)) not in (None, product.expiration_date):
+            values["expiration_date"] = expiration_date
         if values:
             offers[region] = Offer(region, **values)
     return offers
+
+
+def _find_last_expiration(offers: Iterable[CatalogItem | Offer]) -> int | None:
+    """A product expires with its last variant."""
+    return max((offer.expiration_date for offer in offers), key=lambda date: date or math.inf)
 
 
 def _choose_prices(offers: Sequence[CatalogItem | Offer], unix_time: float) -> dict[str, Any]:

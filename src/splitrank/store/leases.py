@@ -10,23 +10,35 @@ from splitrank.store.interface import Store, StoreUnavailableError
 
 LEASE_TIMEOUT_SECONDS = 10.0
 HOLDER_BYTES = 8  # The prefix of a lease's value that renewals keep.
-COMMIT_LEASE_KEY = "catalog/leases/commit"
-REBUILD_LEASE_KEY = "catalog/leases/snapshot"  # Taken before the commit lease, and held much longer.
+
+
+async def _wait_for_release(store: Store, key: str, value: bytes | None) -> bytes | None:
+    """Return the value of `key`, last read as `value`, once it is released or has stopped being renewed."""
+    deadline = get_monotonic_time() + LEASE_TIMEOUT_SECONDS
+    while value and (timeout := deadline - get_monotonic_time()) > 0:
+        if (new_value := await store.wait_for_change(key, value, max(timeout, 0.05))) != value:
+            value, deadline = new_value, get_monotonic_time() + LEASE_TIMEOUT_SECONDS
+    return value
+
+
+async def _replace_lease(store: Store, key: str, value: bytes | None, new_value: bytes) -> None:
+    while not await store.commit(
+        expected={key: await _wait_for_release(store, key, value)}, puts={key: new_value}
+    ):
+        value = await store.get_value(key)
+
+
+async def yield_to_holder(store: Store, key: str) -> None:
+    """Wait until `key` is not held, without taking it."""
+    if value := await store.get_value(key):
+        await _replace_lease(store, key, value, b"")
 
 
 @asynccontextmanager
 async def hold_lease(store: Store, key: str) -> AsyncIterator[asyncio.Task[None]]:
     """Wait until `key` is released or stops being renewed. The yielded task ends if the lease is lost."""
     holder = get_random().randbytes(HOLDER_BYTES)
-    value = await store.get_value(key)
-    deadline = get_monotonic_time() + LEASE_TIMEOUT_SECONDS
-    while True:
-        timeout = deadline - get_monotonic_time() if value else 0
-        if timeout <= 0 and await store.commit(expected={key: value}, puts={key: holder}):
-            break
-        new_value = await store.wait_for_change(key, value, max(timeout, 0.05))
-        if new_value != value:
-            value, deadline = new_value, get_monotonic_time() + LEASE_TIMEOUT_SECONDS
+    await _replace_lease(store, key, await store.get_value(key), holder)
 
     async def replace_value(new_value: bytes) -> bool:
         value = await store.get_value(key)

@@ -1,0 +1,209 @@
+"""Committing changes of some items: upserts, removals, recalls and expirations."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.catalog import indexing
+from splitrank.catalog.blobs import MissingBlobError
+from splitrank.catalog.change_queue import ChangeQueue
+from splitrank.catalog.committer import Committer
+from splitrank.catalog.differences import (
+    Change,
+    ChangeResult,
+    Differences,
+    count_listing_changes,
+    create_change,
+    resolve_batch,
+)
+from splitrank.catalog.head import FORMAT_VERSION, CatalogHead
+from splitrank.catalog.item import CatalogBusyError, CatalogError
+from splitrank.catalog.journal import Journal
+from splitrank.catalog.patches import Upsert
+from splitrank.catalog.prepared import prepare_delta
+from splitrank.catalog.rebuilds import RebuildBase, Rebuilder, is_rebuilt
+from splitrank.catalog.revisions import RevisionBuilder
+from splitrank.catalog.segments import Segment
+from splitrank.catalog.source import SourceEntry, find_entries, select_entries
+from splitrank.catalog.validation import clean_item_id
+from splitrank.catalog.view import EXPIRATION_DTYPE, EXPIRATIONS, ITEMS, CatalogView
+from splitrank.environment import get_unix_time
+from splitrank.protocol.displays import decode_display
+from splitrank.store.interface import Store
+from splitrank.store.quota import allow_reserved_space
+
+MAX_RECALL_COUNT = 100_000
+MAX_SMALL_CHANGE_ITEM_COUNT = 100  # A larger change is prepared while the small ones commit.
+_MAX_OPTIMISTIC_ITEM_COUNT = 1000
+_MAX_PREPARATION_COUNT = 3
+_MAX_EXPIRED_ITEM_COUNT = 50_000  # For one commit.
+
+_Outcome = Differences | CatalogError
+
+
+def _list_accepted(changes: Sequence[Change], outcomes: Sequence[_Outcome]) -> list[Change]:
+    return [change for change, each in zip(changes, outcomes, strict=True) if isinstance(each, Differences)]
+
+
+def _create_results(outcomes: Sequence[_Outcome], head: CatalogHead) -> list[ChangeResult | Exception]:
+    return [each.create_result(head.revision) if isinstance(each, Differences) else each for each in outcomes]
+
+
+def _list_expired_ids(view: CatalogView, unix_time: float) -> list[str]:
+    chain = view.get_chain(EXPIRATIONS)
+    due_keys = [t.keys[(t.columns["time"] > 0) & (t.columns["time"] <= unix_time)] for t in chain.tables]
+    numbers = np.concatenate(due_keys)
+    times = chain.get_rows(numbers, EXPIRATION_DTYPE)["time"]  # A later row may have replaced a due one.
+    numbers = np.unique(numbers[(times > 0) & (times <= unix_time)])[:_MAX_EXPIRED_ITEM_COUNT]
+    displays = view.get_chain(ITEMS).get_contents(numbers)
+    return [decode_display(each, view.display_dictionary).item_id for each in displays]
+
+
+class ChangeWriter:
+    def __init__(
+        self,
+        store: Store,
+        builder: RevisionBuilder,
+        committer: Committer,
+        rebuilder: Rebuilder,
+        journal: Journal,
+    ) -> None:
+        self._store = store
+        self._builder = builder
+        self._committer = committer
+        self._rebuilder = rebuilder
+        self._journal = journal
+        self._small_changes = ChangeQueue(store, self._commit_small_changes)
+        self._large_changes = ChangeQueue(store, self._commit_large_changes)
+
+    async def apply_changes(self, upserts: Sequence[Upsert], removed_item_ids: Iterable[str]) -> ChangeResult:
+        """Add or change `upserts`, and remove the others. Repeating it is harmless."""
+        change = create_change(upserts, removed_item_ids)
+        is_small = change.item_count <= MAX_SMALL_CHANGE_ITEM_COUNT
+        return await (self._small_changes if is_small else self._large_changes).submit_change(change)
+
+    async def expire_items(self) -> None:
+        """Hide the items and offers whose expiration date has passed since their last write."""
+        _, view = await self._rebuilder.load_view()
+        if view.get_chain(EXPIRATIONS).tables and (
+            item_ids := await asyncio.to_thread(_list_expired_ids, view, get_unix_time())
+        ):
+            with allow_reserved_space():
+                await self._commit_large_changes([Change((), (), item_ids)])
+
+    async def list_recalls(self) -> list[str]:
+        _, head = await self._committer.require_head()
+        return sorted(await self._builder.load_recalls(head))
+
+    async def set_recalls(self, item_ids: Iterable[str], *, is_recalled: bool) -> ChangeResult:
+        """Start or lift recalls. A recall also applies to an item that is added later."""
+        change = Change((), (), dict.fromkeys(map(clean_item_id, item_ids)))
+        outcomes: list[_Outcome] = []
+
+        async def change_recalls(head: CatalogHead) -> CatalogHead:
+            old_ids = await self._builder.load_recalls(head)
+            new_ids = (old_ids.union if is_recalled else old_ids.difference)(change.refreshed_item_ids)
+            if len(new_ids) > MAX_RECALL_COUNT:
+                raise CatalogError(f"a catalog has at most {MAX_RECALL_COUNT} recalls, got {len(new_ids)}")
+            if new_ids != old_ids:
+                blob = await self._builder.blobs.put_blob(msgspec.msgpack.encode(sorted(new_ids)))
+                head = replace(head, format_version=FORMAT_VERSION, recalls=blob)
+            head, outcomes[:] = await self._append_changes(head, [change])
+            return head
+
+        await self._rebuilder.migrate()
+        with allow_reserved_space():
+            head = await self._committer.update_head(change_recalls)
+        assert isinstance(outcomes[0], Differences)
+        return outcomes[0].create_result(head.revision)
+
+    async def _append_changes(
+        self, head: CatalogHead, changes: Sequence[Change]
+    ) -> tuple[CatalogHead, list[_Outcome]]:
+        builder = self._builder
+        tables, view = await builder.load_tables(head.source), await builder.load_view(head)
+        encoders, rules = await builder.load_encoders(head), await builder.load_rules(head)
+
+        def index_changes() -> tuple[CatalogHead, Segment, list[SourceEntry], list[_Outcome]]:
+            stored = find_entries(
+                tables, {item_id for change in changes for item_id in change.list_item_ids()}
+            )
+            outcomes, entries, next_number = resolve_batch(stored, changes, head.next_item_number, rules)
+            item_count = head.item_count + count_listing_changes(stored, entries)
+            segment = indexing.index_changes(view, encoders, indexing.list_changes(stored, entries))
+            return (
+                replace(head, item_count=item_count, next_item_number=next_number),
+                segment,
+                entries,
+                outcomes,
+            )
+
+        new_head, segment, entries, outcomes = await asyncio.to_thread(index_changes)
+        new_head = await builder.append_revision(new_head, segment, entries) if entries else head
+        return await self._journal.append_changes(new_head, _list_accepted(changes, outcomes)), outcomes
+
+    async def _commit_small_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
+        outcomes: list[_Outcome] = []
+
+        async def change_items(head: CatalogHead) -> CatalogHead:
+            if head.index:
+                head, outcomes[:] = await self._append_changes(head, changes)
+            return head
+
+        is_optimistic = sum(change.item_count for change in changes) <= _MAX_OPTIMISTIC_ITEM_COUNT
+        while not (
+            head := await self._committer.commit_next_head(change_items, is_optimistic=is_optimistic)
+        ).index:
+            await self._rebuilder.migrate()
+        return _create_results(outcomes, head)
+
+    async def _commit_large_changes(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
+        """If rebuilds keep invalidating the preparation, the changes are committed while others wait."""
+        for _ in range(_MAX_PREPARATION_COUNT):
+            with suppress(CatalogBusyError, MissingBlobError):
+                async with self._builder.blobs.delete_uncommitted_blobs():
+                    return await self._prepare_and_commit(changes)
+        return await self._commit_small_changes(changes)
+
+    async def _prepare_and_commit(self, changes: Sequence[Change]) -> list[ChangeResult | Exception]:
+        """The results count the differences from the catalog as it was before the preparation."""
+        builder = self._builder
+        base_head, view = await self._rebuilder.load_view()
+        tables, base_rules = await builder.load_tables(base_head.source), await builder.load_rules(base_head)
+        item_ids = {item_id for change in changes for item_id in change.list_item_ids()}
+        stored = await asyncio.to_thread(find_entries, tables, item_ids)
+        outcomes, entries, added_count = await asyncio.to_thread(
+            resolve_batch, stored, changes, 0, base_rules
+        )
+        if added_count:
+            first_number = await self._committer.reserve_item_numbers(added_count)
+            outcomes, entries, _ = await asyncio.to_thread(
+                resolve_batch, stored, changes, first_number, base_rules
+            )
+        accepted = _list_accepted(changes, outcomes)
+        delta = await prepare_delta(self._store, builder, RebuildBase(base_head, view, stored), entries)
+
+        async def append_delta(head: CatalogHead) -> CatalogHead:
+            if is_rebuilt(base_head, head):
+                raise CatalogBusyError("the catalog was rebuilt during the preparation")
+            later, rules = (
+                await builder.load_later_entries(base_head, stored, head),
+                await builder.load_rules(head),
+            )
+            conflict_ids = item_ids & {*later, *(rules.recalled_item_ids ^ base_rules.recalled_item_ids)}
+            current = select_entries(sorted(conflict_ids), later, stored)
+            parts = [change.select_items(conflict_ids) for change in accepted]
+            part_outcomes, changed, _ = await asyncio.to_thread(resolve_batch, current, parts, 0, rules)
+            if len(_list_accepted(parts, part_outcomes)) < len(parts):
+                raise CatalogBusyError("a concurrent change made an item invalid during the preparation")
+            final = select_entries(conflict_ids, {entry.item_id: entry for entry in changed}, current)
+            conflicts = {key: final[key].item if key in final else None for key in sorted(conflict_ids)}
+            if entries or changed:
+                head = await delta.append_revision(head, current, conflicts)
+            return await self._journal.append_changes(head, accepted)
+
+        return _create_results(outcomes, await self._committer.commit_next_head(append_delta))

@@ -1,0 +1,57 @@
+"""What an upsert makes of an item. Changes, imports and replays all follow these rules."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import islice
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from splitrank.catalog.item import CatalogError, CatalogItem
+from splitrank.catalog.patches import DESCRIPTIVE_FIELDS, Upsert, apply_patch, complete_patch
+from splitrank.environment import get_unix_time
+
+_DESCRIPTION_SAMPLE_SIZE = 256
+
+_get_descriptive_values = attrgetter(*DESCRIPTIVE_FIELDS)
+
+
+def has_description(item: CatalogItem) -> bool:
+    return any(_get_descriptive_values(item))
+
+
+def has_descriptions(items: Iterable[CatalogItem | None]) -> bool:
+    """Some shops send identifiers alone, and their apps look up what to display."""
+    return any(item and has_description(item) for item in islice(items, _DESCRIPTION_SAMPLE_SIZE))
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ChangeRules:
+    # Without it, a price or stock feed would turn each removed or unpublished product into a blank tile.
+    requires_description: bool
+    recalled_item_ids: frozenset[str] = frozenset()
+    unix_time: float = field(default_factory=get_unix_time)
+
+    def apply_upsert(self, stored: CatalogItem | None, upsert: Upsert) -> CatalogItem | None:
+        """Return the item after `upsert`, or None for a new one that lacks a required description."""
+        if isinstance(upsert, CatalogItem):
+            item = upsert
+        else:
+            base = stored or CatalogItem(upsert.item_id)
+            item = apply_patch(base, complete_patch(base, upsert, self.unix_time))
+        if self.requires_description and not has_description(item):
+            if stored is None:
+                return None
+            if has_description(stored):
+                raise CatalogError(
+                    f"item {item.item_id[:80]!r} would be a blank tile; keep its title, category or image"
+                )
+        return self.restrict_item(item)
+
+    def restrict_item(self, item: CatalogItem) -> CatalogItem:
+        """Return `item` with its current recall and expiration."""
+        is_recalled, dates = item.item_id in self.recalled_item_ids, item.list_expiration_dates()
+        passed_date = max((date for date in dates if date <= self.unix_time), default=0) if dates else 0
+        if is_recalled == item.is_recalled and passed_date == item.passed_expiration_date:
+            return item
+        return replace(item, is_recalled=is_recalled, passed_expiration_date=passed_date)

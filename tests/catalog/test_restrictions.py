@@ -1,0 +1,96 @@
+"""Recalls and expiration dates."""
+
+import time
+from functools import partial
+
+import pytest
+
+from fixtures.catalog import IndexClient, create_item, create_items, open_catalog, pause_build
+from fixtures.clocks import override_clock
+from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
+from splitrank.catalog.item import Offer
+from splitrank.catalog.maintenance import GarbageCollector
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.readers.files import read_catalog
+from splitrank.catalog.writer import CatalogWriter
+
+
+async def test_recall_outlasts_every_write_until_it_is_lifted(tmp_path):
+    items = [create_item(index, offers=(Offer("DE", available=True),)) for index in range(4)]
+    recalled_ids = ["item-0", "item-3", *(f"absent-{index}" for index in range(500))]
+    async with open_catalog(tmp_path, items[:3]) as catalog:
+        writer, client = catalog.writer, IndexClient(region="DE")
+        await catalog.sync_client(client)
+        assert (await writer.set_recalls(recalled_ids, is_recalled=True)).unknown_item_ids == recalled_ids[1:]
+        assert (await writer.import_items(items)).recalled_item_ids == ["item-0", "item-3"]
+        for write in (
+            partial(writer.apply_changes, [], ["item-0"]),
+            writer.compact,
+            GarbageCollector(catalog.store, 0, 0).collect_garbage,
+            partial(CatalogWriter(catalog.store, tmp_path / "other").apply_changes, items, []),
+            partial(writer.apply_changes, [ItemPatch("item-0", {"available": True, "price": "1.00"})], []),
+            writer.reencode,
+        ):
+            await write()
+            await catalog.sync_client(client)
+            assert client.get_items().keys() == {"item-1", "item-2"}
+        await writer.set_recalls(recalled_ids[:1] + recalled_ids[2:], is_recalled=False)
+        await catalog.sync_client(client)
+        assert client.get_items()["item-0"].offer.price == "1.00"
+        assert (await writer.list_recalls(), (await writer.get_summary()).item_count) == (["item-3"], 3)
+
+
+async def test_import_respects_the_recalls_that_start_and_end_during_it(tmp_path):
+    async with open_catalog(tmp_path, create_items(2)) as catalog:
+        await catalog.writer.set_recalls(["item-0", "item-2"], is_recalled=True)
+        items = [create_item(index, price="1.00") for index in range(4)]
+        async with pause_build(partial(CatalogWriter(catalog.store, tmp_path).import_items, items)):
+            await catalog.writer.set_recalls(["item-0", "item-2"], is_recalled=False)
+            await catalog.writer.set_recalls(["item-1", "item-3"], is_recalled=True)
+        served = await catalog.get_served_items()
+    assert {item_id: item.offer.price for item_id, item in served.items()} == {
+        "item-0": "1.00",
+        "item-2": "1.00",
+    }
+
+
+async def test_items_variants_and_offers_of_a_file_expire_at_their_dates(tmp_path):
+    path = tmp_path / "products.csv"
+    path.write_text(
+        "id,item_group_id,title,region,expiration_date\n"
+        "ticket,,Ticket,,2090-01-01\n"
+        "lasting,,Lasting,,9999-12-31\n"
+        "lasting,,,DE,2090-01-01\n"
+        "small,shirt,Shirt,,2090-01-01\n"
+        "large,shirt,Shirt,,2090-01-02\n"
+    )
+    first_date = 3_786_998_400  # The end of 2090-01-01.
+    async with open_catalog(tmp_path, create_items(1)) as catalog:
+        file, client = read_catalog(path), IndexClient(region="DE")
+        await catalog.writer.import_items(file.items, field_paths=file.field_paths)
+        for unix_time, expected_ids in [
+            (first_date - 1, {"ticket", "lasting", "shirt"}),
+            (first_date, {"shirt"}),
+            (first_date + 86400, set()),
+        ]:
+            with override_clock(get_unix_time=partial(float, unix_time)):
+                await catalog.writer.compact()
+                await catalog.writer.expire_items()
+            await catalog.sync_client(client)
+            assert client.get_items().keys() == expected_ids
+        await catalog.writer.apply_changes([ItemPatch("ticket", {"expiration_date": None})], [])
+        assert (await catalog.get_served_items()).keys() == {"ticket", "lasting"}
+
+
+@pytest.mark.slow
+async def test_running_cluster_hides_an_item_at_its_expiration_date(tmp_path):
+    async with run_cluster(tmp_path, create_items(10)) as (_, operator):
+        expiration_date = int(time.time()) + 3
+        await operator.apply_catalog_changes([ItemPatch("item-1", {"expiration_date": expiration_date})])
+
+        async def has_expired():
+            return (await operator.catalog.get_summary()).item_count == 9
+
+        await wait_until(has_expired)
+        assert time.time() >= expiration_date
