@@ -2,14 +2,13 @@
 
 import asyncio
 import itertools
-import random
 import ssl
-import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 import aiohttp
 
+from splitrank.environment import get_random, get_unix_time
 from splitrank.protocol.framing import ProtocolError, decode_frame
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
@@ -35,7 +34,7 @@ _MAX_ATTEMPT_COUNT = 12
 class _Client:
     def __init__(self, session: aiohttp.ClientSession, gateway_urls: Sequence[str]) -> None:
         self._session = session
-        self._urls = random.sample(list(gateway_urls), len(gateway_urls))
+        self._urls = get_random().sample(list(gateway_urls), len(gateway_urls))
         self._request_counter = itertools.count()
         self.slots = asyncio.Semaphore(_CONCURRENCY)
 
@@ -57,11 +56,11 @@ class _Client:
         """Send `body` until a gateway gives a definite answer, and record each attempt."""
         async with self.slots:
             for attempt_index in range(_MAX_ATTEMPT_COUNT):
-                start_time = time.time()
+                start_time = get_unix_time()
                 status, response = await self.send(self.choose_url(), path, body)
                 checker.record(
                     Exchange(
-                        device, path, body, start_time, time.time(), status, response, origin=Origin.PROBE
+                        device, path, body, start_time, get_unix_time(), status, response, origin=Origin.PROBE
                     )
                 )
                 if 0 < status < 500:
@@ -140,7 +139,7 @@ async def summarize_part(
 ) -> PartSummary:
     """Query a sample of outcomes, each with another upload's receipt too, and end the part's history."""
     uploads = [upload for upload in checker.ledger.uploads.values() if upload.receipt and upload.device.token]
-    uploads = random.sample(uploads, min(len(uploads), OUTCOME_QUERY_COUNT))
+    uploads = get_random().sample(uploads, min(len(uploads), OUTCOME_QUERY_COUNT))
     async with _open_client(gateway_urls, ssl_context) as client:
         manifests = await _fetch_lineage(client, gateway_urls)
         version = manifests[-1].model.version  # A gateway that is behind it refuses the query.
