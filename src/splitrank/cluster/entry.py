@@ -13,6 +13,7 @@ import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import uvloop
 
@@ -25,6 +26,7 @@ from splitrank.cluster.children import (
     get_process_slot,
 )
 from splitrank.config.node import NodeConfig, load_node_config
+from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
@@ -33,6 +35,9 @@ from splitrank.runtime.resources import get_worker_count
 from splitrank.runtime.signals import run_until_terminated
 from splitrank.store.relay import RelayedStore, StoreRelay
 from splitrank.store.stores import Stores
+
+if TYPE_CHECKING:
+    from splitrank.gateway.worker import GatewayWorker
 
 _BULK_NICENESS_OFFSET = 4  # Such a thread gets 0.4 times the CPU share of a gateway worker.
 
@@ -63,14 +68,16 @@ async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) ->
     await asyncio.gather(StoreRelay(stores.control, get_range).serve(relay_path), *services)
 
 
-async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
+async def _run_role(
+    role: Role, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None"
+) -> None:
     if role is Role.SUPERVISOR:
         from splitrank.cluster.supervisor import run_node
 
         return await run_node(config, config_path)
     relay_path = get_metrics_directory(config) / "store.sock"
     if role is Role.GATEWAY:
-        from splitrank.gateway.worker import run_gateway_worker
+        from splitrank.gateway.worker import GatewayWorker, run_gateway_worker
 
         while not relay_path.exists():
             await asyncio.sleep(0.05)
@@ -79,6 +86,7 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
             Stores((RelayedStore(relay_path),)),
             _get_forwarder_path(config),
             functools.partial(get_progress_time, get_heartbeat_progress_path(config)),
+            worker_type or GatewayWorker,
         )
     async with contextlib.AsyncExitStack() as stack:
         stores = await open_stores(config)
@@ -102,12 +110,20 @@ async def _run_role(role: Role, config: NodeConfig, config_path: Path) -> None:
         return await run_control(config, stores)
 
 
-async def _run_process(slot: ProcessSlot, config: NodeConfig, config_path: Path) -> None:
+async def run_process(
+    slot: ProcessSlot, config: NodeConfig, config_path: Path, worker_type: "type[GatewayWorker] | None" = None
+) -> int:
+    """Return the exit status. A simulation passes a `worker_type` that opens no socket."""
     recorder = asyncio.create_task(record_loop_progress(slot.progress_path))
     try:
-        await run_until_terminated(_run_role(slot.role, config, config_path), watch_parent=True)
+        service = _run_role(slot.role, config, config_path, worker_type)
+        await run_until_terminated(service, watch_parent=not get_environment().is_virtual)
+    except Exception as error:
+        logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))
+        return 1
     finally:
         recorder.cancel()
+    return 0
 
 
 def main() -> None:
@@ -120,11 +136,7 @@ def main() -> None:
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     gc.set_threshold(50_000)
     slot = get_process_slot(config, role, int(os.environ[ROLE_INDEX_VARIABLE]))
-    try:
-        uvloop.run(_run_process(slot, config, config_path))
-    except Exception as error:
-        logger.error("%s", error, exc_info=not isinstance(error, SplitRankError))
-        sys.exit(1)
+    sys.exit(uvloop.run(run_process(slot, config, config_path)))
 
 
 if __name__ == "__main__":

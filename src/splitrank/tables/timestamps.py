@@ -2,13 +2,13 @@
 
 import math
 import re
-import time
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta, tzinfo
 from functools import lru_cache
 
 import dateutil.parser
 
+from splitrank.environment import get_unix_time
 from splitrank.tables.delimited import TableError
 
 _MAX_DATE_CHARACTERS = 96
@@ -31,7 +31,7 @@ class TimeParser:
     def __init__(self, time_zone: tzinfo | None = None, timestamp_format: str | None = None) -> None:
         self._time_zone = time_zone
         self._timestamp_format = timestamp_format  # A strptime pattern.
-        self.current_time = time.time()
+        self.current_time = get_unix_time()
         self.latest_assumed_time = -math.inf  # Of those that were read as UTC for lack of a time zone.
         self.parse_time = lru_cache(maxsize=1 << 14)(self._parse_time)
 

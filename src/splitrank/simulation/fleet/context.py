@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine
 from random import Random
@@ -11,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.environment import get_unix_time
 from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.checker.part import PartChecker
@@ -69,14 +69,14 @@ class PartContext:
 
     def call_at(self, unix_time: float, action: Callable[..., object], *arguments: object) -> asyncio.Handle:
         """Schedule a user's or network's action. How late it runs is the generator lag."""
-        delay_seconds = min(max(unix_time - time.time(), 0.0), 1e8)
+        delay_seconds = min(max(unix_time - get_unix_time(), 0.0), 1e8)
         return self._loop.call_later(delay_seconds, self._run_action, unix_time, action, arguments)
 
     def _run_action(
         self, unix_time: float, action: Callable[..., object], arguments: tuple[object, ...]
     ) -> None:
         if self.is_measured(unix_time):
-            self.statistics.add_sample("generator_lag_seconds", time.time() - unix_time)
+            self.statistics.add_sample("generator_lag_seconds", get_unix_time() - unix_time)
         action(*arguments)
 
     def start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[Any]:
@@ -102,6 +102,6 @@ class PartContext:
         waiters, self._version_waiters = self._version_waiters, []
         for waiter in waiters:
             if waiter[0] <= version:
-                self.call_at(time.time() + self.rng.uniform(0, spread_seconds), waiter[1])
+                self.call_at(get_unix_time() + self.rng.uniform(0, spread_seconds), waiter[1])
             else:
                 self._version_waiters.append(waiter)

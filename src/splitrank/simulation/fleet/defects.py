@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import math
-import os
 import struct
-import time
 from http import HTTPStatus
 from random import Random
 
@@ -14,6 +12,7 @@ from msgspec.structs import replace
 from splitrank.device.connection import Connection, format_request
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import parse_endpoint
+from splitrank.environment import get_random, get_unix_time
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.protocol.messages import (
     MAX_REQUEST_BYTES,
@@ -48,7 +47,7 @@ async def send_recorded(
     context: PartContext, connection: Connection, device_index: int, path: str, body: bytes, origin: Origin
 ) -> tuple[int, bytes]:
     """Send one request without the access network, and return the status and body. Close on failure."""
-    intended_time, status, response_body = time.time(), 0, b""
+    intended_time, status, response_body = get_unix_time(), 0, b""
     try:
         async with asyncio.timeout(_TIMEOUT_SECONDS):
             if not connection.is_open:
@@ -63,7 +62,7 @@ async def send_recorded(
     finally:
         context.checker.record(
             Exchange(
-                device_index, path, body, intended_time, time.time(), status, response_body, origin=origin
+                device_index, path, body, intended_time, get_unix_time(), status, response_body, origin=origin
             )
         )
     return status, response_body
@@ -78,14 +77,14 @@ async def run_flood(context: PartContext, device_index: int) -> None:
 
     async def send_requests() -> None:
         connection = None
-        due_time = time.time() + context.rng.uniform(0, interval_seconds)
+        due_time = get_unix_time() + context.rng.uniform(0, interval_seconds)
         while due_time < context.settings.end_time:
-            await asyncio.sleep(due_time - time.time())
+            await asyncio.sleep(due_time - get_unix_time())
             if connection is None or not connection.is_open:
                 connection = HarnessConnection(parse_endpoint(context.rng.choice(context.plan.gateways).url))
             context.usage_counts["flood_device_count"] += 1
             await send_recorded(context, connection, device_index, SYNC_PATH, body, Origin.DEFECT)
-            due_time = max(due_time + interval_seconds, time.time())
+            due_time = max(due_time + interval_seconds, get_unix_time())
         if connection is not None:
             connection.close()
 
@@ -150,7 +149,7 @@ class DefectInjector:
     @staticmethod
     def _create_upload(request: Request, **changes: object) -> bytes:
         upload = decode_request(request.body, UploadRequest)
-        return encode_message(replace(upload, upload_id=os.urandom(UPLOAD_ID_SIZE), **changes))
+        return encode_message(replace(upload, upload_id=get_random().randbytes(UPLOAD_ID_SIZE), **changes))
 
     def _create_malformed_body(self, request: Request) -> bytes:
         match self._rng.randrange(5 if request.path == UPLOADS_PATH else 2):

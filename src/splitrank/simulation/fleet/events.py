@@ -3,10 +3,10 @@
 import asyncio
 import functools
 import math
-import time
 
 import numpy as np
 
+from splitrank.environment import get_unix_time
 from splitrank.runtime.events import wait_for_event
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.installation import Installation
@@ -46,7 +46,7 @@ class DeviceEvent:
                 await self._sleep(event.duration_s)
                 population.remove_rate_factor(event.get_factor())
             case "session_end":
-                now, spread_seconds = time.time(), event.duration_s or _DEFAULT_SESSION_END_SECONDS
+                now, spread_seconds = get_unix_time(), event.duration_s or _DEFAULT_SESSION_END_SECONDS
                 for installation in filter(self._is_selected, population.scrolling.values()):
                     offset = derive_uniform("session_end", installation.trait_seed) * spread_seconds
                     context.call_at(now + offset, self._end_session, installation)
@@ -107,7 +107,7 @@ class DeviceEvent:
         context, population, event = self._context, self._population, self._event
         rate = population.steady_rate * event.get_factor()
         duration_seconds = DEFAULT_UPLOAD_BURST_SECONDS if event.duration_s is None else event.duration_s
-        end_time = min(time.time() + duration_seconds, context.settings.end_time)
+        end_time = min(get_unix_time() + duration_seconds, context.settings.end_time)
 
         def release_upload(due_time: float) -> None:
             if context.drain_started.is_set():
@@ -128,7 +128,7 @@ class DeviceEvent:
             if rate and (due_time := previous_time + context.rng.expovariate(rate)) < end_time:
                 context.call_at(due_time, release_upload, due_time)
 
-        schedule_release(time.time())
+        schedule_release(get_unix_time())
         await self._sleep(duration_seconds)
 
     def _join_outage(self, installation: Installation) -> None:
@@ -156,7 +156,7 @@ class DeviceEvent:
 
     async def _run_outage(self) -> None:
         context, population, event = self._context, self._population, self._event
-        end_time = time.time() + (math.inf if event.duration_s is None else event.duration_s)
+        end_time = get_unix_time() + (math.inf if event.duration_s is None else event.duration_s)
         end_time = min(end_time, context.settings.end_time)
         period_seconds = (
             (event.period_s or _DEFAULT_FLAPPING_PERIOD_SECONDS) if event.kind == "flapping" else math.inf
@@ -165,10 +165,10 @@ class DeviceEvent:
         for installation in population.installations.values():
             if installation.app is not None or installation.needs_upload:
                 self._join_outage(installation)
-        switch_time = time.time()
+        switch_time = get_unix_time()
         while switch_time < end_time:
             await self._switch_affected(is_disconnected=not self._is_disconnected)
             switch_time += period_seconds
-            await asyncio.sleep(min(switch_time, end_time) - time.time())
+            await asyncio.sleep(min(switch_time, end_time) - get_unix_time())
         population.session_hooks.remove(self._join_outage)
         await self._switch_affected(is_disconnected=False)

@@ -1,7 +1,6 @@
 """Model quality on held-out users, who never upload."""
 
 import math
-import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 
@@ -10,6 +9,7 @@ import numpy as np
 from splitrank.device.cache import Cache
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.library import Library
+from splitrank.environment import get_unix_time
 from splitrank.model.history import History, join_events
 from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_candidates
 from splitrank.model.shapes import decode_manifest_weights
@@ -68,7 +68,7 @@ async def fetch_held_out_caches(context: PartContext, *, is_late_cohort: bool) -
             FIRST_HELD_OUT_USER + number, is_late_cohort=is_late_cohort
         )
         client = LibraryDownloader(
-            context.plan, initial=context.snapshots.find_snapshot(profile.region, time.time())
+            context.plan, initial=context.snapshots.find_snapshot(profile.region, get_unix_time())
         )
         await client.sync_once(context.issue_token(f"held-out-{number}-{is_late_cohort}", profile))
         cache = client.cache
@@ -98,7 +98,7 @@ def evaluate_versions(
     gains = []
     for number, cache in caches.items():
         user_index, user_qualities = FIRST_HELD_OUT_USER + number, dict.fromkeys(session_versions, 0.0)
-        candidates = build_candidate_set(cache, time.time())
+        candidates = build_candidate_set(cache, get_unix_time())
         for version in session_versions:
             shopper = ShopperSession(
                 context.preferences, user_index, session_index, is_late_cohort=is_late_cohort

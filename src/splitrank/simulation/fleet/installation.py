@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
@@ -10,6 +9,7 @@ from splitrank.device import DeviceOptions
 from splitrank.device.cache import Cache
 from splitrank.device.cache_records import load_cache, load_state_record
 from splitrank.device.uploads import QueuedUpload
+from splitrank.environment import get_unix_time
 from splitrank.simulation.checker.records import LibraryCopy, Registration, StateChange, Transition
 from splitrank.simulation.fleet.app import App, SimulatedStorage
 from splitrank.simulation.fleet.context import PartContext
@@ -111,7 +111,7 @@ class Installation:
         return self.needs_upload if self.app is None else bool(self.app.client.uploader.queue.queued)
 
     def _record(self, transition: Transition) -> None:
-        self._context.checker.record(StateChange(self.index, time.time(), transition))
+        self._context.checker.record(StateChange(self.index, get_unix_time(), transition))
 
     def _launch_app(self, *, is_full: bool, loads_storage: bool = False) -> App:
         self._stop_app()
@@ -149,7 +149,7 @@ class Installation:
             self._stop_app()
             if self.needs_upload and self.has_consent and not (self.is_deferring or self._held_until_version):
                 delay_seconds = max(_BACKGROUND_RETRY_SECONDS / self._context.time_scale, 2.0)
-                self._context.call_at(time.time() + delay_seconds, self.send_queued_uploads)
+                self._context.call_at(get_unix_time() + delay_seconds, self.send_queued_uploads)
 
         if self._idle_task is None:
             self._idle_task = self._context.start_task(wait_and_stop())
@@ -179,7 +179,7 @@ class Installation:
         storage.replace_cache(snapshot.records if holds_items else snapshot.light_state[1])
         for record in context.snapshots.take_new_records():
             context.checker.record(record)
-        context.checker.record(LibraryCopy(self.index, time.time(), snapshot.snapshot_id))
+        context.checker.record(LibraryCopy(self.index, get_unix_time(), snapshot.snapshot_id))
 
     def discard_items(self) -> None:
         """Free the library of a stopped app, and keep its cursor."""
@@ -198,7 +198,7 @@ class Installation:
 
     def start_session(self, end_time: float, *, is_full: bool, skipped_seconds: float | None = None) -> None:
         """`skipped_seconds` is given for a session that was in progress when the run began."""
-        context, link, now = self._context, self.link, time.time()
+        context, link, now = self._context, self.link, get_unix_time()
         workload = context.workload
         self._stop_app()
         self.session = session = Session(context.call_at(end_time, self.end_session))
@@ -241,7 +241,7 @@ class Installation:
                 timer.cancel()
         if session.scroller is not None:
             session.scroller.stop()
-        if session.empty_cache_time and time.time() - session.empty_cache_time > _NEVER_SERVED_SECONDS:
+        if session.empty_cache_time and get_unix_time() - session.empty_cache_time > _NEVER_SERVED_SECONDS:
             context.statistics.add_sample("first_slate_seconds", math.inf)
         self._record(Transition.SESSION_END)
         if is_cut_short:
@@ -317,11 +317,11 @@ class Installation:
         if session is None:
             return
         if session.empty_cache_time is not None:
-            context.statistics.add_sample("first_slate_seconds", time.time() - session.empty_cache_time)
+            context.statistics.add_sample("first_slate_seconds", get_unix_time() - session.empty_cache_time)
             session.empty_cache_time = None
         if session.skipped_seconds:
             self.link.clock.skipped_seconds += session.skipped_seconds * context.time_scale
-            self.link.eligible_time = time.time()
+            self.link.eligible_time = get_unix_time()
             session.skipped_seconds = 0.0
         if session.scroller is not None:
             session.scroller.count_new_items(cache)
@@ -343,7 +343,7 @@ class Installation:
         def release_uploads() -> None:
             if self._held_until_version == version:
                 self._held_until_version = 0
-                self.link.eligible_time = time.time()
+                self.link.eligible_time = get_unix_time()
                 if self.app is not None:
                     self.app.client.set_uploads_paused(False)
                 self.send_queued_uploads()
@@ -365,7 +365,7 @@ class Installation:
             if self.app is not None:
                 self.app.transport.disconnect()
         else:
-            self.link.eligible_time = time.time()
+            self.link.eligible_time = get_unix_time()
             if self.app is not None:
                 self.app.client.notify_online()
             if self.session is None and not self.is_deferring:
@@ -384,7 +384,7 @@ class Installation:
                 offline_seconds * (1 / connectivity.offline_fraction - 1) * self.link.rng.expovariate(1)
             )
             self.session.outage_timer = context.call_at(
-                time.time() + online_seconds / context.time_scale, self._start_outage
+                get_unix_time() + online_seconds / context.time_scale, self._start_outage
             )
 
     def _start_outage(self) -> None:
@@ -395,4 +395,4 @@ class Installation:
                 self.link.rng, connectivity.offline_median_sim_s, connectivity.offline_sigma
             )
             self.set_offline(_RANDOM_OUTAGE, True)
-            context.call_at(time.time() + seconds / context.time_scale, self._end_outage)
+            context.call_at(get_unix_time() + seconds / context.time_scale, self._end_outage)

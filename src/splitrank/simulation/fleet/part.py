@@ -11,6 +11,7 @@ import msgspec
 import psutil
 
 from splitrank.device.cache import Cache
+from splitrank.environment import get_environment, get_unix_time
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.probes import replay_indeterminate_uploads, summarize_part
@@ -34,7 +35,7 @@ DRAIN_STOP_FRACTION = 0.3  # Sessions end, and withheld uploads leave, over this
 DRAIN_TRAFFIC_FRACTION = 0.7  # Devices then have until this point to finish their uploads.
 _DRAIN_RECONNECT_SECONDS = 5.0  # The drain may itself be an overload, which postpones uploads.
 _COLLECTION_INTERVAL_SECONDS = 0.05
-_MIN_COLLECTED_GROWTH_BYTES = 2 << 30
+_MIN_GROWTH_BYTES = 2 << 30
 
 
 class PartResult(msgspec.Struct):
@@ -49,14 +50,20 @@ async def _collect_garbage() -> None:
     The automatic trigger counts allocations minus deallocations. In a steady state it fires rarely, on a
     young generation that by then holds most live objects, and the pause would count as server latency.
     """
-    process = psutil.Process()
-    collected_bytes = 0
-    while True:
-        await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
-        gc.collect(1)
-        if process.memory_info().rss > collected_bytes + max(collected_bytes, _MIN_COLLECTED_GROWTH_BYTES):
-            gc.collect()
-            collected_bytes = process.memory_info().rss
+    if get_environment().is_virtual:
+        return
+    process, collected_bytes = psutil.Process(), 0
+    gc.freeze()
+    gc.disable()
+    try:
+        while True:
+            await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+            gc.collect(1)
+            if process.memory_info().rss > collected_bytes + max(collected_bytes, _MIN_GROWTH_BYTES):
+                gc.collect()
+                collected_bytes = process.memory_info().rss
+    finally:
+        gc.enable()
 
 
 class FleetPart:
@@ -92,12 +99,10 @@ class FleetPart:
         context.settings, context.checker = settings, PartChecker(settings, history_path)
         for change in self._initial_changes:
             context.checker.record(change)
-        gc.freeze()
-        gc.disable()
         collector = asyncio.create_task(_collect_garbage())
         refresher = asyncio.create_task(context.snapshots.refresh_periodically())
         population.start_sessions(settings.start_time - plan.lead_seconds)
-        await asyncio.sleep(settings.start_time - plan.lead_seconds - time.time())
+        await asyncio.sleep(settings.start_time - plan.lead_seconds - get_unix_time())
         misbehaviour = plan.workload.misbehaviour
         if misbehaviour.flood_requests_per_s:
             for number in range(context.part_index, misbehaviour.flood_device_count, plan.part_count):
@@ -107,17 +112,16 @@ class FleetPart:
         refresher.cancel()
         await self._drain()
         collector.cancel()
-        gc.enable()
         await replay_indeterminate_uploads(context.checker, self._gateway_urls, context.tls_context)
 
     async def _monitor_load(self) -> None:
         context, process = self._context, psutil.Process()
         settings, statistics = context.settings, context.statistics
-        await asyncio.sleep(settings.start_time - time.time())
+        await asyncio.sleep(settings.start_time - get_unix_time())
         start_cpu_seconds = time.process_time()
         for second in range(math.ceil(settings.end_time - settings.start_time - 1e-3)):
             statistics.scrolling_counts[second] = len(self._population.scrolling)
-            await asyncio.sleep(min(settings.start_time + second + 1, settings.end_time) - time.time())
+            await asyncio.sleep(min(settings.start_time + second + 1, settings.end_time) - get_unix_time())
         cpu_seconds = time.process_time() - start_cpu_seconds
         statistics.add_total("simulator_cpu_seconds", cpu_seconds)
         statistics.add_sample("part_load", cpu_seconds / (settings.end_time - settings.start_time))
@@ -134,12 +138,12 @@ class FleetPart:
                     derive_uniform("drain", installation.trait_seed) * DRAIN_STOP_FRACTION * drain_seconds
                 )
                 context.call_at(start_time + offset, installation.begin_drain)
-        await asyncio.sleep(start_time + DRAIN_STOP_FRACTION * drain_seconds - time.time() + 0.01)
+        await asyncio.sleep(start_time + DRAIN_STOP_FRACTION * drain_seconds - get_unix_time() + 0.01)
         deadline = start_time + DRAIN_TRAFFIC_FRACTION * drain_seconds
-        reconnect_time = time.time() + _DRAIN_RECONNECT_SECONDS
-        while context.tasks and time.time() < deadline:
+        reconnect_time = get_unix_time() + _DRAIN_RECONNECT_SECONDS
+        while context.tasks and get_unix_time() < deadline:
             await asyncio.sleep(0.1)
-            if time.time() > reconnect_time:
+            if get_unix_time() > reconnect_time:
                 reconnect_time += _DRAIN_RECONNECT_SECONDS
                 for installation in installations:
                     if installation.app is not None:

@@ -2,10 +2,10 @@
 
 import asyncio
 import math
-import time
 from collections import deque
 from collections.abc import Callable
 
+from splitrank.environment import get_unix_time
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.installation import Installation
 from splitrank.simulation.fleet.plan import compute_arrival_rate, compute_sync_interval
@@ -65,11 +65,11 @@ class Population:
 
     def add_rate_factor(self, factor: float) -> None:
         self._rate_factors.append(factor)
-        self._schedule_arrival(time.time())
+        self._schedule_arrival(get_unix_time())
 
     def remove_rate_factor(self, factor: float) -> None:
         self._rate_factors.remove(factor)
-        self._schedule_arrival(time.time())
+        self._schedule_arrival(get_unix_time())
 
     def draw_idle_device(self, *, is_uniform: bool = False) -> Installation | None:
         """Return None if nearly every registered device is in a session."""
@@ -108,7 +108,7 @@ class Population:
         # A lagging part would otherwise end sessions at once. Each would then find a full client free, and
         # that cost would sustain the lag.
         duration = self._draw_duration()
-        self._start_drawn_session(max(arrival_time + duration, time.time() + duration / 2))
+        self._start_drawn_session(max(arrival_time + duration, get_unix_time() + duration / 2))
         self._schedule_arrival(arrival_time)
 
     def _start_drawn_session(self, end_time: float, skipped_seconds: float | None = None) -> None:
@@ -135,7 +135,7 @@ class Population:
         installation.start_session(end_time, is_full=is_full, skipped_seconds=skipped_seconds)
 
     def _start_pair_session(self, pair_index: int) -> None:
-        context, end_time = self._context, time.time() + self._draw_duration()
+        context, end_time = self._context, get_unix_time() + self._draw_duration()
         trait_seed, link_seed = self.first_pair_index + 2 * pair_index, context.rng.getrandbits(64)
         for member in context.rng.sample((2 * pair_index, 2 * pair_index + 1), 2):
             installation = self._get_installation(self.first_pair_index + member, trait_seed, member)
@@ -148,7 +148,7 @@ class Population:
             context.call_at(next_time, self._start_pair_session, pair_index)
 
     def _finish_session(self, installation: Installation) -> None:
-        context, link, now = self._context, installation.link, time.time()
+        context, link, now = self._context, installation.link, get_unix_time()
         del self.scrolling[installation.index]
         if installation.index in self._full_indexes:
             self._full_indexes.remove(installation.index)
@@ -191,4 +191,4 @@ class Population:
             restored = self._get_installation(index, original.trait_seed)
             restored.token, restored.will_be_restored = original.token, False
         restored.restore_backup(backup)
-        self._start_session(restored, time.time() + self._draw_duration())
+        self._start_session(restored, get_unix_time() + self._draw_duration())

@@ -10,6 +10,7 @@ from splitrank.device.cache import Cache
 from splitrank.device.device import Device
 from splitrank.device.observer import Ranking
 from splitrank.device.tiles import Tile
+from splitrank.environment import get_unix_time
 from splitrank.protocol.items import compute_bucket
 from splitrank.simulation.fleet.app import App
 from splitrank.simulation.fleet.network import AccessLink
@@ -86,7 +87,7 @@ class Scroller:
 
     def count_new_items(self, cache: Cache) -> None:
         context, catalog = self._context, self._context.catalog
-        if catalog.inserted_share and context.is_measured(time.time()):
+        if catalog.inserted_share and context.is_measured(get_unix_time()):
             indexes = catalog.get_slate_indexes(cache)
             context.statistics.add_total("new_items", int((indexes >= catalog.inventory.listed_count).sum()))
             context.statistics.add_total("expected_new_items", len(indexes) * catalog.inserted_share)
@@ -184,7 +185,7 @@ class Scroller:
 
     def _measure_tiles(self, tiles: list[Tile], indexes: list[int]) -> None:
         context, statistics, transport = self._context, self._context.statistics, self._app.transport
-        is_online, now = self._link.is_online, time.time()
+        is_online, now = self._link.is_online, get_unix_time()
         reranked_count = sum(tile.is_reranked for tile in tiles)
         # The workload decides that an old app falls back, so its tiles are no evidence about re-ranking.
         can_rerank = not self._traits.is_old_app

@@ -6,7 +6,6 @@ fragment, and `merge_fragments` turns all of them into the report.
 
 import asyncio
 import itertools
-import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import get_args
@@ -15,6 +14,7 @@ import msgspec
 
 from splitrank.admin.operator import open_operator
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_unix_time
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.summary import decode_compressed, encode_compressed
@@ -91,8 +91,8 @@ async def _follow_aging_schedule(
     steps = list(itertools.pairwise(list_initial_library_ages(workload)))
     for index, ages in enumerate(steps, -len(steps) - 1):
         due_time = start_time - workload.run.warmup_s + (index + delay_fraction) * _AGING_STEP_SECONDS
-        if due_time > time.time():
-            await asyncio.sleep(due_time - time.time())
+        if due_time > get_unix_time():
+            await asyncio.sleep(due_time - get_unix_time())
             yield ages
 
 
@@ -105,9 +105,11 @@ async def run_operator(workload: Workload, config: NodeConfig, start_time: float
             await operations.call(Operations.age_catalog, older_seconds - age_seconds)
         timeline = Timeline(workload, settings, operations=operations)
         await timeline.run()
-        await asyncio.sleep(settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - time.time())
+        await asyncio.sleep(
+            settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s - get_unix_time()
+        )
         await operations.call(Operations.publish)
-    await asyncio.sleep(settings.end_time + workload.run.drain_s - time.time())
+    await asyncio.sleep(settings.end_time + workload.run.drain_s - get_unix_time())
     manifests = await phases.fetch_lineage(phases.create_plan(workload, config, 1))
     return Fragment(
         None, 0, start_time, timeline.log, manifests, limitations=list_server_limitations(workload, config)
@@ -134,7 +136,7 @@ async def run_machine(
         await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
         async for _, age_seconds in _follow_aging_schedule(workload, start_time, 0.8):
             await asyncio.gather(*(part.call(FleetPart.add_snapshots, age_seconds) for part in parts))
-        if (late_seconds := time.time() + plan.lead_seconds - start_time) > 0:
+        if (late_seconds := get_unix_time() + plan.lead_seconds - start_time) > 0:
             raise WorkloadError(
                 f"the warm-up of {plan.lead_seconds:g} s should have begun {late_seconds:.0f} s ago; "
                 "give a later --start-time"
@@ -144,11 +146,11 @@ async def run_machine(
             for part in parts:
                 tasks.create_task(part.call(FleetPart.run_traffic, settings))
             await timeline.run()
-        if time.time() > settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s:
+        if get_unix_time() > settings.end_time + _PUBLICATION_FRACTION * workload.run.drain_s:
             # Replayed uploads may have been acknowledged after the operator's last publication.
             async with open_operator(config) as operator:
                 await operator.publish()
-        await asyncio.sleep(drain_end_time - time.time())
+        await asyncio.sleep(drain_end_time - get_unix_time())
         await asyncio.gather(*(part.call(FleetPart.summarize) for part in parts))
         manifests = await phases.fetch_lineage(plan)
         results = await phases.collect_results(

@@ -6,7 +6,6 @@ import functools
 import itertools
 import math
 import tempfile
-import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -17,6 +16,7 @@ import psutil
 
 from splitrank.admin.operator import ProgressCallback
 from splitrank.catalog.item import CatalogItem
+from splitrank.environment import get_unix_time
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan, list_initial_library_ages
 from splitrank.simulation.harness import phases
@@ -70,14 +70,16 @@ class LocalSimulation:
             ("Measuring", 0.0, run.duration_s),
             ("Draining", run.duration_s, run.drain_s),
         ):
-            while (elapsed_seconds := time.time() - start_time - first_offset) < seconds:
+            while (elapsed_seconds := get_unix_time() - start_time - first_offset) < seconds:
                 report_progress(stage, max(elapsed_seconds, 0) / max(seconds, 1e-3))
                 await asyncio.sleep(0.25)
 
     async def run(self, report_progress: ProgressCallback) -> Report:
         """Run the workload once. The report's bounds are not yet applied."""
         plan, workload, parts = self.plan, self.plan.workload, self.parts
-        settings = phases.create_settings(workload, time.time() + _START_MARGIN_SECONDS + plan.lead_seconds)
+        settings = phases.create_settings(
+            workload, get_unix_time() + _START_MARGIN_SECONDS + plan.lead_seconds
+        )
         timeline = Timeline(workload, settings, parts, self.operations, self.faults)
         batch_process = psutil.Process(self.operations.process.pid)
         async with open_task_group() as tasks:

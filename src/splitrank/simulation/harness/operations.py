@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Self, TypeVar
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from splitrank.admin.operator import Operator
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.membership.connections import open_stores
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import create_initial_weights
@@ -65,12 +65,12 @@ class Operations:
 
     async def _retry(self, action: Callable[[], Awaitable[ResultT]]) -> ResultT:
         """Repeat `action` while the store is unavailable, as an operator would."""
-        deadline = time.monotonic() + self._retry_timeout_seconds
+        deadline = get_monotonic_time() + self._retry_timeout_seconds
         while True:
             try:
                 return await action()
             except StoreUnavailableError:
-                if time.monotonic() > deadline:
+                if get_monotonic_time() > deadline:
                     raise
                 await asyncio.sleep(_RETRY_SECONDS)
 
@@ -119,7 +119,7 @@ class Operations:
             result = await self._retry(lambda: self._operator.apply_catalog_changes(upserts, removed_ids))
         offers = (OfferState(item.item_id, item.available, item.price, item.sale_price) for item in upserts)
         return CatalogNotice(
-            time.time(),
+            get_unix_time(),
             result.revision,
             inserted_count,
             removed_indexes,

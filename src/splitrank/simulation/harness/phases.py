@@ -15,7 +15,7 @@ from splitrank.simulation.checker.probes import fetch_manifests
 from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.part import FleetPart, PartResult
 from splitrank.simulation.fleet.plan import FleetPlan, compute_sync_interval
-from splitrank.simulation.harness.workers import Worker
+from splitrank.simulation.harness.workers import Worker, get_worker_type
 from splitrank.simulation.workload import Workload
 
 _MODEL_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "control_gain_ratio")
@@ -72,7 +72,7 @@ async def open_parts(
 ) -> AsyncIterator[Parts]:
     async with contextlib.AsyncExitStack() as stack:
         yield [
-            await stack.enter_async_context(Worker(cores, FleetPart.create, plan, index))
+            await stack.enter_async_context(get_worker_type()(cores, FleetPart.create, plan, index))
             for index in part_indexes
         ]
 

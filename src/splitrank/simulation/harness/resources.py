@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import math
-import random
 import sys
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -13,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from splitrank.environment import get_random, get_unix_time
 from splitrank.runtime.resources import get_available_cores
 from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.plan import (
@@ -54,7 +53,7 @@ def assign_cores(workload: Workload, node_count: int, *, is_pinned: bool) -> Cor
     if not is_pinned or len(cores) <= server_core_count or sys.platform != "linux":
         return CoreAssignment([[]] * node_count, [], len(cores))
     loads = psutil.cpu_percent(interval=0.2, percpu=True)
-    random.shuffle(cores)  # Otherwise, concurrent runs choose the same cores from equally busy ones.
+    get_random().shuffle(cores)  # Otherwise, concurrent runs choose the same cores from equally busy ones.
     cores.sort(key=lambda core: (loads[core] if core < len(loads) else 0) // 20)
     node_cores = [
         [cores[(index * cores_per_node + offset) % server_core_count] for offset in range(cores_per_node)]
@@ -143,7 +142,7 @@ async def measure_servers(
         math.ceil((settings.end_time - settings.start_time) / _SAMPLE_INTERVAL_SECONDS - 1e-3) + 1
     ):
         await asyncio.sleep(
-            min(settings.start_time + index * _SAMPLE_INTERVAL_SECONDS, settings.end_time) - time.time()
+            min(settings.start_time + index * _SAMPLE_INTERVAL_SECONDS, settings.end_time) - get_unix_time()
         )
         await asyncio.to_thread(take_sample)
     usage.cpu_seconds_by_role = {role: round(seconds, 2) for role, seconds in cpu_seconds.items()}

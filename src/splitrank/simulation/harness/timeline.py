@@ -3,12 +3,12 @@
 import asyncio
 import functools
 import math
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import get_args
 
 import msgspec
 
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.simulation.checker.records import Disturbance, Release, RunSettings
 from splitrank.simulation.fleet.part import FleetPart
@@ -95,7 +95,7 @@ class Timeline:
                 if apply_event := self._get_handler(event):
                     self.log.events.append(record := EventRecord(index, event.kind))
                     self._tasks.create_task(self._run_event(event, record, apply_event))
-            await asyncio.sleep(self._settings.end_time - time.time())
+            await asyncio.sleep(self._settings.end_time - get_unix_time())
             if self._faults is not None:
                 await self._faults.repair_all()
                 await self._faults.recover_waiting_store()
@@ -108,7 +108,7 @@ class Timeline:
         return functools.partial(self._apply_fault, self._faults) if self._faults else None
 
     def _get_offset(self) -> float:
-        return round(time.time() - self._settings.start_time, 3)
+        return round(get_unix_time() - self._settings.start_time, 3)
 
     async def _run_event(
         self,
@@ -154,9 +154,9 @@ class Timeline:
             )
         elif event.trigger == "during_publication":
             # The next periodic publication is not announced, so the event races a requested one.
-            start_time = time.monotonic()
+            start_time = get_monotonic_time()
             await self._operations.call(Operations.publish)
-            publication_seconds = time.monotonic() - start_time
+            publication_seconds = get_monotonic_time() - start_time
             self._tasks.create_task(self._operations.call(Operations.publish))
             rng = create_random(self._workload.run.seed, "trigger", event.at_s)
             await asyncio.sleep(rng.uniform(0, 0.8) * publication_seconds)
@@ -174,7 +174,7 @@ class Timeline:
     async def _apply_as_operator(
         self, operations: Worker[Operations], event: TimelineEvent, record: EventRecord
     ) -> None:
-        request_time = time.time()
+        request_time = get_unix_time()
         if event.kind in _RELEASE_METHODS:
             record.version = await operations.call(_RELEASE_METHODS[event.kind])
             self.log.releases.append(Release(request_time, record.version))
@@ -184,7 +184,7 @@ class Timeline:
         step_count = max(1, min(item_count, int(spread_seconds / _CHANGE_INTERVAL_SECONDS)))
         changed_count = 0
         for step in range(step_count):
-            await asyncio.sleep(request_time + step * spread_seconds / step_count - time.time())
+            await asyncio.sleep(request_time + step * spread_seconds / step_count - get_unix_time())
             counts = {event.kind.removeprefix("item_"): len(range(step, item_count, step_count))}
             changed_count += await self._change_catalog(operations, counts, event.target)
         if not changed_count:
@@ -197,8 +197,8 @@ class Timeline:
         )
         applied_until = self._settings.start_time
         while any(rates.values()) and applied_until + interval_seconds < self._settings.end_time:
-            await asyncio.sleep(applied_until + interval_seconds - time.time())
-            previous_time, applied_until = applied_until, min(time.time(), self._settings.end_time)
+            await asyncio.sleep(applied_until + interval_seconds - get_unix_time())
+            previous_time, applied_until = applied_until, min(get_unix_time(), self._settings.end_time)
             counts = {
                 kind: draw_rounded(rng, rate * (applied_until - previous_time))
                 for kind, rate in rates.items()

@@ -15,6 +15,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 import uvloop
 
 from splitrank.cluster.children import SINGLE_THREADED_NUMPY, get_pinning_prefix
+from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.runtime.resources import raise_open_file_limit
 
@@ -118,6 +119,29 @@ class Worker(Generic[TargetT]):
                     self._calls[number].set_result(value)
                 elif number in self._calls:
                     self._calls[number].set_exception(SplitRankError(error_message))
+
+
+class _InProcessWorker(Worker[TargetT]):
+    async def __aenter__(self) -> Worker[TargetT]:
+        create_target, arguments = self._creation
+        self._target = await create_target(*arguments)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """The target's tasks end with the simulation."""
+
+    async def call(
+        self,
+        method: Callable[Concatenate[TargetT, Parameters], Awaitable[ResultT]],
+        /,
+        *arguments: Parameters.args,
+        **keywords: Parameters.kwargs,
+    ) -> ResultT:
+        return await method(self._target, *arguments, **keywords)
+
+
+def get_worker_type() -> type[Worker[Any]]:
+    return _InProcessWorker if get_environment().is_virtual else Worker
 
 
 def _exit_on_defect(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

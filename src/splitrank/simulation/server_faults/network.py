@@ -4,10 +4,10 @@ Every machine's neighbour entry is static. A fault points one at an unused hardw
 machine, so packets vanish without any error, as they do when a real machine or link fails.
 """
 
-import random
 from collections import Counter
 from collections.abc import Iterable
 
+from splitrank.environment import get_random
 from splitrank.simulation.server_faults.namespaces import Namespace, run_command
 
 # RFC 2544 reserves this range for tests.
@@ -39,9 +39,7 @@ class PrivateNetwork:
         self._switch = await Namespace.create("net")
         await self._run_on_switch("link add switch up type bridge")
         routes = await run_command("ip", "route")
-        self._prefix = random.SystemRandom().choice(
-            [key for key in PRIVATE_PREFIXES if f"{key}." not in routes]
-        )
+        self._prefix = get_random().choice([key for key in PRIVATE_PREFIXES if f"{key}." not in routes])
         link_name = f"splitr{self._switch.pid}"
         commands = [self._format_link_setup(_HARNESS_INDEX, link_name)]
         commands += [f"address add {self._prefix}.{octet}/32 dev {link_name}" for octet in DEVICE_OCTETS]
