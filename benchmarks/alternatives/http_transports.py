@@ -18,7 +18,7 @@ from granian.server.embed.asyncio import Server as GranianServer
 
 from splitrank.config.node import load_node_config
 from splitrank.gateway.https.connection_table import ServerLimits
-from splitrank.gateway.https.messages import RequestHandler, RequestHead, Response, encode_head
+from splitrank.gateway.https.messages import HttpCodec, RequestHandler, RequestHead, Response
 from splitrank.gateway.https.server import HttpServer
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
 from splitrank.gateway.worker import GatewayWorker
@@ -60,7 +60,7 @@ class HttptoolsProtocol(asyncio.Protocol):
         method, is_persistent = self._parser.get_method().decode(), self._parser.should_keep_alive()
         response = answer_request(self._handle_request, method, self._path.decode(), self._body)
         self._path = self._body = b""
-        self._transport.write(encode_head(response, is_persistent=is_persistent) + response.body)
+        self._transport.writelines(HttpCodec.encode_response(response, method, is_persistent=is_persistent))
         if not is_persistent:
             self._transport.close()
 

@@ -2,12 +2,12 @@ import pytest
 
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.https.downloads import DownloadService
-from splitrank.gateway.https.messages import RequestReader
+from splitrank.gateway.https.messages import HttpCodec
 from splitrank.protocol.refusals import RefusalError
 
 
 def create_head(byte_range):
-    return RequestReader().read_request(f"GET / HTTP/1.1\r\nRange: {byte_range}\r\n\r\n".encode())[0]
+    return HttpCodec().read_request(f"GET / HTTP/1.1\r\nRange: {byte_range}\r\n\r\n".encode())[0]
 
 
 @pytest.mark.parametrize(

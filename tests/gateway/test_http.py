@@ -3,9 +3,11 @@ import cProfile
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from websockets.frames import Frame, Opcode
 
 from fixtures.http_client import format_request
-from splitrank.gateway.https.messages import MAX_HEAD_BYTES, RequestHead, RequestReader
+from splitrank.gateway.https.messages import MAX_HEAD_BYTES, HttpCodec, RequestHead
+from splitrank.gateway.https.websocket import WebSocketCodec
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import RefusalCode, RefusalError
 
@@ -18,7 +20,7 @@ HTTP_FRAGMENTS = [
 
 
 def split_request(received):
-    reader = RequestReader()
+    reader = HttpCodec()
     return (request := reader.read_request(received)) and (*request, reader.buffer)
 
 
@@ -32,7 +34,7 @@ def split_request(received):
     ids=["empty_lines", "small_chunks", "long_head"],
 )
 def test_further_byte_of_a_partial_request_costs_few_calls(prefix):
-    reader = RequestReader()
+    reader = HttpCodec()
     assert reader.read_request(prefix) is None
     with cProfile.Profile() as profile:
         assert reader.read_request(b"x") is None
@@ -41,7 +43,7 @@ def test_further_byte_of_a_partial_request_costs_few_calls(prefix):
 
 @given(bodies=st.lists(st.binary(min_size=1, max_size=50), max_size=4), step=st.integers(1, 9))
 def test_requests_are_read_however_their_bytes_are_divided(bodies, step):
-    reader = RequestReader()
+    reader = HttpCodec()
     for body in bodies:
         for stream in (
             format_request("/", body),
@@ -129,3 +131,16 @@ def test_size_limits_apply_before_the_request_is_complete():
 )
 def test_connection_is_not_reused_when_the_client_cannot(head):
     assert not split_request(head + b"\r\n\r\n")[0].is_persistent
+
+
+@given(body=st.binary(max_size=300), garbage=st.binary(max_size=30), step=st.integers(1, 9))
+def test_websocket_message_is_read_in_any_pieces_and_other_bytes_raise_only_refusals(body, garbage, step):
+    codec, stream = WebSocketCodec(), Frame(Opcode.BINARY, b"\1" + body).serialize(mask=True)
+    *partial, last = [
+        codec.read_request(stream[index : index + step]) for index in range(0, len(stream), step)
+    ]
+    assert not any(partial) and (last[0].path, last[1]) == ("/v2/uploads", body)
+    try:
+        codec.read_request(garbage)
+    except RefusalError as error:
+        assert error.refusal.code in (RefusalCode.MALFORMED, RefusalCode.TOO_LARGE)

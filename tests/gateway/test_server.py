@@ -9,10 +9,12 @@ import time
 from functools import partial
 from http import HTTPStatus
 
+import aiohttp
 import pytest
+from websockets.frames import Frame, Opcode
 
 from fixtures.clocks import override_clock
-from fixtures.http_client import HttpConnection, format_request
+from fixtures.http_client import HttpConnection, WebSocketConnection, format_request
 from fixtures.waiting import wait_until
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.config.node import NodeAddress
@@ -117,6 +119,55 @@ async def test_chunked_request_is_answered_although_its_pipelined_successor_is_n
     (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, b"receipt"))
     response = await connection.read_response()
     assert (response.body, response.headers["connection"], echo.bodies) == (b"receipt", "close", [b"x"])
+
+
+@with_and_without_tls
+async def test_websocket_of_another_library_exchanges_messages_and_closes_cleanly(start_server, tls_enabled):
+    echo = await start_server(tls_enabled=tls_enabled)
+    url = f"ws{'s' * tls_enabled}://127.0.0.1:{echo.port}/v2/session"
+    async with (
+        aiohttp.ClientSession() as session,
+        session.ws_connect(url, ssl=echo.client_context or True) as client,
+    ):
+        for message in (b"\0", b"\1" + LARGE_BODY[:8192]):
+            await client.send_bytes(message)
+            assert await client.receive_bytes() == b"200" + message[1:]
+    assert client.close_code == 1000
+
+
+async def test_websocket_reads_fragments_pings_and_pipelined_requests_until_it_drains(start_server):
+    echo = await start_server()
+    with contextlib.closing(await WebSocketConnection.open(echo.port)) as client:
+        client.protocol.send_binary(b"\0fir", fin=False)
+        client.protocol.send_ping(b"ping")
+        client.protocol.send_continuation(b"st", fin=True)
+        client.protocol.send_binary(b"\1second")
+        assert [(await client.read_event()).data for _ in range(3)] == [b"ping", b"200first", b"200second"]
+        echo.server.table.is_draining = True
+        assert (await client.send_request("/v2/sync", b"last")).body == b"last"
+        assert (await client.read_event()).opcode is Opcode.CLOSE
+
+
+@pytest.mark.parametrize(
+    ("frames", "expected_code"),
+    [
+        ([Frame(Opcode.TEXT, b"\0")], RefusalCode.MALFORMED),
+        ([Frame(Opcode.BINARY, b"\2"), Frame(Opcode.BINARY, b"\0")], RefusalCode.MALFORMED),
+        (
+            [Frame(Opcode.BINARY, bytes(8000), fin=False), Frame(Opcode.CONT, bytes(194))],
+            RefusalCode.TOO_LARGE,
+        ),
+    ],
+)
+async def test_invalid_websocket_message_is_refused_and_ends_the_connection(
+    start_server, frames, expected_code
+):
+    echo = await start_server()
+    with contextlib.closing(await WebSocketConnection.open(echo.port)) as client:
+        client.writer.writelines(frame.serialize(mask=True) for frame in frames)
+        assert (await client.read_response()).refusal.code is expected_code
+        assert (await client.read_event()).opcode is Opcode.CLOSE
+        assert await client.read_until_closed() == b"" and not echo.bodies
 
 
 async def test_invalid_tls_records_do_not_affect_other_connections(start_server):

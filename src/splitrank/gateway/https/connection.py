@@ -12,17 +12,16 @@ from enum import IntEnum
 from splitrank.gateway import metrics
 from splitrank.gateway.https.connection_table import ConnectionTable, EvictionPool
 from splitrank.gateway.https.messages import (
-    CONTINUE_RESPONSE,
+    HttpCodec,
     RequestHandler,
     RequestHead,
-    RequestReader,
     Response,
-    encode_head,
     format_refusal,
 )
 from splitrank.gateway.https.poller import READABLE, WRITABLE
 from splitrank.gateway.https.tcp_info import get_queue_delay
 from splitrank.gateway.https.tls import TlsTerminator
+from splitrank.gateway.https.websocket import WebSocketCodec, encode_upgrade_response
 from splitrank.protocol.refusals import RefusalError
 
 # Between two requests with a valid token, each read costs 1 and each other response costs more.
@@ -57,14 +56,13 @@ class Connection:
     """Holds no buffer while idle, and reads nothing while a response is pending or unsent."""
 
     __slots__ = (
+        "_codec",
         "_context",
-        "_has_buffered_request",
         "_is_closing",
         "_is_discarding",
         "_is_handshaking",
         "_polled_events",
         "_progress",
-        "_reader",
         "_socket",
         "_source_host",
         "_tls_session",
@@ -90,10 +88,9 @@ class Connection:
         self._is_handshaking = context.tls is not None
         self._progress = _Progress.ACCEPTED
         self._polled_events = 0
-        self._reader = RequestReader()
+        self._codec: HttpCodec | WebSocketCodec = HttpCodec()
         self._unsent = b""
         self._unsent_body: bytes | memoryview = b""  # The plaintext that follows `_unsent`.
-        self._has_buffered_request = False  # The reader holds bytes that followed the last request.
         self._is_closing = False  # The last response has been encoded.
         self._is_discarding = False  # The peer may still be sending a refused request.
         context.table.connections[self.descriptor] = self
@@ -106,7 +103,7 @@ class Connection:
             if self.is_awaiting_handler and not self._unsent:
                 self._poll_events(0)  # The peer has pipelined a request, or shut down its side.
                 return
-            if not (self._unsent or self._has_buffered_request):
+            if not (self._unsent or self._codec.has_next_request):
                 received = self._socket.recv(_RECEIVE_BYTES, _NON_BLOCKING)
                 if not received:
                     self.close()
@@ -120,7 +117,7 @@ class Connection:
                 plaintext = tls.decrypt(session, plaintext)
             yield
             response = b""
-            if plaintext or (self._has_buffered_request and not self._unsent):
+            if plaintext or (self._codec.has_next_request and not self._unsent):
                 response = self._answer_request(plaintext)
             yield
             if response:
@@ -180,16 +177,20 @@ class Connection:
 
     def _answer_request(self, plaintext: bytes) -> bytes:
         """Return the plaintext to send now."""
-        self._has_buffered_request = False
+        codec = self._codec
         try:
-            request = self._reader.read_request(plaintext)
+            request = codec.read_request(plaintext)
         except RefusalError as error:
             metrics.REFUSALS.counts[error.refusal.code] += 1
-            self._reader, self._is_discarding = RequestReader(), True
+            self._is_discarding = True
             return self._encode_response(_UNREADABLE_HEAD, format_refusal(error.refusal))
         if request is None:
-            return CONTINUE_RESPONSE if self._reader.is_continue_due else b""
+            self._is_closing = codec.is_closed
+            return codec.interim_response
         head, body = request
+        if head.websocket_key:
+            self._codec = WebSocketCodec()
+            return encode_upgrade_response(head)
         self._is_discarding = head.is_chunked and not head.is_persistent
         response = self._context.handle_request(
             head, body, self._context.table.queue_delay, self._source_host
@@ -228,12 +229,12 @@ class Connection:
             table.leave_pool(self)
         self.last_response_time = table.coarse_time
         self._is_closing = not (head.is_persistent and table.can_keep_connection())
-        if self._reader.buffer:
-            self._has_buffered_request, self._is_discarding = not self._is_closing, self._is_closing
-        body = b"" if head.method == "HEAD" else response.body
+        if self._is_closing and self._codec.has_next_request:
+            self._codec.has_next_request, self._is_discarding = False, True
+        prefix, body = self._codec.encode_response(response, head.method, is_persistent=not self._is_closing)
         if len(body) > _SLICE_BYTES:
             self._unsent_body = memoryview(body)[_SLICE_BYTES:]
-        return encode_head(response, is_persistent=not self._is_closing) + body[:_SLICE_BYTES]
+        return prefix + body[:_SLICE_BYTES]
 
     def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
@@ -264,10 +265,10 @@ class Connection:
             self.close()
         elif self.is_awaiting_handler:
             self._poll_events(READABLE)
-        elif self._has_buffered_request:
+        elif self._codec.has_next_request:
             self._wait_for_transfer(0)
             self.defer()
-        elif self._reader.has_partial_request:
+        elif self._codec.has_partial_request:
             self._wait_for_transfer(READABLE)
         elif self._progress is not _Progress.AUTHENTICATED:
             self._poll_events(READABLE)

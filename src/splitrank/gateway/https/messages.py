@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from splitrank.protocol.messages import MAX_REQUEST_BYTES
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal, RefusalCode, RefusalError
 
+SESSION_PATH = "/v2/session"
 MAX_HEAD_BYTES = 16384
-CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
+_CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
 _MAX_LINE_COUNT = 200  # Of a head. Each line costs a callback.
 _MAX_CHUNKED_BYTES = MAX_REQUEST_BYTES + 2048
 _HEAD_TERMINATOR = b"\r\n\r\n"
@@ -32,6 +33,7 @@ class RequestHead(msgspec.Struct, frozen=True, gc=False):
     expects_continue: bool = False
     query: tuple[str, ...] = ()  # Each `name=value`.
     byte_range: bytes = b""  # The value of `Range`.
+    websocket_key: str = ""  # Set if the request opens a session's WebSocket.
 
 
 class Response(msgspec.Struct, frozen=True, gc=False):
@@ -63,17 +65,13 @@ def format_refusal(refusal: Refusal, *, is_authenticated: bool = False) -> Respo
     return Response(_REFUSAL_HEADS[refusal.code], msgspec.json.encode(refusal), is_authenticated)
 
 
-def encode_head(response: Response, *, is_persistent: bool) -> bytes:
-    connection_header = b"" if is_persistent else b"Connection: close\r\n"
-    return b"%b%bContent-Length: %d\r\n\r\n" % (response.head, connection_header, len(response.body))
-
-
 class _HeadCollector:
     """Receives the callbacks of httptools, which validates the syntax and rejects ambiguous lengths."""
 
     def __init__(self) -> None:
         self.parser = httptools.HttpRequestParser(self)
-        self.url = self.byte_range = b""
+        self.url = b""
+        self.other_headers: dict[bytes, bytes] = {}
         self.content_length = 0
         self.transfer_encoding = b""
         self.expects_continue = False
@@ -88,10 +86,10 @@ class _HeadCollector:
             self.content_length = int(value.strip().lstrip(b"0") or 0)
         elif name == b"transfer-encoding":
             self.transfer_encoding += value.strip().lower()
-        elif name == b"range":
-            self.byte_range = value.strip()
         elif name == b"expect":
             self.expects_continue = value.strip().lower() == b"100-continue"
+        else:
+            self.other_headers[name] = value.strip()
 
     def on_headers_complete(self) -> None:
         is_version_1_1 = self.parser.get_http_version() == "1.1"
@@ -126,6 +124,9 @@ def _parse_head(head: bytes) -> RequestHead:
         raise RefusalError(RefusalCode.MALFORMED, "Transfer-Encoding must be absent or `chunked`")
     _check_body_length(collector.content_length)
     path, _, query = _ORIGIN_PATTERN.sub(b"", collector.url).decode("latin-1").partition("?")
+    headers = collector.other_headers
+    upgrade = method, path, headers.get(b"upgrade", b"").lower(), headers.get(b"sec-websocket-version")
+    is_upgrade = upgrade == ("GET", SESSION_PATH, b"websocket", b"13")
     return RequestHead(
         method=method,
         path=path,
@@ -134,7 +135,8 @@ def _parse_head(head: bytes) -> RequestHead:
         is_chunked=bool(collector.transfer_encoding),
         expects_continue=collector.expects_continue,
         query=tuple(query.split("&", 8)) if query else (),
-        byte_range=collector.byte_range,
+        byte_range=headers.get(b"range", b""),
+        websocket_key=headers.get(b"sec-websocket-key", b"").decode("latin-1") if is_upgrade else "",
     )
 
 
@@ -155,14 +157,16 @@ class _ChunkedBody:
             raise StopIteration  # Any exception stops the parser.
 
 
-class RequestReader:
-    """Splits a connection's bytes into requests. It parses each byte once, however the bytes are divided."""
+class HttpCodec:
+    """One connection's requests and responses. It parses each byte once, however the bytes are divided."""
 
-    __slots__ = ("_chunked", "_head", "buffer", "is_continue_due")
+    __slots__ = ("_chunked", "_head", "buffer", "has_next_request", "interim_response")
+    is_closed = False  # Whether the peer has ended the connection in band.
 
     def __init__(self) -> None:
         self.buffer = b""
-        self.is_continue_due = False  # The last call ended with a head whose sender awaits `100 Continue`.
+        self.has_next_request = False  # `buffer` has bytes that followed the last request, and are unread.
+        self.interim_response = b""  # To be sent after a call that returned no request.
         self._head: RequestHead | None = None
         self._chunked: tuple[httptools.HttpRequestParser, _ChunkedBody] | None = None
 
@@ -177,7 +181,7 @@ class RequestReader:
         """
         searched_count = len(self.buffer) - len(_HEAD_TERMINATOR) if received else 0
         buffer = self.buffer = self.buffer + received
-        self.is_continue_due = False
+        self.interim_response, self.has_next_request = b"", False
         if (head := self._head) is None:
             index = buffer.find(_HEAD_TERMINATOR, max(searched_count, 0), MAX_HEAD_BYTES)
             if index < 0:
@@ -187,13 +191,24 @@ class RequestReader:
             body_start = index + len(_HEAD_TERMINATOR)
             head = self._head = _parse_head(buffer[:body_start])
             buffer = self.buffer = buffer[body_start:]
-            self.is_continue_due = head.expects_continue and not buffer
+            if head.expects_continue and not buffer:
+                self.interim_response = _CONTINUE_RESPONSE
         if head.is_chunked:
             return self._read_chunked_body(head)
         if len(buffer) < head.content_length:
             return None
         self._head, self.buffer = None, buffer[head.content_length :]
+        self.has_next_request = bool(self.buffer)
         return head, buffer[: head.content_length]
+
+    @staticmethod
+    def encode_response(
+        response: Response, method: str, *, is_persistent: bool
+    ) -> tuple[bytes, bytes | memoryview]:
+        """Return the bytes to send in two parts, so that a large body is not copied."""
+        connection_header = b"" if is_persistent else b"Connection: close\r\n"
+        head = b"%b%bContent-Length: %d\r\n\r\n" % (response.head, connection_header, len(response.body))
+        return head, b"" if method == "HEAD" else response.body
 
     def _read_chunked_body(self, head: RequestHead) -> tuple[RequestHead, bytes] | None:
         """The parser does not report where a message ends, so a pipelined successor ends the connection."""
