@@ -7,6 +7,7 @@ from typing import IO
 
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.config.node import PORTS_PER_NODE, NodeConfig
+from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_supervised_groups
 
@@ -25,6 +26,8 @@ def lock_data_directory(config: NodeConfig) -> IO[str]:
 
 def check_prerequisites(config: NodeConfig) -> None:
     """Raise if etcd is missing or a port is taken. Gateway workers share theirs, and would not notice."""
+    if get_environment().is_virtual:
+        return
     if get_supervised_groups(config):
         find_etcd()
     address = config.address
@@ -32,6 +35,9 @@ def check_prerequisites(config: NodeConfig) -> None:
         host = config.admin_listen_host if port == address.admin_port else config.listen_host
         try:
             socket.create_server((host, port)).close()
+            if port == address.gateway_port and config.gateway.datagrams_enabled:
+                with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                    probe.bind((host, port))
         except OSError as error:
             raise SplitRankError(
                 f"cannot listen on {host}:{port} ({os.strerror(error.errno or 0)}); "
