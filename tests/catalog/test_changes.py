@@ -54,7 +54,7 @@ async def test_repeated_import_applies_differences_and_keeps_the_feature_space(t
         await catalog.writer.import_items(create_items(102)[1:])
         after = await catalog.writer.get_summary()
         served = await catalog.get_served_items()
-    assert (after.feature_spaces, after.revision, after.item_count) == (before.feature_spaces, 2, 101)
+    assert (after.feature_spaces, after.revision, after.item_count) == (before.feature_spaces, 3, 101)
     assert sorted(item.item_number for item in served.values()) == list(range(1, 102))
 
 

@@ -1,17 +1,18 @@
-import itertools
-import math
 import zlib
 
 import numpy as np
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from splitrank.candidates.local import LocalCatalog
-from splitrank.catalog.demand import BEST_SELLER_COUNT, compute_popularities, estimate_demand, order_library
+from splitrank.catalog.demand import (
+    BEST_SELLER_COUNT,
+    TOP_ITEM_COUNT,
+    compute_popularities,
+    estimate_demand,
+    order_library,
+)
 from splitrank.catalog.encoder import encode_catalog
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.related_items import MAX_BASKET_SIZE, find_related_items
 from splitrank.protocol.items import (
     ITEM_DTYPE,
     UNRANKED_POPULARITY,
@@ -54,7 +55,8 @@ def test_library_has_best_sellers_then_every_category_then_the_rest_by_popularit
     records["popularity"] = compute_popularities(np.arange(30_000.0))
     library = records[order_library(records, 10_000)]
     assert len(set(library["item_number"].tolist())) == 10_000
-    assert library["popularity"][:BEST_SELLER_COUNT].min() >= library["popularity"][BEST_SELLER_COUNT:].max()
+    assert library["popularity"][:TOP_ITEM_COUNT].min() >= library["popularity"][TOP_ITEM_COUNT:].max()
+    assert set(range(28_100, 30_000)) <= set(library["item_number"][: BEST_SELLER_COUNT + 640].tolist())
     for item_count in (4, 12):
         categories = library["category"][: BEST_SELLER_COUNT + 300 * item_count]
         assert np.bincount(categories, minlength=300).min() >= item_count
@@ -70,24 +72,11 @@ def test_thousands_of_categories_get_one_round_and_leave_the_other_slots_to_popu
     assert (np.diff(library["popularity"][round_end:].astype(int)) <= 0).all()
 
 
-@given(st.lists(st.tuples(st.integers(0, 6), st.integers(0, 14)), max_size=80))
-def test_related_items_match_a_direct_computation(purchases):
-    buyers = [{buyer for buyer, item in purchases if item == index} for index in range(15)]
-    related_items = find_related_items(*np.array(purchases, int).reshape(-1, 2).T, 15)
-    for item, row in enumerate(related_items.tolist()):
-        expected = sorted(
-            (-len(buyers[item] & buyers[other]) / math.sqrt(len(buyers[other]) + 5), other)
-            for other in range(15)
-            if other != item and buyers[item] & buyers[other]
-        )
-        assert row == [*(other for _, other in expected), *itertools.repeat(-1, 8)][:8]
-
-
-@pytest.mark.slow
-def test_a_buyer_of_everything_relates_only_items_bought_at_about_the_same_time():
-    items = np.arange(120_000)
-    related_items = find_related_items(np.zeros_like(items), items, len(items))
-    assert (related_items // MAX_BASKET_SIZE == items[:, None] // MAX_BASKET_SIZE).all()
+def test_a_first_sync_brings_four_items_of_every_category_that_fits():
+    records = create_records(30_000)
+    records["category"] = np.arange(30_000) // 200
+    records["popularity"] = compute_popularities(np.arange(30_000.0))
+    assert np.bincount(records["category"][order_library(records, 1024)], minlength=150).min() == 4
 
 
 @pytest.mark.parametrize(

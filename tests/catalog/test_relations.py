@@ -1,12 +1,22 @@
+import asyncio
+import subprocess
+import sys
+
 import pytest
 
+from fixtures.admin import serve_api
 from fixtures.catalog import IndexClient, create_item, open_catalog
+from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.segments import encode_segment
+from splitrank.cluster.launcher import LocalCluster
 
 
 async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_path):
-    async with open_catalog(tmp_path, [create_item(i, sales_rank=None) for i in range(50)]) as catalog:
+    async with open_catalog(
+        tmp_path, [create_item(i, title="", sales_rank=None) for i in range(50)]
+    ) as catalog:
         client, writer = IndexClient(), catalog.writer
 
         async def get_first_item():
@@ -17,8 +27,8 @@ async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_pa
             return columns["item_number"][related_slots].tolist(), columns["popularity"][slot]
 
         assert await get_first_item() == ([], 128)
-        counts = await writer.import_orders(
-            [("a", "item-1 "), ("a", "item-2"), ("a", "gone"), ("b", "item-1")]
+        counts = await writer.import_sequences(
+            "orders", [("a", "item-1 "), ("a", "item-2"), ("a", "gone"), ("b", "item-1")]
         )
         assert (counts.item_count, counts.unknown_item_ids) == (2, ["gone"])
         await writer.apply_changes([ItemPatch("item-1", {"skus": ("S", "M")})], [])
@@ -29,10 +39,41 @@ async def test_imported_relations_reach_a_device_and_replace_earlier_ones(tmp_pa
         await writer.compact()
         assert await get_first_item() == ([7], 255)
         with pytest.raises(CatalogError, match="none of the 1 item identifiers"):
-            await writer.import_orders([("a", "SKU-1")])
+            await writer.import_sequences("orders", [("a", "SKU-1")])
         for empty_table in ({}, {"item-1": []}, {"item-1": ["gone"]}, {"item-1": ["item-1"]}):
             with pytest.raises(CatalogError, match="no pair"):
                 await writer.import_related_items(empty_table)
         assert await get_first_item() == ([7], 255)
         await writer.import_related_items(None)
         assert await get_first_item() == ([2], 255)
+
+
+@pytest.mark.slow
+async def test_view_log_relates_items_through_the_command_and_the_api_and_stores_no_visitor(tmp_path):
+    rows = [f"visitor-{visitor},view_item,item-{item}\n" for visitor in range(9) for item in (1, 30)]
+    (tmp_path / "views.csv").write_text("user_pseudo_id,event_name,item_id\nv,scroll,\n" + "".join(rows))
+    cluster = LocalCluster.create(tmp_path / "cluster")
+    async with open_operator(cluster.config) as operator, serve_api(operator) as client:
+
+        async def get_related_ids():
+            response = await client.get("/v1/catalog/related-items?item_id=item-1")
+            return [item["item_id"] for item in (await response.json())["item-1"]]
+
+        await operator.import_catalog([create_item(index, title="", sales_rank=None) for index in range(50)])
+        await operator.import_orders([("ada", "item-1"), ("ada", "item-2")])
+        command = [
+            "catalog",
+            "import-views",
+            tmp_path / "views.csv",
+            "--config",
+            cluster.nodes[0].config_path,
+        ]
+        output = await asyncio.to_thread(
+            subprocess.check_output, [sys.executable, "-m", "splitrank", *command]
+        )
+        assert b"2 items have related items" in output
+        assert await get_related_ids() == ["item-30", "item-2"]
+        _, view = await operator.catalog.load_view()
+        assert not any(b"visitor" in encode_segment(segment) for segment in view.segments)
+        await client.put("/v1/catalog/views", json={"sessions": [["item-1", "item-9"]] * 3})
+        assert await get_related_ids() == ["item-9", "item-2"]

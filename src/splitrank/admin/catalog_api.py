@@ -14,7 +14,9 @@ from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.item import CatalogBusyError
 from splitrank.catalog.orders import RelationCounts
 from splitrank.catalog.patches import ItemPatch, describe_item
+from splitrank.catalog.product_pages import describe_related_items
 from splitrank.catalog.validation import validate_patch
+from splitrank.protocol.related_item import RelatedItem
 
 MAX_PENDING_REQUEST_COUNT = 1000
 _MAX_PENDING_BYTES = 8 * MAX_BODY_BYTES
@@ -76,6 +78,12 @@ class OrderBody(msgspec.Struct, forbid_unknown_fields=True):
 
 class OrdersBody(msgspec.Struct, forbid_unknown_fields=True):
     orders: list[OrderBody]
+
+
+class ViewsBody(msgspec.Struct, forbid_unknown_fields=True):
+    """Each session lists the identifiers of the items that it viewed, in time order."""
+
+    sessions: list[list[str]]
 
 
 class RelatedItemsBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -144,6 +152,20 @@ def create_catalog_routes(operator: Operator) -> RouteTable:
         """Replace the orders from which demand and related items are estimated."""
         orders = [(order.user_id, item_id) for order in body.orders for item_id in order.item_ids]
         return await operator.import_orders(orders)
+
+    @routes.add("PUT", "/v1/catalog/views")
+    async def import_views(body: ViewsBody) -> RelationCounts:
+        """Replace the web site's views from which popularity and related items are estimated."""
+        views = ((index, item_id) for index, item_ids in enumerate(body.sessions) for item_id in item_ids)
+        return await operator.import_views(views)
+
+    @routes.add("GET", "/v1/catalog/related-items")
+    async def get_related_items(item_id: list[str], region: str = "") -> dict[str, list[RelatedItem]]:
+        """Get each item's available related items, which an app can pass to the SDK with a product page."""
+        _, view = await operator.catalog.load_view()
+        return await asyncio.to_thread(
+            lambda: {each: describe_related_items(view, each, region.strip().upper()) for each in item_id}
+        )
 
     @routes.add("PUT", "/v1/catalog/related-items")
     async def import_related_items(body: RelatedItemsBody) -> RelationCounts:

@@ -19,7 +19,7 @@ from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.head import read_served_space, read_space_condition
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts
+from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.writer import CatalogSummary, CatalogWriter
 from splitrank.config.node import NodeConfig
@@ -117,9 +117,13 @@ class Operator:
         async with self.run_command(action, _join_names(item_ids)) as (_, catalog, _):
             return await catalog.set_recalls(item_ids, is_recalled=is_recalled)
 
-    async def import_orders(self, orders: Orders) -> RelationCounts:
+    async def import_orders(self, orders: Sequences) -> RelationCounts:
         async with self.run_command("catalog import-orders") as (_, catalog, _):
-            return await catalog.import_orders(orders)
+            return await catalog.import_sequences("orders", orders)
+
+    async def import_views(self, views: Sequences) -> RelationCounts:
+        async with self.run_command("catalog import-views") as (_, catalog, _):
+            return await catalog.import_sequences("views", views)
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
         async with self.run_command("catalog import-related") as (_, catalog, _):

@@ -17,11 +17,12 @@ from splitrank.catalog.differences import (
     resolve_changes,
 )
 from splitrank.catalog.encoder import ItemEncoder, compute_feature_space, fit_encoder, serialize_encoder
+from splitrank.catalog.held_out import Source
 from splitrank.catalog.item import CatalogItem
-from splitrank.catalog.orders import Orders, RelatedItems, index_orders, index_related_items
+from splitrank.catalog.orders import RelatedItems, Sequences, index_related_items, index_sequences
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
-from splitrank.catalog.plans import plan_libraries
+from splitrank.catalog.plans import create_snapshot, plan_libraries
 from splitrank.catalog.revisions import find_merge_start
 from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
@@ -44,7 +45,8 @@ class LocalCatalog:
         self,
         items: Sequence[CatalogItem],
         *,
-        orders: Orders | None = None,
+        orders: Sequences | None = None,
+        views: Sequences | None = None,
         related_items: RelatedItems | None = None,
         seed: bytes = b"",
         slot_count: int | None = None,
@@ -61,14 +63,16 @@ class LocalCatalog:
         self.feature_space = self._fit_encoder()
         self._catalog_id = self.feature_space[:4]
         segment = indexing.index_catalog(self._encoders, entries)
-        view = CatalogView([indexing.finish_segment(self.view, segment, 1)])
-        segments = [segment]
-        if orders := list(orders or ()):
-            segments.append(index_orders(orders, view, self.entries)[0])
+        sources: dict[Source, Sequences] = {"orders": list(orders or ()), "views": list(views or ())}
+        for source, rows in sources.items():
+            if rows:
+                planned = indexing.finish_segment(self.view, segment, 1)
+                planned |= plan_libraries(CatalogView([planned]), 1, slot_count=slot_count)
+                derived, _ = index_sequences(source, rows, CatalogView([planned]), self.entries)
+                segment = merge_segments([segment, derived])
         if related_items:
-            segments.append(index_related_items(related_items, view, self.entries)[0])
-        self._append_segment(merge_segments(segments))
-        self._append_segment(plan_libraries(self.view, 1, slot_count=slot_count))
+            segment |= index_related_items(related_items, self.view, self.entries)[0]
+        self.view = CatalogView([create_snapshot(segment, 1, slot_count)])
 
     def _fit_encoder(self) -> bytes:
         items = [entry.item for entry in self.entries.values() if entry.item]

@@ -11,6 +11,8 @@ from splitrank.model.arrays import IndexArray, count_earlier_occurrences
 from splitrank.protocol.items import POPULARITY_PER_DOUBLING, UNRANKED_POPULARITY, ItemArray
 
 BEST_SELLER_COUNT = 2048
+TOP_ITEM_COUNT = 384
+FIRST_SLOT_COUNT = 1024  # Those that a device's first sync fills.
 CATEGORY_ITEM_COUNT = 12
 _CATEGORY_ROUND_SIZE = 4  # One item to dwell on, and the three tiles that are then reserved for its category.
 # Further rounds are left out if they would end beyond this slot, because the popular categories need the
@@ -81,13 +83,21 @@ def _compute_tie_breakers(records: ItemArray) -> NDArray[np.floating]:
 def order_library(records: ItemArray, slot_count: int) -> IndexArray:
     """Return the indexes of up to `slot_count` of `records`, in the order in which a device receives them.
 
-    The best sellers come first. Rounds over all categories then give each up to CATEGORY_ITEM_COUNT items.
-    The rest follow by popularity. Ties are broken so that a plan changes little when items are added.
+    The first slots hold the top items, and the first round of as many categories as fit, so that a new device
+    can react to a dwell. The other best sellers follow. Rounds over all categories then give each up to
+    CATEGORY_ITEM_COUNT items, and the rest follow by popularity. Ties are broken so that a plan changes
+    little when items are added.
     """
     order = np.lexsort((_compute_tie_breakers(records), ~records["popularity"]))
-    category_ranks = count_earlier_occurrences(records["category"][order])
+    categories = records["category"][order]
+    category_ranks = count_earlier_occurrences(categories)
     rounds = 1 + np.minimum(category_ranks, CATEGORY_ITEM_COUNT) // _CATEGORY_ROUND_SIZE
+    early_indexes = TOP_ITEM_COUNT + np.flatnonzero(rounds[TOP_ITEM_COUNT:] == 1)
+    best_indexes, leaders = np.zeros(1 << 16, np.intp), np.flatnonzero(category_ranks == 0)
+    best_indexes[categories[leaders]] = leaders
+    early_indexes = early_indexes[best_indexes[categories[early_indexes]].argsort(kind="stable")]
     rounds[:BEST_SELLER_COUNT] = 0
     fitting_count = int(np.bincount(rounds).cumsum().searchsorted(_MAX_ROUND_END_SLOT, "right"))
-    rounds = np.minimum(rounds, max(fitting_count, 2))
+    rounds = 1 + np.minimum(rounds, max(fitting_count, 2))
+    rounds[:TOP_ITEM_COUNT] = rounds[early_indexes[: FIRST_SLOT_COUNT - TOP_ITEM_COUNT]] = 0
     return np.asarray(order[np.argsort(rounds.astype(np.uint8), kind="stable")[:slot_count]])

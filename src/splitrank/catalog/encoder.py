@@ -196,16 +196,16 @@ def compute_popularity(sales_rank: int | None) -> int:
     return max(255 - round(math.log2(sales_rank) * POPULARITY_PER_DOUBLING), 0)
 
 
-def _tokenize_text(text: str) -> set[str]:
+def tokenize_text(text: str) -> set[str]:
     """Return the words of `text` without a plural "s". Each Chinese or Japanese character is a word."""
     return {word.removesuffix("s") for word in _TOKEN_PATTERN.findall(text.casefold())}
 
 
-_tokenize_name = lru_cache(maxsize=1 << 16)(_tokenize_text)
+_tokenize_name = lru_cache(maxsize=1 << 16)(tokenize_text)
 
 
 def _extract_style_tokens(item: CatalogItem) -> set[str]:
-    return _tokenize_text(item.title) - _tokenize_name(item.category) - _tokenize_name(item.brand)
+    return tokenize_text(item.title) - _tokenize_name(item.category) - _tokenize_name(item.brand)
 
 
 def _build_token_matrix(items: Sequence[CatalogItem], vocabulary: dict[str, int]) -> sparse.csr_array:

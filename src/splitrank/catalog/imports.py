@@ -1,4 +1,4 @@
-"""Imports: replacing the whole catalog, its order history or its related items."""
+"""Imports: replacing the whole catalog, its order history, its view log or its related items."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
@@ -13,9 +13,16 @@ from splitrank.catalog.differences import (
     resolve_changes,
 )
 from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
+from splitrank.catalog.held_out import Source
 from splitrank.catalog.item import CatalogError, CatalogItem
 from splitrank.catalog.journal import Journal, replay_operations
-from splitrank.catalog.orders import Orders, RelatedItems, RelationCounts, index_orders, index_related_items
+from splitrank.catalog.orders import (
+    RelatedItems,
+    RelationCounts,
+    Sequences,
+    index_related_items,
+    index_sequences,
+)
 from splitrank.catalog.patches import create_patch
 from splitrank.catalog.planner import Planner
 from splitrank.catalog.prepared import prepare_delta
@@ -34,7 +41,8 @@ from splitrank.catalog.segments import (
 )
 from splitrank.catalog.source import SourceEntry, select_entries
 from splitrank.catalog.validation import check_unique_ids
-from splitrank.catalog.view import CatalogView
+from splitrank.catalog.view import HELD_OUT, CatalogView
+from splitrank.protocol.tables import MAX_SLOT_COUNT
 from splitrank.store.interface import Store
 
 _MAX_NEW_FRACTION = 1 / 3  # An import that adds more is a new catalog, whose items do not count as new.
@@ -108,10 +116,16 @@ class Importer:
                 return differences.create_result(base.head.revision)
             await self._import_differences(base, rules, differences, report_progress)
         report_progress("Planning the libraries", 0.0)
-        return differences.create_result((await self._planner.plan_libraries()).revision)
+        await self._planner.plan_libraries()
+        return differences.create_result((await self._planner.relate_items()).revision)
 
-    async def import_orders(self, orders: Orders) -> RelationCounts:
-        return await self._import_relations(partial(index_orders, orders))
+    async def import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
+        """A first import admits its popular items to the libraries at once, later ones gradually."""
+        is_first = not (await self._rebuilder.load_view())[1].get_max_revision(HELD_OUT + source)
+        counts = await self._import_relations(partial(index_sequences, source, rows))
+        await self._planner.plan_libraries(MAX_SLOT_COUNT * is_first)
+        await self._planner.relate_items()
+        return counts
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
         """Replace the table. None deletes it; a table without a known pair is refused as a failed export."""
@@ -196,5 +210,4 @@ class Importer:
                 base,
                 lambda head, later: self._builder.append_revision(head, exclude_priors(segment, later)),
             )
-        await self._planner.plan_libraries()
         return counts

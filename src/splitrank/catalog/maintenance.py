@@ -25,6 +25,7 @@ PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 SWAP_INTERVAL_SECONDS = 3600.0
 SWAPS_PER_INTERVAL = 12  # About 22 KB a day for each device.
+RELATING_INTERVAL_WALL_SECONDS = 3600.0  # Imports relate their items at once.
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
@@ -114,6 +115,7 @@ async def run_catalog_maintenance(
             indexer = _Indexer(store, writer, config.time_scale)
             steps = (
                 lambda: indexer.follow_model(get_latest_manifest()),
+                indexer.relate_items,
                 indexer.compact_if_needed,
                 GarbageCollector(store).collect_while_crowded,
             )
@@ -150,6 +152,7 @@ class _Indexer:
         self._time_scale = time_scale
         self._planned_revision = 0
         self._plans_due_at = self._pages_due_at = -math.inf
+        self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
         self._swaps_due_at = get_monotonic_time() + SWAP_INTERVAL_SECONDS / time_scale
 
     async def follow_model(self, manifest: Manifest | None) -> None:
@@ -182,6 +185,11 @@ class _Indexer:
     async def expire_items(self) -> None:
         if await read_head(self._store):
             await self._writer.expire_items()
+
+    async def relate_items(self) -> None:
+        if get_monotonic_time() >= self._relating_due_at and await read_head(self._store):
+            self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
+            await self._writer.relate_items()
 
     async def compact_if_needed(self) -> None:
         head = await read_head(self._store)

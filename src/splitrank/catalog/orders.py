@@ -1,22 +1,31 @@
-"""The rows that follow from an order history, or from the shop's own table of related items."""
+"""The rows that follow from an order history, a view log, or the shop's own table of related items."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from typing import get_args
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from splitrank.catalog.demand import compute_popularities, estimate_demand
+from splitrank.catalog.held_out import Source, hold_out_sequences
 from splitrank.catalog.identifiers import find_item_indexes
 from splitrank.catalog.item import CatalogError
-from splitrank.catalog.related_items import find_related_items
-from splitrank.catalog.segments import Segment, create_table, merge_tables
+from splitrank.catalog.item_pairs import count_pairs
+from splitrank.catalog.related_items import (
+    MAX_PAIR_COUNT,
+    find_library_items,
+    get_sequence_counts,
+    index_pairs,
+    replace_rows,
+)
+from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.source import SourceEntry
-from splitrank.catalog.view import PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView, ItemNumbers
+from splitrank.catalog.view import PRIORS, RELATED, RELATED_DTYPE, SUPPLIED, CatalogView
+from splitrank.model.arrays import IndexArray
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
-Orders = Iterable[tuple[str, str]]  # A buyer (or an order) and an item identifier, in time order.
+Sequences = Iterable[tuple[Hashable, str]]  # A buyer or a session, and an item identifier, in time order.
 RelatedItems = Mapping[str, Sequence[str]]  # By item identifier, best first.
 
 _MAX_REPORTED_ID_COUNT = 100
@@ -27,6 +36,7 @@ class RelationCounts(msgspec.Struct, frozen=True):
     item_count: int  # Items that have related items from this source.
     unknown_count: int  # Distinct identifiers that are not in the catalog, and were skipped.
     unknown_item_ids: list[str]  # The first of them.
+    fitted_version: int | None = None  # If the import has published weights.
 
 
 def _find_numbers(stored: Mapping[str, SourceEntry], item_ids: Iterable[str]) -> dict[str, int | None]:
@@ -44,61 +54,67 @@ def _find_numbers(stored: Mapping[str, SourceEntry], item_ids: Iterable[str]) ->
     }
 
 
-def _replace_related_rows(
-    view: CatalogView,
-    name: str,
-    item_numbers: ItemNumbers,
-    references: NDArray[np.integer],
-    numbers_by_id: Mapping[str, int | None],
-) -> tuple[Segment, RelationCounts]:
-    rows = np.zeros(len(item_numbers), RELATED_DTYPE)
-    rows["references"], rows["is_set"] = references, references.any(axis=1)
-    chain = view.get_chain(name)
-    cleared = create_table(old_keys := chain.list_keys(), np.zeros(len(old_keys), RELATED_DTYPE))
-    table = merge_tables([cleared, create_table(item_numbers, rows)])
-    old, new = chain.get_rows(table.keys, RELATED_DTYPE)["references"], table.columns["references"]
-    is_changed = (old != new).any(axis=1)
-    if name == RELATED:  # Derived rows vary by chance, and every device downloads each one that changes.
-        common_counts = sum((old == column[:, None]).any(axis=1) & (column > 0) for column in new.T)
-        is_changed &= 2 * common_counts <= np.maximum(np.count_nonzero(old, 1), np.count_nonzero(new, 1))
+def _count_relations(item_count: int, numbers_by_id: Mapping[str, int | None]) -> RelationCounts:
     unknown_ids = [item_id for item_id, number in numbers_by_id.items() if number is None]
-    counts = RelationCounts(int(rows["is_set"].sum()), len(unknown_ids), unknown_ids[:_MAX_REPORTED_ID_COUNT])
-    return {name: table.select_rows(is_changed)}, counts
+    return RelationCounts(item_count, len(unknown_ids), unknown_ids[:_MAX_REPORTED_ID_COUNT])
 
 
-def index_orders(
-    orders: Orders, view: CatalogView, stored: Mapping[str, SourceEntry]
+def _number_rows(
+    source: Source, rows: Sequences, stored: Mapping[str, SourceEntry]
+) -> tuple[IndexArray, IndexArray, dict[str, int | None]]:
+    """Return the sequence index and the item number of each distinct known row, and the items' numbers."""
+    sequence_indexes: dict[Hashable, int] = {}
+    id_indexes: dict[str, int] = {}
+    keys = np.fromiter(
+        (
+            sequence_indexes.setdefault(name, len(sequence_indexes)) << 32
+            | id_indexes.setdefault(item_id, len(id_indexes))
+            for name, item_id in rows
+        ),
+        np.intp,
+    )
+    if not len(keys):
+        raise CatalogError(f"the {source} must name at least 1 item, got 0")
+    numbers_by_id = _find_numbers(stored, id_indexes)
+    numbers = np.array([-1 if each is None else each for each in numbers_by_id.values()])[keys & 0xFFFFFFFF]
+    sequences, numbers = keys[numbers >= 0] >> 32, numbers[numbers >= 0]
+    first_rows = np.sort(np.unique(sequences << 32 | numbers, return_index=True)[1])
+    return sequences[first_rows], numbers[first_rows], numbers_by_id
+
+
+def index_sequences(
+    source: Source, rows: Sequences, view: CatalogView, stored: Mapping[str, SourceEntry]
 ) -> tuple[Segment, RelationCounts]:
-    """Replace the related items of the previous history, and the popularity of items without a sales rank."""
-    orders = list(orders)
-    if not orders:
-        raise CatalogError("an order history must have at least 1 order, got 0")
-    numbers_by_id = _find_numbers(stored, (item_id for _, item_id in orders))
-    buyers: dict[str, int] = {}
-    purchases = [
-        (buyers.setdefault(buyer, len(buyers)), number)
-        for buyer, item_id in dict.fromkeys(orders)
-        if (number := numbers_by_id[item_id]) is not None
-    ]
-    buyer_indexes, purchased_numbers = np.array(purchases).T
+    """Replace the pairs of `source`, and the popularity of items without a sales rank."""
+    sequences, numbers, numbers_by_id = _number_rows(source, rows, stored)
+    segment, is_kept = hold_out_sequences(source, sequences, numbers)
     item_numbers = np.sort(np.array([entry.item_number for entry in stored.values()], np.uint32))
-    item_indexes = item_numbers.searchsorted(np.asarray(purchased_numbers, np.uint32))
-    related_indexes = find_related_items(buyer_indexes, item_indexes, len(item_numbers))
-    references = np.where(related_indexes < 0, 0, item_numbers[related_indexes] + 1)
-    segment, counts = _replace_related_rows(view, RELATED, item_numbers, references, numbers_by_id)
+    items = item_numbers.searchsorted(numbers[is_kept].astype(np.uint32))
+    counts = np.bincount(items, minlength=len(item_numbers))
+    other_counts = (
+        get_sequence_counts(view, each, item_numbers) for each in get_args(Source) if each != source
+    )
 
     records = view.get_records(item_numbers)
-    buyer_counts = np.bincount(item_indexes, minlength=len(records))
-    records["popularity"] = compute_popularities(estimate_demand(records, buyer_counts))
     ranked_numbers = [entry.item_number for entry in stored.values() if entry.item and entry.item.sales_rank]
+    is_unranked = ~np.isin(item_numbers, ranked_numbers)
+    popularities = compute_popularities(estimate_demand(records, counts + sum(other_counts)))
+    records["popularity"][is_unranked] = popularities[is_unranked]
     priors = create_table(item_numbers, records[["popularity", "typical_price_bucket"]])
-    return segment | {PRIORS: priors.select_rows(~np.isin(item_numbers, ranked_numbers))}, counts
+    segment[PRIORS] = priors.select_rows(is_unranked)
+
+    # The libraries will be planned again, and will then hold about these items.
+    held_count = np.count_nonzero(find_library_items(view, item_numbers))
+    is_held = records["popularity"] >= np.sort(records["popularity"])[-held_count]
+    pairs = count_pairs(sequences[is_kept], items, is_held, MAX_PAIR_COUNT)
+    segment |= index_pairs(view, source, item_numbers, counts, pairs)
+    return segment, _count_relations(len(np.unique(pairs.sources)), numbers_by_id)
 
 
 def index_related_items(
     related_items: RelatedItems, view: CatalogView, stored: Mapping[str, SourceEntry]
 ) -> tuple[Segment, RelationCounts]:
-    """Replace the previous table. An item's row in it takes precedence over the order history."""
+    """Replace the previous table. An item's row in it takes precedence over the derived one."""
     related_items = {  # A cell may hold a list.
         key: [each for text in others for each in ([text] if text in stored else _LIST_ELEMENT.findall(text))]
         for key, others in related_items.items()
@@ -112,6 +128,6 @@ def index_related_items(
                 if other is not None and other != number:
                     rows.setdefault(number, {})[other + 1] = None
     padded_rows = [[*row, *[0] * MAX_RELATED_COUNT][:MAX_RELATED_COUNT] for row in rows.values()]
-    references = np.array(padded_rows, np.uint32).reshape(-1, MAX_RELATED_COUNT)
-    item_numbers = np.fromiter(rows, np.uint32)
-    return _replace_related_rows(view, RELATED + SUPPLIED, item_numbers, references, numbers_by_id)
+    table_rows = np.array([(True, row) for row in padded_rows], RELATED_DTYPE)
+    table = replace_rows(view, RELATED + SUPPLIED, np.fromiter(rows, np.uint32), table_rows)
+    return {RELATED + SUPPLIED: table}, _count_relations(len(rows), numbers_by_id)

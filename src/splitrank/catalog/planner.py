@@ -13,10 +13,12 @@ from splitrank.catalog.plans import plan_libraries
 from splitrank.catalog.rebuilds import (
     Rebuilder,
 )
+from splitrank.catalog.related_items import relate_items
 from splitrank.catalog.revisions import RevisionBuilder
-from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table
+from splitrank.catalog.segments import PENDING_REVISION, Segment, assign_revision, create_table, estimate_size
 from splitrank.catalog.view import (
     OFFSET_DTYPE,
+    PAIRS,
     PLANS,
     POPULARITY_OFFSETS,
     PRIORS,
@@ -26,11 +28,15 @@ from splitrank.catalog.view import (
 )
 from splitrank.environment import get_unix_time
 from splitrank.model.weights import Weights
-from splitrank.store.quota import allow_reserved_space
+from splitrank.store.interface import Store
+from splitrank.store.quota import allow_reserved_space, wait_for_space
 
 
 class Planner:
-    def __init__(self, builder: RevisionBuilder, committer: Committer, rebuilder: Rebuilder) -> None:
+    def __init__(
+        self, store: Store, builder: RevisionBuilder, committer: Committer, rebuilder: Rebuilder
+    ) -> None:
+        self._store = store
         self._builder = builder
         self._committer = committer
         self._rebuilder = rebuilder
@@ -38,6 +44,14 @@ class Planner:
     async def plan_libraries(self, swap_count: int = 0) -> CatalogHead:
         """See `plans.plan_libraries`."""
         return await self._append_plans(lambda view, revision: plan_libraries(view, revision, swap_count))
+
+    async def relate_items(self) -> CatalogHead:
+        """See `related_items.relate_items`."""
+        base_head, base_view = await self._rebuilder.load_view()
+        segment = await asyncio.to_thread(relate_items, base_view, PENDING_REVISION)
+        if segment:
+            await wait_for_space(self._store, estimate_size(segment))
+        return await self._append_segment(base_head, base_view, segment, (PAIRS,))
 
     async def apply_model(self, feature_space: bytes, weights: Weights) -> None:
         """Plan the pages for the current libraries and the model with `weights`."""
@@ -76,10 +90,17 @@ class Planner:
         """A plan stays valid through changes of items. It is discarded if plans or related items changed."""
         base_head, base_view = await self._rebuilder.load_view()
         segment = await asyncio.to_thread(create_segment, base_view, PENDING_REVISION)
+        with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
+            return await self._append_segment(base_head, base_view, segment, (PLANS, RETIREMENTS, RELATED))
+
+    async def _append_segment(
+        self, base_head: CatalogHead, base_view: CatalogView, segment: Segment, input_names: tuple[str, ...]
+    ) -> CatalogHead:
+        """Discard `segment` if the tables `input_names` have changed since `base_view`."""
 
         async def append_segment(head: CatalogHead) -> CatalogHead:
             revisions = {
-                view.get_max_revision(PLANS, RETIREMENTS, RELATED)
+                view.get_max_revision(*input_names)
                 for view in (base_view, await self._builder.load_view(head))
             }
             if len(revisions) > 1 or head.catalog_id != base_head.catalog_id:
@@ -87,11 +108,8 @@ class Planner:
             head = replace(
                 head,
                 revision=head.revision
-                + any(name.startswith((PLANS, RETIREMENTS, PRIORS)) for name in segment),
+                + any(name.startswith((PLANS, RELATED, RETIREMENTS, PRIORS)) for name in segment),
             )
             return await self._builder.append_segment(head, assign_revision(segment, head.revision))
 
-        if not segment:
-            return base_head
-        with allow_reserved_space():  # The slots of removed items must be reassigned in a full store too.
-            return await self._committer.update_head(append_segment)
+        return await self._committer.update_head(append_segment) if segment else base_head

@@ -6,9 +6,10 @@ Every device of the region downloads each reassigned slot, so a plan changes as 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.catalog.demand import order_library
+from splitrank.catalog.demand import FIRST_SLOT_COUNT, TOP_ITEM_COUNT, order_library
 from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
+from splitrank.catalog.related_items import relate_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.view import (
     AVAILABILITIES,
@@ -36,11 +37,9 @@ _TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see jour
 _MAX_WITHHELD_ITEM_COUNT = PAGE_SIZE - SLATE_SIZE  # A region that lacks no more shares the default plan.
 _MAX_UNNEEDED_PLAN_COUNT = 8  # Retiring a plan makes its devices refill, and stock-outs come and go.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
-_ROW_BYTES = 24  # Besides the display fields and related slots.
+_ROW_BYTES = 40  # Besides the display fields. It includes related slots, which are derived from the plan.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
-_FIRST_SLOT_COUNT = 4 * BLOCK_SIZE  # Those that every device holds.
-_TOP_ITEM_COUNT = 2 * BLOCK_SIZE  # Such a best seller gets an early slot at once.
 _MAX_OVERSIZE_FACTOR = 1.5
 # In items times plans. Maintenance plans what a commit leaves out.
 _FREE_PLANNING_COST = 5000
@@ -84,7 +83,8 @@ def complete_delta(view: CatalogView, segment: Segment, revision: int, item_coun
 
 def create_snapshot(segment: Segment, revision: int, slot_count: int | None = None) -> Segment:
     segment = finish_segment(CatalogView([]), segment, revision)
-    return segment | plan_libraries(CatalogView([segment]), revision, slot_count=slot_count)
+    segment |= plan_libraries(CatalogView([segment]), revision, slot_count=slot_count)
+    return segment | relate_items(CatalogView([segment]), revision)
 
 
 def plan_libraries(
@@ -98,7 +98,7 @@ def plan_libraries(
     records = view.get_records(item_numbers)
     text_sizes = view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
     related_items = view.get_related_items(item_numbers)
-    sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes + 2 * (related_items != NO_ITEM_NUMBER).sum(axis=1)
+    sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes
     regions, segment = _select_plan_regions(view)
     regions_without_pages = []
     has_moved_relative = np.zeros(len(item_numbers), np.bool_)
@@ -157,7 +157,7 @@ def _assign_slots(
 ) -> NDArray[np.unsignedinteger] | None:
     """Return the new plan, or None if it would be so far from `ideal_order` that a refill is better."""
     capacity, free_rank = min(capacity, len(ideal_order)), len(ideal_order)
-    if not len(old_plan) or len(old_plan) > _MAX_OVERSIZE_FACTOR * capacity + _FIRST_SLOT_COUNT:
+    if not len(old_plan) or len(old_plan) > _MAX_OVERSIZE_FACTOR * capacity + FIRST_SLOT_COUNT:
         return None
     is_held = np.isin(ideal_order, old_plan)
     ranks = np.full(max(len(old_plan), capacity), free_rank)  # By slot: the item's index in `ideal_order`.
@@ -167,14 +167,14 @@ def _assign_slots(
     missing_ranks = np.flatnonzero(~is_held)
     free_count = min(int(np.sum(ranks == free_rank)), len(missing_ranks))
     admitted_count = int(np.sum(missing_ranks < _ADMISSION_FRACTION * capacity))
-    top_count = int(np.sum(missing_ranks < _TOP_ITEM_COUNT))
+    top_count = int(np.sum(missing_ranks < TOP_ITEM_COUNT))
     count = max(free_count, min(admitted_count, max(free_count + swap_count, top_count)))
     ranks[np.sort(np.argsort(-ranks, kind="stable")[:count])] = missing_ranks[:count]
 
-    late_slots = 2 * _FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * _FIRST_SLOT_COUNT :] < _TOP_ITEM_COUNT)
-    if len(late_slots) > _TOP_ITEM_COUNT // 2 or admitted_count - count > capacity // 2:
+    late_slots = 2 * FIRST_SLOT_COUNT + np.flatnonzero(ranks[2 * FIRST_SLOT_COUNT :] < TOP_ITEM_COUNT)
+    if len(late_slots) > TOP_ITEM_COUNT // 2 or admitted_count - count > capacity // 2:
         return None
-    early_slots = np.argsort(-ranks[:_FIRST_SLOT_COUNT])[: len(late_slots)]
+    early_slots = np.argsort(-ranks[:FIRST_SLOT_COUNT])[: len(late_slots)]
     plan = np.pad(old_plan, (0, len(ranks) - len(old_plan)))
     plan[ranks < free_rank] = ideal_order[ranks[ranks < free_rank]]
     plan[early_slots], plan[late_slots] = plan[late_slots], plan[early_slots]

@@ -1,40 +1,148 @@
-"""Related items from an order history: those that the same shoppers bought."""
+"""The derived related items: for each item, the best of its pairs from orders, views and titles.
+
+An import stores its own pairs, so that it can be replaced without the other. Titles are compared only within
+the libraries, because a device cannot show another item; that cost does not grow with the catalog.
+"""
+
+from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import sparse
 
-from splitrank.model.arrays import count_earlier_occurrences
+from splitrank.catalog.held_out import Source
+from splitrank.catalog.item_pairs import Pairs, compare_titles, join_pairs, score_pairs, sum_pairs
+from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_tables
+from splitrank.catalog.view import ITEMS, PAIRS, RELATED, RELATED_DTYPE, SINGLE_KEY, CatalogView, ItemNumbers
+from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.protocol.displays import decode_display
+from splitrank.protocol.items import POPULARITY_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
 
-# A buyer's longer history is cut into baskets of this size, which keeps the pair count linear in the orders.
-MAX_BASKET_SIZE = 32
-_PSEUDO_BUYER_COUNT = 5  # Keeps two items with one common buyer each from looking identical.
-_BATCH_PURCHASE_COUNT = 100_000
+MAX_PAIR_COUNT = 16  # For each item and source.
+_MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
+_WEIGHT_UNIT = 1 / 8
+_TITLE_WEIGHT = 0.15  # Equal titles count like two sequences with two otherwise unseen items.
+_TITLE_POPULARITY_EXPONENT = 0.1
+_ABSENT_TARGET_FACTOR = 1e-3
+_COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
+_PAIR_DTYPE = np.dtype(
+    [*_COUNT_DTYPE.descr, ("references", "<u4", (MAX_PAIR_COUNT,)), ("weights", "<u4", (MAX_PAIR_COUNT,))]
+)
 
 
-def find_related_items(
-    buyer_indexes: NDArray[np.integer], item_indexes: NDArray[np.integer], item_count: int
-) -> NDArray[np.int32]:
-    """Return MAX_RELATED_COUNT item indexes for each item, best first, padded with -1.
+def replace_rows(view: CatalogView, name: str, item_numbers: ItemNumbers, rows: NDArray[np.void]) -> Table:
+    """Return the changes after which the table `name` has `rows`, and zeros for every other item."""
+    chain = view.get_chain(name)
+    cleared = create_table(old_keys := chain.list_keys(), np.zeros(len(old_keys), rows.dtype))
+    table = merge_tables([cleared, create_table(item_numbers, rows)])
+    new_rows = np.zeros(len(table.keys), rows.dtype)
+    new_rows[table.keys.searchsorted(item_numbers)] = rows
+    return table.select_rows(chain.get_rows(table.keys, rows.dtype) != new_rows)
 
-    The arguments have one element for each purchase, in time order. A buyer is a user if known, or else
-    an order. Similarity is the number of common buyers over the geometric mean of the two buyer counts.
-    """
-    related_items = np.full((item_count, MAX_RELATED_COUNT), -1, np.int32)
-    keys = buyer_indexes.astype(np.int64) << 32
-    first_purchases = np.sort(np.unique(keys | item_indexes, return_index=True)[1])
-    keys, items = keys[first_purchases], item_indexes[first_purchases]
-    baskets = np.unique(keys | count_earlier_occurrences(keys) // MAX_BASKET_SIZE, return_inverse=True)[1]
-    by_item = sparse.csr_array((np.ones(len(items), np.float32), (items, baskets)), (item_count, len(items)))
-    by_basket = by_item.T.tocsr()
-    norms = np.sqrt(np.diff(by_item.indptr) + _PSEUDO_BUYER_COUNT)
-    batch_starts = 1 + np.flatnonzero(np.diff(by_item.indptr[:-1] // _BATCH_PURCHASE_COUNT))
-    for batch in np.split(np.arange(item_count), batch_starts):
-        pairs = (by_item[batch] @ by_basket).tocoo()
-        order = np.lexsort((pairs.col, -pairs.data / norms[pairs.col], pairs.row))
-        order = order[batch[pairs.row[order]] != pairs.col[order]]
-        ranks = count_earlier_occurrences(pairs.row[order])
-        best = order[ranks < MAX_RELATED_COUNT]
-        related_items[batch[pairs.row[best]], ranks[ranks < MAX_RELATED_COUNT]] = pairs.col[best]
-    return related_items
+
+def find_library_items(view: CatalogView, item_numbers: ItemNumbers) -> MaskArray:
+    is_held = np.zeros(len(item_numbers), np.bool_)
+    for region in view.planned_regions:
+        indexes = _find_indexes(item_numbers, view.get_plan(region)[0])
+        is_held[indexes[indexes >= 0]] = True
+    return is_held
+
+
+def get_sequence_counts(view: CatalogView, source: Source, item_numbers: ItemNumbers) -> IndexArray:
+    return (
+        view.get_chain(PAIRS + source).get_rows(item_numbers, _COUNT_DTYPE)["sequence_count"].astype(np.intp)
+    )
+
+
+def index_pairs(
+    view: CatalogView, source: Source, item_numbers: ItemNumbers, sequence_counts: IndexArray, pairs: Pairs
+) -> Segment:
+    """Replace the stored pairs of `source`. `pairs` are sorted by their source item."""
+    indexes = np.flatnonzero(sequence_counts)
+    indexes = np.sort(indexes[np.argsort(-sequence_counts[indexes], kind="stable")[:_MAX_STORED_ITEM_COUNT]])
+    pairs = pairs.select_pairs(np.isin(pairs.sources, indexes))
+    rows, cells = np.zeros(len(indexes), _PAIR_DTYPE), _locate_cells(indexes, pairs)
+    rows["sequence_count"] = sequence_counts[indexes]
+    rows["references"][cells] = item_numbers[pairs.targets] + 1
+    rows["weights"][cells] = np.rint(pairs.weights / _WEIGHT_UNIT)
+    return {PAIRS + source: replace_rows(view, PAIRS + source, item_numbers[indexes], rows)}
+
+
+def relate_items(view: CatalogView, revision: int) -> Segment:
+    """Return the rows of RELATED that have changed by half, since every device downloads each of them."""
+    segment = assign_revision(_migrate_order_rows(view), revision)
+    view = CatalogView([*view.segments, segment])
+    item_numbers = view.list_item_numbers()
+    is_held = find_library_items(view, item_numbers)
+    pairs = join_pairs([_score_stored_pairs(view, item_numbers), _score_titles(view, item_numbers, is_held)])
+    pairs = sum_pairs(pairs, len(item_numbers))
+    factors = np.where(is_held[pairs.sources] & ~is_held[pairs.targets], _ABSENT_TARGET_FACTOR, 1)
+    pairs = pairs.select_best(pairs.weights * factors, MAX_RELATED_COUNT)
+    indexes = np.unique(pairs.sources)
+    rows = np.zeros(len(indexes), RELATED_DTYPE)
+    rows["is_set"], rows["references"][_locate_cells(indexes, pairs)] = True, item_numbers[pairs.targets] + 1
+    table = replace_rows(view, RELATED, item_numbers[indexes], rows)
+    old = view.get_chain(RELATED).get_rows(table.keys, RELATED_DTYPE)["references"]
+    new = table.columns["references"]
+    common_counts = sum((old == column[:, None]).any(axis=1) & (column > 0) for column in new.T)
+    is_changed = 2 * common_counts <= np.maximum(np.count_nonzero(old, 1), np.count_nonzero(new, 1))
+    return segment | assign_revision({RELATED: table.select_rows(is_changed)}, revision)
+
+
+def _migrate_order_rows(view: CatalogView) -> Segment:
+    """Release 0.2.0 stored related items without pairs. A row of PAIRS records their conversion."""
+    if view.get_chain(PAIRS).tables:
+        return {}
+    segment = {PAIRS: create_table(SINGLE_KEY, None)}
+    if not view.get_chain(PAIRS + "orders").tables:
+        item_numbers = view.get_chain(RELATED).list_keys()
+        rows = np.zeros(len(item_numbers), _PAIR_DTYPE)
+        old_rows = view.get_chain(RELATED).get_rows(item_numbers, RELATED_DTYPE)
+        rows["references"][:, :MAX_RELATED_COUNT] = old_rows["references"]
+        rows["weights"] = np.arange(MAX_PAIR_COUNT, 0, -1)
+        segment[PAIRS + "orders"] = create_table(item_numbers, rows)
+    return segment
+
+
+def _find_indexes(item_numbers: ItemNumbers, values: ItemNumbers) -> IndexArray:
+    """Return the index of each value in the ascending `item_numbers`, or -1."""
+    indexes = item_numbers.searchsorted(values)
+    return np.where(item_numbers.searchsorted(values, "right") > indexes, indexes, -1)
+
+
+def _locate_cells(indexes: IndexArray, pairs: Pairs) -> tuple[IndexArray, IndexArray]:
+    """Return each pair's row in a table of the items `indexes`, and its column."""
+    sources = pairs.sources
+    return indexes.searchsorted(sources), np.arange(len(sources)) - sources.searchsorted(sources)
+
+
+def _score_stored_pairs(view: CatalogView, item_numbers: ItemNumbers) -> Pairs:
+    parts, sequence_counts = [], np.zeros(len(item_numbers), np.intp)
+    for source in get_args(Source):
+        chain = view.get_chain(PAIRS + source)
+        indexes = np.flatnonzero(np.isin(item_numbers, chain.list_keys()))
+        rows = chain.get_rows(item_numbers[indexes], _PAIR_DTYPE)
+        sequence_counts[indexes] += rows["sequence_count"]
+        cells = np.nonzero(rows["references"])
+        targets = _find_indexes(item_numbers, rows["references"][cells] - 1)
+        pairs = Pairs(indexes[cells[0]], targets, rows["weights"][cells] * _WEIGHT_UNIT)
+        parts.append(pairs.select_pairs(targets >= 0))
+    pairs = join_pairs(parts)
+    return pairs._replace(weights=score_pairs(pairs, sequence_counts))
+
+
+def _score_titles(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray) -> Pairs:
+    contents = view.get_chain(ITEMS).get_contents(item_numbers[is_held])
+    displays = (decode_display(content, view.display_dictionary) for content in contents)
+    entries = sorted(
+        (display.category, display.title.casefold(), index)
+        for index, display in zip(np.flatnonzero(is_held).tolist(), displays, strict=True)
+        if display.title
+    )
+    if not entries:
+        return join_pairs([])
+    indexes = np.array([index for _, _, index in entries])
+    doublings = view.get_priors(item_numbers[indexes])["popularity"] / POPULARITY_PER_DOUBLING
+    factors = _TITLE_WEIGHT * 2 ** (_TITLE_POPULARITY_EXPONENT * (doublings - np.median(doublings)))
+    sources, targets, weights = compare_titles([title for _, title, _ in entries], factors, MAX_PAIR_COUNT)
+    return Pairs(indexes[sources], indexes[targets], weights)

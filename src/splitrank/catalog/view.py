@@ -24,8 +24,9 @@ PRICES = "prices/"
 AVAILABILITIES = "availabilities/"
 EXPIRATIONS = "expirations"  # The next expiration date of the item or its offers; 0 for none.
 VECTORS = "vectors/"
-RELATED = "related/"  # From the order history, unless SUPPLIED overrides it as a region would.
+RELATED = "related/"  # From orders, views and titles, unless SUPPLIED overrides it as a region would.
 SUPPLIED = "supplied"
+PAIRS = "pairs/"  # By source: what related_items.py derives RELATED from.
 # Other tables.
 KEYS = "keys"  # By the item key that tokens carry.
 PLANS = "plans/"  # By slot.
@@ -226,6 +227,6 @@ def compact_segments(segments: Sequence[Segment], feature_spaces: Collection[byt
             name == AVAILABILITIES
         ):  # A device of any age must learn that an item of its library was removed.
             merged[name] = table.select_rows(np.isin(table.keys, np.concatenate([stored_numbers, *planned])))
-        elif not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
+        elif name != PAIRS and not name.startswith((PLANS, RETIREMENTS, PAGES, DICTIONARY, HELD_OUT)):
             merged[name] = table.select_rows(np.isin(table.keys, stored_numbers))
     return merged

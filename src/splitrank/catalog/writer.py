@@ -55,8 +55,9 @@ class CatalogWriter:
         self.list_recalls = changes.list_recalls
         self.set_recalls = changes.set_recalls
 
-        planner = Planner(builder, committer, rebuilder)
+        planner = Planner(store, builder, committer, rebuilder)
         self.plan_libraries = planner.plan_libraries
+        self.relate_items = planner.relate_items
         self.apply_model = planner.apply_model
         self.clear_popularity_offsets = planner.clear_popularity_offsets
         self.start_new_item_period = planner.start_new_item_period
@@ -64,7 +65,7 @@ class CatalogWriter:
         importer = Importer(store, builder, committer, rebuilder, planner, journal)
         self.start_import = importer.start_import
         self.import_items = importer.import_items
-        self.import_orders = importer.import_orders
+        self.import_sequences = importer.import_sequences
         self.import_related_items = importer.import_related_items
 
         spaces = SpaceWriter(store, builder, committer, rebuilder)

@@ -14,10 +14,13 @@ from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
     ColumnsOption,
     EncodingOption,
+    TimestampFormatOption,
+    TimeZoneOption,
     ValidStatusesOption,
     VoidStatusesOption,
     add_catalog_options,
     parse_columns,
+    parse_time_zone,
     read_catalog_file,
 )
 from splitrank.cli.common import (
@@ -287,6 +290,8 @@ def show_items(item_ids: list[str], config: ConfigOption = DEFAULT_CONFIG_PATH) 
 
 def _print_relation_counts(counts: "RelationCounts") -> None:
     console.print(f"{counts.item_count} items have related items from this file.")
+    if counts.fitted_version:
+        console.print(f"Published version {counts.fitted_version}, whose weights are fitted to this shop.")
     if counts.unknown_count:
         examples = _describe_ids(counts.unknown_item_ids[:3])
         console.print(
@@ -321,6 +326,41 @@ def import_orders(
     _print_relation_counts(run_operator(config, lambda operator: operator.import_orders(orders)))
 
 
+@app.command("import-views")
+def import_views(
+    path: Annotated[
+        Path, typer.Argument(help="One row for each product view: item_id, and session_id or visitor_id.")
+    ],
+    columns: ColumnsOption = None,
+    view_events: Annotated[
+        list[str] | None, typer.Option("--view-event", help="An event value that means a view. Repeatable.")
+    ] = None,
+    timestamp_format: TimestampFormatOption = None,
+    time_zone: TimeZoneOption = None,
+    encoding: EncodingOption = DEFAULT_ENCODING,
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Derive related items and popularity from a web site's view log. No visitor is stored.
+
+    Example: splitrank catalog import-views views.csv.gz
+    """
+    from splitrank.tables.events import VIEW_EVENTS, EventOptions, read_views
+
+    options = EventOptions(
+        columns=parse_columns("--column", columns),
+        encoding=encoding,
+        timestamp_format=timestamp_format,
+        time_zone=parse_time_zone(time_zone),
+        tap_events=view_events or VIEW_EVENTS,
+    )
+    with show_progress() as report_progress:
+        report_progress("Reading", 0)
+        views = read_views(path, options)
+        report_progress("Relating the items", 0)
+        counts = run_operator(config, lambda operator: operator.import_views(views))
+    _print_relation_counts(counts)
+
+
 @app.command("import-related")
 def import_related_items(
     path: Annotated[Path, typer.Argument(help="One row for each pair: item_id and related_item_id.")],
@@ -328,7 +368,7 @@ def import_related_items(
     encoding: EncodingOption = DEFAULT_ENCODING,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
-    """Replace the shop's own table of related items, which takes precedence over the order history.
+    """Replace the shop's own table of related items, which takes precedence over the derived one.
 
     Example: splitrank catalog import-related related.csv
     """

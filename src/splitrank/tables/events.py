@@ -3,7 +3,7 @@
 import re
 from array import array
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum, auto
@@ -123,6 +123,21 @@ def read_events(path: Path, options: EventOptions, option_name: str = "--column"
         item_ids=list(item_indexes),
         ignored_counts=ignored_counts,
     )
+
+
+def read_views(path: Path, options: EventOptions) -> Iterator[tuple[int, str]]:
+    """Return the session and the item identifier of each view, in time order."""
+    events = read_events(path, options)
+    is_view = (events.kinds == EventKind.TAP) & np.array(list(map(bool, events.item_ids)), bool)[
+        events.item_indexes
+    ]
+    if not is_view.any():
+        raise TableError(
+            f"{path}: no row is a view with a session and an item; name the event values that mean a view"
+            f" with --view-event. Ignored rows: {dict(events.ignored_counts)}"
+        )
+    item_ids = (events.item_ids[index] for index in events.item_indexes[is_view].data)
+    return zip(events.sessions[is_view].data, item_ids, strict=True)
 
 
 def _classify_event(options: EventOptions, event: str) -> EventKind:

@@ -1,0 +1,26 @@
+"""A related item as the admin API describes it. The backend passes it to the app with a product page."""
+
+from typing import Annotated
+
+import msgspec
+
+from splitrank.protocol.framing import UInt32
+from splitrank.protocol.items import NO_ITEM_NUMBER
+
+_Price = Annotated[str, msgspec.Meta(pattern=r"^([0-9]{1,12}(\.[0-9]{1,6})?)?$")]
+
+
+class RelatedItem(msgspec.Struct, frozen=True, kw_only=True):
+    """The fields have the meaning of a tile's."""
+
+    item_id: str
+    item_number: UInt32 = NO_ITEM_NUMBER
+    title: str = ""
+    category: str = ""
+    brand: str = ""
+    image: str = ""
+    url: str = ""
+    attributes: dict[str, str] = {}
+    regular_price: _Price = ""
+    sale_price: _Price = ""
+    currency: str = ""

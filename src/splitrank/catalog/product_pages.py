@@ -1,0 +1,45 @@
+"""The related items that a backend sends with a product page."""
+
+from typing import Any
+
+import numpy as np
+
+from splitrank.catalog.source import compute_item_keys
+from splitrank.catalog.view import (
+    ITEMS,
+    KEY_DTYPE,
+    KEYS,
+    PRICE_DTYPE,
+    PRICES,
+    REVISION_DTYPE,
+    Availability,
+    CatalogView,
+)
+from splitrank.environment import get_unix_time
+from splitrank.protocol.displays import decode_display
+from splitrank.protocol.related_item import RelatedItem
+
+_KEY_REVISION_DTYPE = np.dtype(KEY_DTYPE.descr + REVISION_DTYPE.descr)
+
+
+def describe_related_items(view: CatalogView, item_id: str, region: str = "") -> list[RelatedItem]:
+    """Return those that are available in `region`, best first. An unknown `item_id` has none."""
+    keys = view.get_chain(KEYS).get_rows(compute_item_keys([item_id]), _KEY_REVISION_DTYPE)
+    item_numbers = view.get_related_items(keys["item_number"][keys["revision"] > 0]).ravel()
+    item_numbers = item_numbers[view.get_availabilities(region, item_numbers) == Availability.AVAILABLE]
+    offers = view.get_regional_rows(PRICES, region, item_numbers, PRICE_DTYPE)
+    contents, items = view.get_chain(ITEMS).get_contents(item_numbers), []
+    for item_number, offer, content in zip(item_numbers.tolist(), offers, contents, strict=True):
+        display = decode_display(content, view.display_dictionary)
+        fields: dict[str, Any] = display._asdict() | {"attributes": dict(display.attributes)}
+        is_on_sale = offer["start"] <= get_unix_time() < (offer["end"] or np.inf)
+        items.append(
+            RelatedItem(
+                **fields,
+                item_number=item_number,
+                regular_price=offer["price"].decode(),
+                sale_price=offer["sale_price"].decode() if is_on_sale else "",
+                currency=offer["currency"].decode(),
+            )
+        )
+    return items
