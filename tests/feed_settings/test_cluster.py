@@ -12,12 +12,14 @@ from pathlib import Path
 import aiohttp
 import pytest
 
+from fixtures.admin import serve_api
 from fixtures.cluster import run_cluster
 from fixtures.scripted_gateway import RecordingObserver
 from fixtures.waiting import wait_until
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, MemoryStorage
+from splitrank.feed_settings.records import TOKEN_ARMS_PREFIX
 from splitrank.model.weights import carry_over_weights
 from splitrank.simulation.checker.observer import describe_model
 from splitrank.versions.manifests import require_manifest
@@ -66,6 +68,18 @@ async def test_commands_of_the_guide_reach_both_sdks(tmp_path):
         re.search(r"server-order +\d+ +\d+ +\d+\.\d+% \(.*\) +no", report)
         and "Sample ratio: p = 0." in report
     )
+
+
+async def test_report_needs_the_arms_once_a_token_has_overridden_one(tmp_path):
+    async with run_cluster(tmp_path, settings=SETTINGS) as (cluster, operator), serve_api(operator) as client:
+        await operator.feed.set_arm("trial", "new", fraction=0)
+        token = operator.issue_token("phone", arm="trial/new")
+        device = Device(gateways=cluster.gateways, token=token, storage=MemoryStorage())
+        with BackgroundRunner(device):
+            await sync_until(device, lambda: device.experiment_arms)
+        await operator.stores.control.wait_for_change(TOKEN_ARMS_PREFIX + "trial", None, 60)
+        response = await client.post("/v1/experiments/trial/report", json={"revenues": {"phone": 1}})
+        assert response.status == 400 and "tokens have named arms" in await response.text()
 
 
 async def test_frozen_arm_keeps_the_order_and_the_content_of_versions(tmp_path):

@@ -28,6 +28,7 @@ from splitrank.cluster.children import (
 from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
+from splitrank.feed_settings.records import TOKEN_ARMS_PREFIX
 from splitrank.membership.connections import open_stores
 from splitrank.runtime.logs import configure_logging
 from splitrank.runtime.progress import get_progress_time, record_loop_progress
@@ -65,7 +66,9 @@ async def _run_follower(config: NodeConfig, stores: Stores, relay_path: Path) ->
         get_range = sharer.get_range
     if services:
         services.append(membership.run())
-    await asyncio.gather(StoreRelay(stores.control, get_range).serve(relay_path), *services)
+    await asyncio.gather(
+        StoreRelay(stores.control, get_range, (TOKEN_ARMS_PREFIX,)).serve(relay_path), *services
+    )
 
 
 async def _run_role(

@@ -1,13 +1,22 @@
 """Following the shop's experiments and campaigns, and selecting those of a device."""
 
-from collections.abc import Mapping
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitrank.candidates.variants import CampaignSet, FeedVariant
+from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
-from splitrank.feed_settings.records import SETTINGS_KEY, FeedSettings, decode_settings, list_frozen_versions
+from splitrank.feed_settings.records import (
+    SETTINGS_KEY,
+    TOKEN_ARMS_PREFIX,
+    FeedSettings,
+    decode_settings,
+    list_frozen_versions,
+)
 from splitrank.membership.heartbeats import Controls
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights
 from splitrank.model.weights import carry_over_weights, encode_weights
@@ -18,40 +27,57 @@ from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Manifest, Model
 from splitrank.protocol.wire import encode_fields
 from splitrank.store.follower import KeyFollower
-from splitrank.store.interface import StoreReader
+from splitrank.store.interface import Store
 from splitrank.versions.manifests import require_manifest
 
+_RETRY_DELAY_SECONDS = 30.0
 _MAX_VARIANT_COUNT = 8192
 
 
 class ServedSettings(NamedTuple):
     settings: FeedSettings
     frozen_manifests: Mapping[int, Manifest]
+    record_token_arm: Callable[[str], None] = lambda experiment_name: None
 
 
 class SettingsFollower(KeyFollower):
     """Keeps the last settings while the store is down."""
 
-    def __init__(self, store: StoreReader) -> None:
+    def __init__(self, store: Store) -> None:
         super().__init__(store, SETTINGS_KEY)
         self._served: ServedSettings | None = None
+        self._commit = store.commit
+        self._token_arm_tasks: dict[str, asyncio.Task[None]] = {}
 
     def get_settings(self, unix_time: float) -> ServedSettings | None:
         """Return the same object until the settings change or a campaign ends; None before the first read."""
         if self._served:
-            settings, manifests = self._served
+            settings = self._served.settings
             current = {
                 name: each for name, each in settings.campaigns.items() if not each.has_ended(unix_time)
             }
             if len(current) < len(settings.campaigns):
-                self._served = ServedSettings(replace(settings, campaigns=current), manifests)
+                self._served = self._served._replace(settings=replace(settings, campaigns=current))
         return self._served
 
     async def _adopt_value(self, value: bytes | None) -> None:
         settings = decode_settings(value)
         versions = list_frozen_versions(settings)
         manifests = {version: await require_manifest(self._store, version) for version in versions}
-        self._served = ServedSettings(settings, manifests)
+        self._served = ServedSettings(settings, manifests, self._record_token_arm)
+
+    def _record_token_arm(self, experiment_name: str) -> None:
+        """The experiment's report must then not derive the arms from the identifiers."""
+
+        async def write_record() -> None:
+            while True:
+                with contextlib.suppress(SplitRankError):
+                    await self._commit(expected={}, puts={TOKEN_ARMS_PREFIX + experiment_name: b"1"})
+                    return
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+        if experiment_name not in self._token_arm_tasks:
+            self._token_arm_tasks[experiment_name] = asyncio.create_task(write_record())
 
 
 def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
@@ -120,12 +146,14 @@ class VariantSelector:
                 ),
                 experiment.arms[index],
             )
+            if arms[experiment.name] is not experiment.arms[index]:
+                self.inputs[0].record_token_arm(experiment.name)
         return arms
 
     def _create_variant(
         self, arm_digits: int, arm_code: int | None, segment: str | None, region: bytes
     ) -> FeedVariant:
-        (settings, manifests), controls, feature_space = self.inputs
+        (settings, manifests, _), controls, feature_space = self.inputs
         arms = self._list_arms(arm_digits, arm_code)
         arm_paths = {f"{name}/{arm.name}" for name, arm in arms.items()}
         campaigns = {

@@ -25,8 +25,14 @@ ResultT = TypeVar("ResultT")
 
 
 class StoreRelay:
-    def __init__(self, store: Store, get_range: Callable[..., Awaitable[object]] | None = None) -> None:
+    def __init__(
+        self,
+        store: Store,
+        get_range: Callable[..., Awaitable[object]] | None = None,
+        writable_prefixes: tuple[str, ...] = (),
+    ) -> None:
         """`get_range` replaces that of `store`."""
+        self._writable_prefixes = writable_prefixes
         self._store = store
         self._readers: dict[str, Callable[..., Awaitable[object]]] = {
             "get_value": store.get_value,
@@ -60,12 +66,19 @@ class StoreRelay:
             try:
                 if method_name == "wait_for_change":
                     return msgspec.msgpack.encode(("", await self._store.wait_for_change(*arguments)))
+                if method_name == "put_values":
+                    return msgspec.msgpack.encode(("", await self._put_values(*arguments)))
                 await self._wait_until_read_due(request, method_name)
             finally:
                 del self._joinable_calls[request]
             return msgspec.msgpack.encode(("", await self._readers[method_name](*arguments)))
         except SplitRankError as error:
             return msgspec.msgpack.encode((type(error).__name__, str(error)))
+
+    async def _put_values(self, puts: dict[str, bytes]) -> bool:
+        if not all(key.startswith(self._writable_prefixes) for key in puts):
+            raise SplitRankError(f"a worker may write only under {self._writable_prefixes}, got {list(puts)}")
+        return await self._store.commit(expected={}, puts=puts)
 
     async def _wait_until_read_due(self, request: bytes, method_name: str) -> None:
         if request in self._cooldowns:
@@ -80,7 +93,7 @@ class StoreRelay:
 
 
 class RelayedStore(Store):
-    """The read-only side of a StoreRelay. A shared `wait_for_change` may time out early."""
+    """A worker's side of a StoreRelay. A shared `wait_for_change` may time out early."""
 
     def __init__(self, socket_path: Path) -> None:
         self._socket_path = socket_path
@@ -115,13 +128,15 @@ class RelayedStore(Store):
         puts: Mapping[str, bytes],
         deleted_ranges: Sequence[tuple[str, str]] = (),
     ) -> bool:
-        raise NotImplementedError("a RelayedStore is read-only")
+        if expected or deleted_ranges:
+            raise NotImplementedError("a RelayedStore commits unconditional puts only")
+        return bool(await self._call_relay(bool, "put_values", puts))
 
     async def get_usage_fraction(self) -> float:
-        raise NotImplementedError("a RelayedStore is read-only")
+        raise NotImplementedError("a RelayedStore does no maintenance")
 
     async def reclaim_space(self) -> None:
-        raise NotImplementedError("a RelayedStore is read-only")
+        raise NotImplementedError("a RelayedStore does no maintenance")
 
     async def close(self) -> None:
         """No connection outlives its call."""
