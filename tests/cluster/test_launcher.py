@@ -6,11 +6,12 @@ import socket
 import aiohttp
 import pytest
 
-from fixtures.cluster import create_items
+from fixtures.cluster import create_items, run_cluster
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.head import HEAD_KEY
+from splitrank.cluster.children import get_metrics_directory
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
 
@@ -49,3 +50,13 @@ async def test_undecodable_record_is_named_by_status_log_and_readiness(tmp_path,
 
         await wait_until(has_message)
     assert message in cluster.nodes[0].log_path.read_text()
+
+
+async def test_exit_keeps_the_files_of_a_node_that_another_command_now_runs(tmp_path):
+    async with run_cluster(tmp_path) as (cluster, _):
+        cluster.nodes[0].process.terminate()
+        await cluster.nodes[0].process.wait()
+        async with LocalCluster(tmp_path) as other_cluster:
+            await other_cluster.wait_until_ready()
+            await cluster.stop()
+            assert (get_metrics_directory(cluster.config) / "store.sock").exists()

@@ -24,7 +24,7 @@ from splitrank.cluster.deployment import (
 from splitrank.cluster.joining import format_join_credential, join_cluster
 from splitrank.cluster.node_changes import add_store_node, remove_store_node, wait_for_departure
 from splitrank.cluster.ports import reserve_port_block
-from splitrank.cluster.prerequisites import check_prerequisites
+from splitrank.cluster.prerequisites import check_prerequisites, lock_data_directory
 from splitrank.config.node import PORTS_PER_NODE, NodeAddress, NodeConfig, load_node_config
 from splitrank.errors import SplitRankError
 from splitrank.membership.probes import is_gateway_ready
@@ -99,7 +99,11 @@ class LocalNode:
                 while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
                     await asyncio.sleep(_POLL_INTERVAL_SECONDS / 10)
         self.process = None
-        shutil.rmtree(get_metrics_directory(self.config), ignore_errors=True)
+        # The lock fails if another command has started the node since, and is using the directory.
+        with contextlib.ExitStack() as stack, contextlib.suppress(SplitRankError, OSError):
+            if self.config.data_directory.exists():
+                stack.enter_context(lock_data_directory(self.config))
+            shutil.rmtree(get_metrics_directory(self.config))
 
     async def stop(self) -> None:
         """Stop gracefully, also if paused, but without waiting for devices to move."""
