@@ -269,7 +269,7 @@ async def _wait_for_store(stores: Stores, timeout: float) -> None:
 @contextlib.asynccontextmanager
 async def open_operator(config: NodeConfig, *, timeout: float = 120.0) -> AsyncIterator[Operator]:
     """Yield an operator once the store answers, which must happen within `timeout` seconds."""
-    stores = await open_stores(config)
+    stores = await open_stores(config, is_command=True)
     try:
         await _wait_for_store(stores, timeout)
         yield Operator(config, stores)

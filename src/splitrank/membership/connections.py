@@ -57,11 +57,11 @@ def open_topology_store(config: NodeConfig) -> Store:
     return EtcdStore(create_group_client(config, 0), config.store.quota_bytes, obeys_barrier=False)
 
 
-async def open_stores(config: NodeConfig) -> Stores:
+async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores:
     """Connections are made on first use, so this succeeds while the store is down."""
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
-        return Stores((SqliteStore(get_sqlite_path(config), quota_bytes),))
+        return Stores((SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command),))
     # Imported here because gRPC takes a quarter of a second to load.
     from splitrank.store.etcd import EtcdStore
 

@@ -4,7 +4,11 @@ import asyncio
 import contextlib
 import fcntl
 import functools
+import os
+import pickle
 import sqlite3
+import subprocess
+import sys
 import threading
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +17,7 @@ from typing import TypeVar
 
 from splitrank.config.store import DEFAULT_QUOTA_BYTES
 from splitrank.environment import get_monotonic_time
+from splitrank.errors import SplitRankError
 from splitrank.runtime.files import sync_directory
 from splitrank.store.interface import Store, StoreUnavailableError
 from splitrank.store.records import (
@@ -30,9 +35,20 @@ _MAX_IDLE_WAL_BYTES = 16 << 20  # The log grows past this during a backup, and i
 _Result = TypeVar("_Result")
 
 
-def _open_database(path: Path, is_read_only: bool) -> sqlite3.Connection:
-    if is_read_only:
-        return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro&immutable=1", uri=True)
+def _open_immutable_database(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro&immutable=1", uri=True)
+
+
+def _open_database_for_reads(path: Path) -> sqlite3.Connection:
+    """Take no write lock if the file is in use, which its write-ahead log shows."""
+    return (
+        sqlite3.connect(path)
+        if path.exists() and path.with_name(f"{path.name}-wal").exists()
+        else _open_database(path)
+    )
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
     path.parent.mkdir(parents=True, exist_ok=True)
     # The switch to WAL mode ignores the busy timeout, so processes take turns to open the file.
     with path.with_name(f"{path.name}.lock").open("w") as lock_file:
@@ -59,9 +75,11 @@ def _open_database(path: Path, is_read_only: bool) -> sqlite3.Connection:
 class _ConnectionThread:
     """A connection that is opened on first use, and the thread that owns it."""
 
-    def __init__(self, path: Path, is_read_only: bool) -> None:
+    def __init__(
+        self, path: Path, open_database: Callable[[Path], sqlite3.Connection] = _open_database
+    ) -> None:
         self._path = path
-        self._is_read_only = is_read_only
+        self._open_database = open_database
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._file_identity: int | None = None
@@ -78,7 +96,7 @@ class _ConnectionThread:
     def _run_in_thread(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
         try:
             if self._connection is None:
-                self._connection = _open_database(self._path, self._is_read_only)
+                self._connection = self._open_database(self._path)
                 self._file_identity = self._read_file_identity()
             result = query(self._connection)
             if self._read_file_identity() != self._file_identity:  # A deleted file still accepts commits.
@@ -104,21 +122,103 @@ class _ConnectionThread:
             self._connection = None
 
 
+class _ConnectionProcess(_ConnectionThread):
+    """Runs picklable queries in a child with its own session, which a suspension of this process spares.
+
+    A process that is suspended inside a transaction blocks every other writer.
+    """
+
+    _process: subprocess.Popen[bytes] | None = None
+
+    def _run_in_thread(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
+        try:
+            process = self._process = self._process or subprocess.Popen(
+                [
+                    sys.executable,
+                    "-P",
+                    "-c",
+                    f"import {__name__} as module; module.serve_queries()",
+                    self._path,
+                ],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                start_new_session=True,
+            )
+            assert process.stdin and process.stdout
+            pickle.dump(query, process.stdin)
+            process.stdin.flush()
+            result: _Result | SplitRankError = pickle.load(process.stdout)
+        except (OSError, EOFError) as error:
+            self._close_in_thread()
+            raise StoreUnavailableError(f"the writer process of {self._path} failed: {error}") from error
+        if isinstance(result, SplitRankError):
+            raise result
+        return result
+
+    def _close_in_thread(self) -> None:
+        if self._process is not None:
+            self._process.communicate()
+            self._process = None
+
+
+def serve_queries() -> None:
+    """The main function of a `_ConnectionProcess`. It returns once its parent has closed a pipe or died."""
+    connection = _ConnectionThread(Path(sys.argv[1]))
+    with contextlib.suppress(EOFError, pickle.UnpicklingError, BrokenPipeError):
+        while True:
+            try:
+                result = connection._run_in_thread(pickle.load(sys.stdin.buffer))
+            except SplitRankError as error:
+                result = error
+            os.write(sys.stdout.fileno(), pickle.dumps(result))
+    connection._close_in_thread()
+
+
 def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
     row = connection.execute("SELECT record FROM records WHERE key = ?", (key,)).fetchone()
     return None if row is None else decode_record(key, row[0])
 
 
+def _apply_commit(
+    expected: Mapping[str, bytes | None],
+    rows: Sequence[tuple[str, bytes]],
+    deleted_ranges: Sequence[tuple[str, str]],
+    connection: sqlite3.Connection,
+) -> bool:
+    with connection:
+        connection.execute("BEGIN IMMEDIATE")
+        if any(_read_value(connection, key) != value for key, value in expected.items()):
+            return False
+        connection.executemany("DELETE FROM records WHERE key >= ? AND key < ?", deleted_ranges)
+        connection.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", rows)
+    return True
+
+
+def _checkpoint_log(connection: sqlite3.Connection) -> None:
+    connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+
+
 class SqliteStore(Store):
     def __init__(
-        self, path: Path, quota_bytes: int = DEFAULT_QUOTA_BYTES, *, is_read_only: bool = False
+        self,
+        path: Path,
+        quota_bytes: int = DEFAULT_QUOTA_BYTES,
+        *,
+        is_read_only: bool = False,
+        is_command: bool = False,
     ) -> None:
-        """`is_read_only` is for a file that nothing writes, such as a backup."""
-        self._create_thread = functools.partial(_ConnectionThread, path, is_read_only)
+        """`is_read_only` is for a file that nothing writes, such as a backup.
+
+        `is_command` is for a process that no supervisor restarts if it is suspended.
+        """
+        open_database = _open_immutable_database if is_read_only else _open_database
+        self._create_reader = functools.partial(
+            _ConnectionThread, path, _open_database_for_reads if is_command else open_database
+        )
         self.quota_bytes = quota_bytes
         # Reads have their own connection, so that they never wait behind an fsync.
-        self._reader = self._create_thread()
-        self._writer = self._create_thread()
+        self._reader = self._create_reader()
+        self._writer = (_ConnectionProcess if is_command else _ConnectionThread)(path, open_database)
 
     async def get_value(self, key: str) -> bytes | None:
         return await self._reader.run_query(lambda connection: _read_value(connection, key))
@@ -141,19 +241,10 @@ class SqliteStore(Store):
         deleted_ranges: Sequence[tuple[str, str]] = (),
     ) -> bool:
         validate_commit(expected, puts, deleted_ranges)
-        comparisons = list(expected.items())
         rows = [(key, encode_record(key, value)) for key, value in puts.items()]
-
-        def apply_commit(connection: sqlite3.Connection) -> bool:
-            with connection:
-                connection.execute("BEGIN IMMEDIATE")
-                if any(_read_value(connection, key) != value for key, value in comparisons):
-                    return False
-                connection.executemany("DELETE FROM records WHERE key >= ? AND key < ?", deleted_ranges)
-                connection.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", rows)
-            return True
-
-        return await self._writer.run_query(apply_commit)
+        return await self._writer.run_query(
+            functools.partial(_apply_commit, dict(expected), rows, deleted_ranges)
+        )
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         deadline = get_monotonic_time() + timeout
@@ -162,7 +253,7 @@ class SqliteStore(Store):
         return value
 
     async def read_snapshot(self) -> AsyncIterator[list[tuple[str, bytes]]]:
-        reader = self._create_thread()
+        reader = self._create_reader()
         try:
             query = "SELECT key, record FROM records ORDER BY key"
             cursor = await reader.run_query(lambda connection: connection.execute(query))
@@ -183,9 +274,7 @@ class SqliteStore(Store):
 
     async def reclaim_space(self) -> None:
         """Freed pages are reusable at once; only the write-ahead log needs to be emptied."""
-        await self._writer.run_query(
-            lambda connection: connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
-        )
+        await self._writer.run_query(_checkpoint_log)
 
     @contextlib.asynccontextmanager
     async def release_files(self) -> AsyncIterator[None]:
