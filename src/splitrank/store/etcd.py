@@ -93,6 +93,7 @@ class EtcdStore(Store):
 
     async def _read_range(self, request: Any) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
         async def read_from(member: MemberConnection) -> tuple[int, list[tuple[str, bytes]]]:
+            await member.prepare_read()
             response = await member.kv.Range(request, metadata=REQUIRE_LEADER)
             self._raft_term = response.header.raft_term
             return response.header.revision, [_decode_item(member, item) for item in response.kvs]
@@ -117,6 +118,7 @@ class EtcdStore(Store):
         )
 
         async def read_from(member: MemberConnection) -> tuple[dict[str, _Entry], bool]:
+            await member.prepare_read()
             response = await member.kv.Txn(request, metadata=REQUIRE_LEADER)
             self._raft_term = response.header.raft_term
             barrier_items, *results = (result.response_range.kvs for result in response.responses)

@@ -1,6 +1,7 @@
 """gRPC connections to the members of one etcd group, and failover between them."""
 
 import asyncio
+import math
 import os
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
@@ -27,6 +28,9 @@ _RETRY_DELAY_SECONDS = 0.1
 _OUTAGE_RETRY_DELAY_SECONDS = 0.4  # From a timeout to the next answer. Retries take CPU time from gateways.
 _FAILBACK_INTERVAL_SECONDS = 10.0
 _REFRESH_INTERVAL_SECONDS = 1.0
+PROBE_KEY = b"splitrank-internal/probe"
+# The first release of each series in which a paused leader cannot serve a stale read (etcd issue 20418).
+_FIXED_PATCH_VERSIONS = {"3.4": 42, "3.5": 28}
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 200),
@@ -41,6 +45,11 @@ _CHANNEL_OPTIONS = (
 
 RpcError = grpc.aio.AioRpcError
 _Result = TypeVar("_Result")
+
+
+def has_read_defect(etcd_version: str) -> bool:
+    series, _, patch = etcd_version.rpartition(".")
+    return not (patch.isdigit() and int(patch) >= _FIXED_PATCH_VERSIONS.get(series, math.inf))
 
 
 class MemberConnection:
@@ -64,9 +73,23 @@ class MemberConnection:
         self.lease = rpc.LeaseStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
+        self._has_read_defect: bool | None = None
 
     async def get_status(self) -> Any:
         return await self.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_SECONDS)
+
+    async def commit_probe(self) -> None:
+        """A deletion goes through the Raft log even if the key is absent, and works at the quota too."""
+        await self.kv.DeleteRange(rpc.DeleteRangeRequest(key=PROBE_KEY), metadata=REQUIRE_LEADER)
+
+    async def prepare_read(self) -> None:
+        """Make the next read linearizable: a member applies every earlier write before it answers a probe."""
+        if self._has_read_defect is None:
+            self._has_read_defect = has_read_defect(
+                (await self.maintenance.Status(rpc.StatusRequest())).version
+            )
+        if self._has_read_defect:
+            await self.commit_probe()
 
 
 class EtcdClient:
