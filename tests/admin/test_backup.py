@@ -23,7 +23,7 @@ from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
-from splitrank.store.interface import MAX_COMMIT_BYTES
+from splitrank.store.interface import MAX_COMMIT_BYTES, get_prefix_range
 from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
 
@@ -180,3 +180,15 @@ async def test_backup_after_the_highest_floor_can_be_restored_and_devices_sync(t
             "GET", f"{cluster.gateway_urls[0]}/v1/models/{version_floor + 1}"
         ) as response:
             assert response.status == 200
+
+
+@pytest.mark.parametrize("lost_prefix", ["catalog/chunks/", "catalog/head"])
+async def test_backup_that_cannot_be_restored_is_not_written(tmp_path, lost_prefix):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        await operator.import_catalog(ITEMS)
+        await operator.stores.control.commit(
+            expected={}, puts={}, deleted_ranges=[get_prefix_range(lost_prefix)]
+        )
+        with pytest.raises(SplitRankError, match="trial restore failed"):
+            await create_backup(operator, tmp_path / "backup", ignore_progress)
+    assert [path.name for path in tmp_path.iterdir()] == ["cluster"]

@@ -204,6 +204,7 @@ async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(
     settings = {"store": {"absent_member_timeout_seconds": 3600}}
     async with ServerFaults(tmp_path, node_count=3, kinds={"process_kill"}, settings=settings) as faults:
         async with open_operator(faults.cluster.config) as operator:
+            await operator.import_catalog([CatalogItem("item")])
             await operator.set_controls(is_training_enabled=False)
         for machine in faults.machines:
             while not await is_node_voting(machine.node.config):

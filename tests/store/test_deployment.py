@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
+from splitrank.cluster.etcd.decision_table import Override
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.cluster.store_node import run_store_services
@@ -95,7 +96,9 @@ async def test_external_etcd_is_used_and_requires_its_own_certificates(tmp_path)
         report_client = ReportClient(
             replace(external.configs[0], secrets_directory=untrusted_files.directory)
         )
-        assert await report_client.fetch_reports(0, accept_data_loss=True) == {"node-1": None}
+        assert await report_client.fetch_reports(0, overrides={"node-1": Override("", 0, frozenset())}) == {
+            "node-1": None
+        }
         await report_client.close()
 
 

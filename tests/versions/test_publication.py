@@ -251,7 +251,8 @@ async def restore_backup(harness, shard_entries, version_floor, version_entries=
     record = decode_message(entries.pop(LATEST_KEY), VersionRecord)
     await store.commit(expected={}, puts=entries)
     parent = Version(await require_manifest(store, record.version), record)
-    return await publish_restore(harness.config, stores, parent, version_floor + 1)
+    head = await ShardLog(stores, 0).start_epoch(version_floor + 1, record)
+    return await publish_restore(harness.config, stores, parent, [head])
 
 
 @pytest.mark.slow

@@ -1,18 +1,20 @@
 """Backup of every store group to one SQLite file, and its restore as a new epoch."""
 
+import sys
 import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitrank.access.records import ACCESS_PREFIX
-from splitrank.access.revocations import list_erased_devices
+from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
-from splitrank.catalog.blobs import get_cache_directory
-from splitrank.catalog.head import HEAD_KEY
-from splitrank.catalog.writer import CatalogWriter
+from splitrank.catalog.blobs import BlobStore, get_cache_directory
+from splitrank.catalog.head import HEAD_KEY, read_head
+from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX
 from splitrank.membership.heartbeats import is_node_record
@@ -22,9 +24,7 @@ from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, Store, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 from splitrank.store.stores import Stores
-from splitrank.versions.erasure import erase_uploads
 from splitrank.versions.lineage import read_parent
-from splitrank.versions.releases import publish_restore
 
 _SUMMARY_KEY = "backup/summary"
 _SHARD_PREFIX = "shards/"
@@ -54,8 +54,28 @@ async def _write_entries(store: Store, entries: Iterable[tuple[str, bytes]]) -> 
         await store.commit(expected={}, puts=puts)
 
 
+async def _restore_trial_copy(config: NodeConfig, path: Path, version: int) -> None:
+    """Restore the backup to a store in its own directory, and read the whole catalog from that store."""
+    directory = path.with_name("trial")
+    config = replace(config, data_directory=directory, secrets_directory=directory)
+    async with SqliteStore(directory / "store", quota_bytes=sys.maxsize) as store:
+        try:
+            manifest = await restore_backup(
+                Operator(config, Stores((store,))), path, version, lambda *_: None
+            )
+            head = await read_head(store)
+            if head is None or not head.find_space(manifest.model.feature_space):
+                raise SplitRankError(f"the catalog lacks the feature space of version {version}")
+            for blob in head.list_blobs():
+                await BlobStore(store, get_cache_directory(config)).get_blob(blob)
+        except SplitRankError as error:
+            raise SplitRankError(
+                f"no backup was written, because its trial restore failed: {error}"
+            ) from error
+
+
 async def create_backup(operator: Operator, path: Path, report_progress: ProgressCallback) -> BackupSummary:
-    """Copy one snapshot of each group while the cluster runs. `path` appears only once it is complete."""
+    """Copy one snapshot of each group while the cluster runs. `path` appears only after a trial restore."""
     config, stores = operator.config, operator.stores
     exists_error = SplitRankError(f"{path} exists; choose another name for the backup")
     if path.exists():
@@ -66,7 +86,7 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     expected_bytes = sum(usages) * config.store.quota_bytes
     record_count = byte_count = 0
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as directory:
-        temporary_path = Path(directory) / path.name
+        temporary_path = Path(directory) / "backup"
         async with SqliteStore(temporary_path) as backup:
             # The control group goes last, so that its versions cover every base version in the logs.
             for store in reversed(stores.groups):
@@ -85,6 +105,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
             version = (await read_parent(config.aggregation, backup)).record.version
             summary = BackupSummary(version, record_count, byte_count)
             await backup.commit(expected={}, puts={_SUMMARY_KEY: msgspec.json.encode(summary)})
+        report_progress("Restoring a trial copy", 0)
+        await _restore_trial_copy(config, temporary_path, version)
         temporary_path.chmod(0o600)
         try:
             path.touch(0o600, exist_ok=False)  # Another backup may have taken the name meanwhile.
@@ -164,9 +186,4 @@ async def restore_backup(
         access_records = operator.get_access_records(stores)
         await access_records.reconcile_copies()  # Saves the changes that the empty store has confirmed.
         await _copy_records(backup, stores, summary, report_progress)
-    await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(version_floor + 1)
-    await access_records.reconcile_copies()
-    if erased_ids := await list_erased_devices(access_records):
-        await erase_uploads(config, stores, erased_ids)
-    await operator.change_log.record_result(stores.control, "store restore", f"version {summary.version}")
-    return await publish_restore(config, stores, parent, version_floor + 1)
+    return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")

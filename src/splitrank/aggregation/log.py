@@ -4,12 +4,16 @@ Every change to a log is one commit that compares and sets the head. A new batch
 sealing replaces a run of them by one segment, which keeps the key count and the rebuild time low.
 """
 
+import contextlib
+from bisect import bisect_right
 from collections.abc import AsyncIterator, Sequence
+from itertools import accumulate
 
 import msgspec
 
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
+from splitrank.aggregation.version_records import VersionRecord
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
@@ -259,22 +263,30 @@ class ShardLog:
         next_head = msgspec.structs.replace(head, sealed_sequence=last)
         return await self._commit(head, next_head, puts, replaced_ranges, {})
 
-    async def start_epoch(self, epoch: int, folded_sequence: int, folded_count: int) -> Head:
-        """Reset the head of a restored log to its last contiguous batch. Every aggregator must be fenced.
+    async def start_epoch(self, epoch: int, parent: VersionRecord) -> Head:
+        """Cut a restored log after the last batch that continues `parent`. Every aggregator must be fenced.
 
-        A backup is not one snapshot, so its head may be ahead of its segments or behind `folded_sequence`.
+        The log and the versions may be from different moments. So the head may be behind `parent`, and a
+        batch may have a base version that was lost.
         """
-        head = await self.read_head()
-        end = folded_sequence
-        try:
+        end, upload_count = parent.log_ends[self.shard], parent.upload_counts[self.shard]
+        with contextlib.suppress(MissingBatchError):
             async for segment in self.read_segments(end, _SEQUENCE_END):
-                end = segment.last_sequence
-        except MissingBatchError:
-            pass
-        next_head = Head(epoch, end, end, end, max(head.upload_count, folded_count), epoch, epoch)
+                base_versions = segment.uploads.rows["base_version"]
+                is_lost = (base_versions < parent.epoch) | (base_versions > parent.version)
+                row_count = is_lost.argmax() if is_lost.any() else len(is_lost)
+                batch_count = bisect_right(list(accumulate(segment.batch_sizes)), row_count)
+                end, upload_count = end + batch_count, upload_count + sum(segment.batch_sizes[:batch_count])
+                if end < segment.last_sequence:
+                    break
+        next_head = Head(epoch, end, end, end, upload_count, epoch, epoch)
+        if (last := await self.read_next_segment(end)) and last.first_sequence <= end:
+            puts = {self._get_segment_key(end): encode_message(last.slice_batches(0, end))}
+        else:
+            puts = {}
         await self.store.commit(
             expected={},
-            puts={self._head_key: encode_message(next_head)},
+            puts={self._head_key: encode_message(next_head), **puts},
             deleted_ranges=self._get_key_ranges(end, _SEQUENCE_END - 1),
         )
         return next_head

@@ -39,14 +39,15 @@ app.add_typer(store_app, name="store")
 def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
     """Show each etcd member's role, or what it waits for. This works without a quorum.
 
-    The exit status is 1 unless every member votes, so it can gate a rolling restart.
+    The exit status is 1 unless every member votes and no recovery is pending.
 
     Example: splitrank store status
     """
+    from splitrank.cluster.etcd.recovery import check_recovery_finished
     from splitrank.cluster.etcd.status import fetch_member_statuses
     from splitrank.config.node import load_node_config
 
-    statuses = asyncio.run(fetch_member_statuses(load_node_config(config)))
+    statuses = asyncio.run(fetch_member_statuses(node_config := load_node_config(config)))
     if as_json:
         print_json(statuses)
     elif statuses:
@@ -57,7 +58,10 @@ def show_status(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONF
         print_table(["group", "node", "state"], rows)
     else:
         console.print("This cluster uses SQLite or an external etcd, so it supervises no member.")
-    raise typer.Exit(0 if all(status.is_voting and not status.is_leaving for status in statuses) else 1)
+    if not all(status.is_voting and not status.is_leaving for status in statuses):
+        raise typer.Exit(1)
+    if statuses:
+        asyncio.run(check_recovery_finished(node_config))
 
 
 def _add_node(
@@ -196,13 +200,19 @@ def recover_store(
 
     Example: splitrank store recover --accept-data-loss
     """
-    from splitrank.cluster.etcd.status import override_waiting_members
+    from splitrank.cluster.etcd.recovery import recover_groups
     from splitrank.config.node import load_node_config
+    from splitrank.runtime.processes import get_process_age
 
     if not accept_data_loss:
         raise SplitRankError("recovery can lose acknowledged uploads and versions; pass --accept-data-loss")
     with show_progress() as report_progress:
         report_progress("Waiting for a leader", 0)
-        asyncio.run(override_waiting_members(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS))
-    record_change(config, "store recover")
-    console.print("Every group has a leader. Writes resume once a majority of its nodes has joined.")
+        accepts_writes = asyncio.run(
+            recover_groups(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS, get_process_age())
+        )
+    console.print(
+        "The store accepts writes."
+        if accepts_writes
+        else "Now replace every lost machine. A new epoch starts once a majority of the nodes has joined."
+    )

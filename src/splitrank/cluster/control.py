@@ -10,6 +10,7 @@ from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.access.records import AccessRecords
 from splitrank.admin.api import create_routes, run_admin_listener
+from splitrank.admin.epochs import run_recovery
 from splitrank.admin.operator import Operator
 from splitrank.admin.overview import OverviewReader
 from splitrank.admin.reports import ReportBuilder, write_report
@@ -142,6 +143,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
         stack.push_async_callback(report_client.close)
         if not config.is_gateway_node:
             group.create_task(run_service(run_publisher(config, stores)))
+            group.create_task(run_service(run_recovery(operator)))
         for service in (
             _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from splitrank.cluster.deployment import CONFIG_FILE_NAME, SECRETS_DIRECTORY_NAM
 from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
 from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
-from splitrank.membership.connections import open_topology_store
+from splitrank.membership.connections import open_topology_store, require_etcd
 from splitrank.membership.topology import (
     Topology,
     change_nodes,
@@ -25,6 +26,20 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.interface import StoreUnavailableError
 
 _POLL_INTERVAL_SECONDS = 0.25
+_STORE_TIMEOUT_SECONDS = 60.0
+
+
+async def _commit_change(config: NodeConfig, change: Callable[[Topology], Topology]) -> Topology:
+    """Nodes are changed after failures, so the store may still be starting. `change` is idempotent."""
+    deadline = get_monotonic_time() + _STORE_TIMEOUT_SECONDS
+    async with open_topology_store(config) as store:
+        while True:
+            try:
+                return await update_topology(config, store, change)
+            except StoreUnavailableError:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                if get_monotonic_time() > deadline:
+                    raise
 
 
 def _find_node(topology: Topology, address: NodeAddress) -> NodeAddress | None:
@@ -61,9 +76,9 @@ async def add_store_node(
         return topology
 
     cluster_secrets = load_cluster_secrets(SecretFiles(config.secrets_directory))
-    async with open_topology_store(config) as store:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        topology = await update_topology(config, store, add_node)
+    require_etcd(config)
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    topology = await _commit_change(config, add_node)
     node = _find_node(topology, address)
     assert node is not None
     path, secrets_directory = (
@@ -80,10 +95,7 @@ async def add_store_node(
 
 
 async def remove_store_node(config: NodeConfig, name: str) -> None:
-    async with open_topology_store(config) as store:
-        await update_topology(
-            config, store, lambda topology: change_nodes(topology, config.store, None, name)
-        )
+    await _commit_change(config, lambda topology: change_nodes(topology, config.store, None, name))
 
 
 async def wait_for_departure(config: NodeConfig, name: str, timeout: float = 600.0) -> None:

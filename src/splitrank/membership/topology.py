@@ -86,7 +86,7 @@ async def update_topology(
     config: NodeConfig, store: Store, change: Callable[[Topology], Topology]
 ) -> Topology:
     """Commit `change` of the latest revision, and return the result. `change` may be called repeatedly."""
-    store = await fence_store(store)
+    store = await fence_store(store, allows_restore=True)  # A recovery waits for new nodes.
     while True:
         encoded, current = await read_topology(config, store)
         if (changed := change(current)) == current:

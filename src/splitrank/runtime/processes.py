@@ -1,7 +1,16 @@
-"""Stopping a child process."""
+"""Stopping a child process, and the age of this one."""
 
 import asyncio
 import contextlib
+
+import psutil
+
+from splitrank.environment import get_unix_time
+
+
+def get_process_age() -> float:
+    """Return the seconds since this process was created, including those for which it was suspended."""
+    return get_unix_time() - psutil.Process().create_time()
 
 
 async def stop_process(process: asyncio.subprocess.Process, timeout: float) -> None:

@@ -2,20 +2,26 @@
 
 A restore brings earlier values back, and an erased group lacks every key, so a comparison of values can
 succeed on state that the writer never read. Each group therefore has a random incarnation, which a restore
-replaces. A writer reads it before anything else, and makes every commit conditional on it.
+replaces. A writer reads it before anything else, and makes every commit conditional on it. A recovery that
+may have lost writes is a restore of what the store still holds.
 """
 
+import asyncio
+import contextlib
 from collections.abc import AsyncIterator, Mapping, Sequence
 
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
-from splitrank.store.interface import Store, get_prefix_range
+from splitrank.store.interface import Store, StoreUnavailableError, get_prefix_range
 from splitrank.store.stores import Stores
 
 INCARNATION_BYTES = 16
 FENCE_PREFIX = "fence/"
 INCARNATION_KEY = f"{FENCE_PREFIX}incarnation"
 RESTORING_KEY = f"{FENCE_PREFIX}restoring"  # In the control group, until a restore publishes its version.
+_RECOVERY_REQUIRED = b"recovery"  # The value of RESTORING_KEY in any group that may have lost writes.
+# In the control group, from the start of a recovery's incarnation. It is deleted with RESTORING_KEY's prefix.
+RECOVERY_PLAN_KEY = f"{RESTORING_KEY}/plan"
 
 
 class FencedError(SplitRankError):
@@ -85,15 +91,54 @@ async def _read_fence(store: Store) -> tuple[FencedStore, bool]:
     return FencedStore(store, entries[INCARNATION_KEY]), RESTORING_KEY in entries
 
 
-async def fence_store(store: Store) -> FencedStore:
+async def fence_store(store: Store, *, allows_restore: bool = False) -> FencedStore:
     """Call this before the first read of an operation."""
     fenced_store, is_restoring = await _read_fence(store)
-    if is_restoring:
-        raise FencedError("a restore is unfinished; wait for it, or repeat `splitrank store restore`")
+    if is_restoring and not allows_restore:
+        raise FencedError(
+            "a recovery is unfinished; wait until `splitrank store status` succeeds"
+            if await is_recovery_pending(Stores((store,)))
+            else "a restore is unfinished; wait for it, or repeat `splitrank store restore`"
+        )
     return fenced_store
 
 
-async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]) -> Stores | None:
+async def require_recovery(store: Store) -> None:
+    """Fence the writers of one group, and admit no others until a new epoch starts."""
+    puts = {INCARNATION_KEY: get_random().randbytes(INCARNATION_BYTES), RESTORING_KEY: _RECOVERY_REQUIRED}
+    await store.commit(expected={}, puts=puts)
+
+
+async def is_recovery_required(store: Store) -> bool:
+    return await store.get_value(RESTORING_KEY) == _RECOVERY_REQUIRED
+
+
+async def is_recovery_pending(stores: Stores) -> bool:
+    for store in stores.groups:
+        if await is_recovery_required(store):
+            return True
+    return await stores.control.get_value(RECOVERY_PLAN_KEY) is not None  # Written before those are cleared.
+
+
+async def fence_log_groups(stores: Stores) -> None:
+    """Stop the available log groups if the control group may have lost the base versions of their uploads."""
+
+    async def fence_group(store: Store) -> None:
+        with contextlib.suppress(FencedError, StoreUnavailableError):
+            fenced_store = await fence_store(store)
+            if await is_recovery_required(stores.control):  # So `fenced_store` predates the new epoch.
+                await require_recovery(fenced_store)
+
+    if stores.groups[1:] and await is_recovery_required(stores.control):
+        await asyncio.gather(*map(fence_group, stores.groups[1:]))
+
+
+async def start_incarnation(
+    stores: Stores,
+    expected: Mapping[str, bytes | None],
+    recovery_plan: bytes | None = None,
+    deleted_key: str = RECOVERY_PLAN_KEY,
+) -> Stores | None:
     """Fence every other writer, earlier restores included, unless the control group differs from `expected`.
 
     No new operation starts until the caller deletes RESTORING_KEY.
@@ -101,7 +146,11 @@ async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]
     incarnation = get_random().randbytes(INCARNATION_BYTES)
     puts = {INCARNATION_KEY: incarnation}
     control, _ = await _read_fence(stores.control)
-    if not await control.commit(expected=expected, puts={**puts, RESTORING_KEY: b""}):
+    if not await control.commit(
+        expected=expected,
+        puts=puts | {RESTORING_KEY: b""} | ({RECOVERY_PLAN_KEY: recovery_plan} if recovery_plan else {}),
+        deleted_ranges=[get_prefix_range(deleted_key)],
+    ):
         return None
     control = FencedStore(stores.control, incarnation)
     for store in stores.groups[1:]:
@@ -109,6 +158,10 @@ async def start_incarnation(stores: Stores, expected: Mapping[str, bytes | None]
             # A later restore takes the control group first, so a value read before this check is not its own.
             previous, _ = await _read_fence(store)
             await control.check_incarnation()
-            if await store.commit(expected={INCARNATION_KEY: previous.incarnation}, puts=puts):
+            if await store.commit(
+                expected={INCARNATION_KEY: previous.incarnation},
+                puts=puts,
+                deleted_ranges=[get_prefix_range(RESTORING_KEY)],
+            ):
                 break
     return Stores(tuple(FencedStore(store, incarnation) for store in stores.groups))

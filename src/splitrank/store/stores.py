@@ -24,3 +24,9 @@ class Stores:
     async def close(self) -> None:
         for store in self.groups:
             await store.close()
+
+    async def __aenter__(self) -> "Stores":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

@@ -3,14 +3,14 @@
 The control group of `stores` must be fenced, or an action could continue after a restore.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.aggregation.heads import read_heads
-from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.log import Head
 from splitrank.aggregation.version_records import VersionError
 from splitrank.config.node import NodeConfig
 from splitrank.model.shapes import (
@@ -121,15 +121,14 @@ async def roll_back(
     return await _publish_successor(config, stores, create_successor, read_space_condition)
 
 
-async def publish_restore(config: NodeConfig, stores: Stores, parent: Version, epoch: int) -> Manifest:
-    """Start `epoch` with the version of that number, which folds the uploads that a backup holds.
+async def publish_restore(
+    config: NodeConfig, stores: Stores, parent: Version, heads: Sequence[Head]
+) -> Manifest:
+    """Start the epoch of `heads` with the version of that number, which folds the uploads that remain.
 
     `stores` come from `start_incarnation`, and hold the backup except for its pointer to `parent`.
     """
-    heads = [
-        await ShardLog(stores, shard).start_epoch(epoch, folded_sequence, parent.record.upload_counts[shard])
-        for shard, folded_sequence in enumerate(parent.record.log_ends)
-    ]
+    epoch = heads[0].epoch
     draft = await fold_logs(config.aggregation, stores, parent, heads)
     model = replace(draft.manifest.model, version=epoch)
     draft = draft._replace(

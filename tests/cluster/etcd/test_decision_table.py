@@ -17,7 +17,7 @@ from splitrank.cluster.etcd.decision_table import (
 from splitrank.cluster.etcd.raft_log import RaftLog
 
 EMPTY = MemberReport()
-WAIT, BOOTSTRAP, START, REBUILD, RESEED, STOP = Action
+WAIT, BOOTSTRAP, START, REBUILD, RESEED, RECOVER, STOP = Action
 
 
 def create_members(names):
@@ -50,7 +50,23 @@ def test_table_with_a_quorum(report, members, expected):
 # The reports of A, B and C; then the action of each node that answers, without and with the override.
 CASES_WITHOUT_QUORUM = {
     "first start": ([EMPTY] * 3, [BOOTSTRAP] * 3, [BOOTSTRAP] * 3),
-    "first start, one node missing": ([EMPTY, EMPTY, None], [WAIT] * 2, [WAIT] * 2),
+    "first start, one node missing": ([EMPTY, EMPTY, None], [WAIT] * 2, [BOOTSTRAP] * 2),
+    "first start, two nodes missing": ([EMPTY, None, None], [WAIT], [WAIT]),
+    "first start with different topologies": (
+        [EMPTY, EMPTY, MemberReport(topology_revision=1)],
+        [WAIT] * 3,
+        [WAIT] * 3,
+    ),
+    "first start, one member has other founders": (
+        [EMPTY, EMPTY, MemberReport(bootstrap_token=",B,C")],
+        [WAIT, WAIT, STOP],
+        [WAIT, WAIT, STOP],
+    ),
+    "a node that is behind is already reseeding": (
+        [create_report("A", 9), create_report("B", 5, is_reseeding=True), None],
+        [WAIT] * 2,
+        [WAIT] * 2,
+    ),
     "first start, one node ahead": (
         [create_report("A", 3, term=1, voters=""), EMPTY, EMPTY],
         [BOOTSTRAP] * 3,
@@ -80,7 +96,7 @@ CASES_WITHOUT_QUORUM = {
         [WAIT] * 3,
         [WAIT] * 3,
     ),
-    "one silent": ([create_report("A", 9), create_report("B", 5), None], [WAIT, WAIT], [START, WAIT]),
+    "one silent": ([create_report("A", 9), create_report("B", 5), None], [WAIT, WAIT], [RECOVER, WAIT]),
     "the silent one was removed": (
         [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB"), None],
         [START, START],
@@ -89,14 +105,14 @@ CASES_WITHOUT_QUORUM = {
     "only an old disk says that the silent one was removed": (
         [create_report("A", 5, voters="AB"), create_report("B", 9), None],
         [WAIT, WAIT],
-        [WAIT, START],
+        [WAIT, RECOVER],
     ),
     "one empty": (
         [create_report("A", 9), EMPTY, create_report("C", 9)],
         [START, WAIT, START],
         [START, WAIT, START],
     ),
-    "two empty": ([create_report("A", 9), EMPTY, EMPTY], [WAIT] * 3, [RESEED, WAIT, WAIT]),
+    "two empty": ([create_report("A", 9), EMPTY, EMPTY], [WAIT] * 3, [RECOVER, WAIT, WAIT]),
     "one empty, and one left for a rebuild that the survivor has not recorded": (
         [create_report("A", 9), MemberReport(members=create_members("AC")), EMPTY],
         [RESEED, WAIT, WAIT],
@@ -115,22 +131,22 @@ CASES_WITHOUT_QUORUM = {
     "the more recent of two voters damaged": (
         [create_report("A", 8, voters="AB"), create_report("B", 9, voters="AB", is_damaged=True), None],
         [WAIT, WAIT],
-        [RESEED, WAIT],
+        [RECOVER, WAIT],
     ),
     "one of two voters full": (
         [create_report("A", 9, voters="AB"), create_report("B", 9, voters="AB", has_free_space=False), None],
         [WAIT, WAIT],
-        [RESEED, WAIT],
+        [RECOVER, WAIT],
     ),
     "one empty and one damaged": (
         [create_report("A", 9), create_report("B", 9, is_damaged=True), EMPTY],
         [WAIT] * 3,
-        [RESEED, WAIT, WAIT],
+        [RECOVER, WAIT, WAIT],
     ),
     "the most recent is damaged": (
         [create_report("A", 9, is_damaged=True), create_report("B", 8), create_report("C", 7)],
         [WAIT] * 3,
-        [WAIT, START, WAIT],
+        [WAIT, RECOVER, WAIT],
     ),
     "one that is behind is full": (
         [
@@ -144,7 +160,7 @@ CASES_WITHOUT_QUORUM = {
     "a removed member still runs": (
         [create_report("A", 9, voters="AB"), create_report("B", 5), create_report("C", 7, is_running=True)],
         [WAIT, WAIT, STOP],
-        [START, WAIT, WAIT],
+        [WAIT, WAIT, STOP],
     ),
     "disks of two clusters": (
         [create_report("A", 9, cluster_id=2), create_report("B", 5), create_report("C", 5)],
@@ -188,7 +204,8 @@ def test_no_start_behind_a_learner_whose_promotion_was_not_recorded(fault, learn
     reports["B"] = EMPTY if fault == "empty" else replace(reports["B"], is_damaged=fault == "damaged")
     actions = {decide_without_quorum(name, reports).action for name in reports}
     assert (actions == {WAIT}) == (learner_index == 9)
-    assert decide_without_quorum("A", reports, accept_data_loss=True).action in (START, RESEED)
+    action = decide_without_quorum("A", reports, accept_data_loss=True).action
+    assert action in ((RECOVER,) if learner_index == 9 else (START, RESEED))
 
 
 def test_no_reseed_while_the_other_voters_could_form_a_quorum():
@@ -238,17 +255,18 @@ def test_no_order_of_starts_can_elect_a_leader_without_an_acknowledged_write(nam
 @pytest.mark.parametrize(
     ("voters", "second_report", "expected"),
     [
-        ("ABCDE", {}, START),
         ("ABCD", {}, START),
+        ("ABCDE", {}, WAIT),
         ("ABC", {}, WAIT),
-        ("ABCDE", None, WAIT),
-        ("ABCDE", {"log": None}, WAIT),
-        ("ABCDE", {"is_damaged": True}, WAIT),
-        ("ABCDE", {"members": create_members("ABE")}, WAIT),
+        ("ABCD", None, WAIT),
+        ("ABCD", {"log": None}, WAIT),
+        ("ABCD", {"is_damaged": True}, WAIT),
+        ("ABCD", {"members": create_members("ABD")}, WAIT),
+        ("ABCD", {"target_size": 5}, WAIT),
         ("ABCD", {"target_size": 3}, WAIT),
     ],
 )
-def test_one_absent_node_is_tolerated_only_with_a_quorum_of_three_and_no_other_fault(
+def test_one_absent_node_is_tolerated_only_in_a_group_of_four_with_no_other_fault(
     voters, second_report, expected
 ):
     reports = {name: create_report(name, 9, voters=voters, target_size=len(voters)) for name in voters}
@@ -262,10 +280,12 @@ def test_one_absent_node_is_tolerated_only_with_a_quorum_of_three_and_no_other_f
 @settings(max_examples=200)
 @given(st.sampled_from(["ABCD", "ABCDE"]), st.integers().map(random.Random))
 @pytest.mark.slow
-def test_no_sequence_of_silences_and_crashes_lets_an_old_disk_complete_a_quorum(names, rng):
-    """Three members acknowledged index 10, and one has forgotten it. A silent member may be running."""
-    others = rng.sample(names, len(names) - 1)  # All but the one with the old disk.
-    indexes = {name: rng.randint(10, 11) if name in others[:2] else rng.randint(8, 9) for name in names}
+def test_no_sequence_of_silences_and_crashes_lets_old_disks_complete_a_quorum(names, rng):
+    """Three members acknowledged index 10, and a minority has forgotten it. A silent one may be running."""
+    old_count = (len(names) - 1) // 2
+    others = rng.sample(names, len(names) - old_count)
+    holders = others[: 3 - old_count]
+    indexes = {name: rng.randint(10, 11) if name in holders else rng.randint(8, 9) for name in names}
     running = set(rng.sample(others, rng.randint(0, 2)))
     for _ in range(40):
         name, silent = rng.sample(names, 2)
@@ -290,3 +310,21 @@ def test_departed_node_is_not_awaited_once_all_present_nodes_answer(
     reports = {name: create_report(name, 9, voters="ABD") for name in "AD"}
     reports |= {"B": create_report("B", 5)} | ({"D": None} if is_successor_silent else {})
     assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected
+
+
+@pytest.mark.parametrize("new_report", [EMPTY, None])
+@pytest.mark.parametrize(
+    ("new_names", "removed_names", "expected"), [("D", "C", START), ("D", "", START), ("DE", "", WAIT)]
+)
+def test_survivors_restart_during_a_change_of_nodes_unless_they_are_a_minority(
+    new_names, removed_names, new_report, expected
+):
+    reports = {name: create_report(name, 9, voters="AB") for name in "AB"}
+    reports |= {"C": None} | dict.fromkeys(new_names, new_report)
+    assert decide_without_quorum("A", reports, removed_names=removed_names).action is expected
+
+
+@pytest.mark.parametrize(("leaving_names", "expected"), [("X", BOOTSTRAP), ("XY", WAIT), ("XYZ", WAIT)])
+def test_empty_nodes_wait_for_leaving_nodes_that_may_be_a_majority(leaving_names, expected):
+    reports = dict.fromkeys("ABC", EMPTY) | dict.fromkeys(leaving_names)
+    assert decide_without_quorum("A", reports, removed_names=leaving_names).action is expected

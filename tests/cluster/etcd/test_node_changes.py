@@ -7,7 +7,7 @@ import pytest
 
 from fixtures.etcd import EtcdCluster, write_value
 from fixtures.waiting import wait_until
-from splitrank.cluster.etcd.status import override_waiting_members
+from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.cluster.node_changes import remove_store_node, wait_for_departure
 from splitrank.config.node import ConfigError
 from splitrank.membership import topology
@@ -15,6 +15,7 @@ from splitrank.membership.connections import open_stores
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.fencing import FencedError, fence_store
+from splitrank.store.interface import StoreUnavailableError
 
 pytestmark = pytest.mark.slow
 
@@ -82,8 +83,7 @@ async def test_lost_majority_is_replaced_at_new_addresses(tmp_path):
         await wait_for_voters(cluster, 0, 1, 2)
         paused_writer = await fence_store(cluster.stores.control)
         await cluster.kill(1, 2)
-        await asyncio.sleep(3)  # Until the survivor has noticed that it cannot lead.
-        await override_waiting_members(cluster.configs[0], timeout=120)
+        await override_waiting_members(cluster.configs[0])
         cluster.start(await cluster.add_node(replaced_index=1), await cluster.add_node(replaced_index=2))
         await wait_for_voters(cluster, 0, 3, 4)
         await write_value(cluster, "later")
@@ -124,3 +124,28 @@ async def test_old_disk_that_lists_a_replaced_node_does_not_make_the_store_wait_
         (tmp_path / "old-disk").rename(cluster.get_store_directory(1))
         cluster.start(0, 1, 3)
         await wait_for_voters(cluster, 0, 1, 3)
+
+
+async def test_survivor_restarts_during_the_replacement_of_a_lost_node(tmp_path):
+    async def has_two_members():
+        return all(len(report.members) == 2 for report in (await cluster.fetch_reports())[:2])
+
+    async with EtcdCluster(tmp_path) as cluster:
+        await write_value(cluster, "key")
+        await cluster.kill(2)
+        new_index = await cluster.add_node(replaced_index=2)
+        await wait_until(has_two_members)
+        await cluster.kill(1)
+        cluster.start(1, new_index)
+        await wait_for_voters(cluster, 0, 1, new_index)
+
+
+async def test_removal_waits_for_a_store_that_is_restarting(tmp_path):
+    async with EtcdCluster(tmp_path, node_count=4) as cluster:
+        await cluster.kill(0, 1, 2)
+        removal = asyncio.create_task(remove_store_node(cluster.configs[0], "node-4"))
+        with pytest.raises(StoreUnavailableError):  # So the removal's first attempt fails too.
+            await cluster.stores.control.get_value("key")
+        cluster.start(0, 1, 2)
+        await removal
+        await wait_for_departure(cluster.configs[0], "node-4")

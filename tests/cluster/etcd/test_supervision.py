@@ -14,9 +14,13 @@ from fixtures.waiting import wait_until
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.group import EtcdGroup
 from splitrank.cluster.etcd.process import EtcdProcess
+from splitrank.cluster.etcd.recovery import override_waiting_members
 from splitrank.cluster.etcd.reports import ReportClient
-from splitrank.cluster.etcd.status import override_waiting_members
 from splitrank.membership.connections import open_stores
+from splitrank.membership.placement import get_client_url
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.store import etcd_client
+from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import EtcdClient
 from splitrank.store.fencing import INCARNATION_KEY, FencedError, fence_store
 from splitrank.store.interface import StoreUnavailableError
@@ -26,6 +30,13 @@ pytestmark = pytest.mark.slow
 A, B, C = range(3)
 KEEP_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 3600}}
 REMOVE_ABSENT_MEMBERS = {"store": {"absent_member_timeout_seconds": 2}}
+
+
+@pytest.fixture(autouse=True)
+def keep_suspended_members(request, monkeypatch):
+    """However slow a test is, a member that it has suspended is not restarted."""
+    if "hung_etcd" not in request.node.name:
+        monkeypatch.setattr(EtcdProcess, "kill_when_stalled", lambda *_: asyncio.Future())
 
 
 @pytest.fixture
@@ -177,14 +188,53 @@ async def test_five_members_survive_two_lost_disks_while_all_are_stopped(tmp_pat
         await assert_on_every_member(cluster, "key")
 
 
-async def test_four_of_five_resume_although_one_holder_is_silent_and_another_has_an_old_disk(tmp_path):
+async def test_four_of_five_wait_for_a_silent_holder_because_the_others_may_have_old_disks(tmp_path):
     async with EtcdCluster(tmp_path, node_count=5, settings=KEEP_ABSENT_MEMBERS) as cluster:
+        restore_disk = copy_disk(cluster, 2)
         await stop_with_one_old_disk_among_three_holders(cluster)
+        restore_disk()
         store_settings = replace(cluster.configs[0].store, **REMOVE_ABSENT_MEMBERS["store"])
         cluster.configs = [replace(config, store=store_settings) for config in cluster.configs]
         cluster.start(0, 2, 3, 4)
-        await write_value(cluster, "other")
-        assert await cluster.stores.control.get_value("key") == b"acknowledged"
+        for _ in range(2):  # Each attempt outlasts absent_member_timeout_seconds.
+            with pytest.raises(StoreUnavailableError):
+                await cluster.stores.control.get_value("key")
+        cluster.start(1)
+        await assert_on_every_member(cluster, "key")
+
+
+async def test_hung_etcd_is_reported_and_restarted_from_its_disk(cluster):
+    await write_value(cluster, "key")
+    member_id = await get_member_id(cluster, B)
+    (process,) = cluster.list_processes(B)
+    process.suspend()
+    await wait_for_state(cluster, B, "etcd does not answer")
+    await assert_on_every_member(cluster, "key")
+    assert not process.is_running()
+    assert await get_member_id(cluster, B) == member_id
+
+
+async def test_read_is_not_stale_although_etcd_skips_its_quorum_check(cluster, monkeypatch):
+    """A serializable read has the effect of etcd issue 20418, whose own trigger is too rare for a test."""
+    monkeypatch.setattr(etcd_client, "has_read_defect", lambda _: True, raising=False)
+    config = cluster.configs[C]
+    client = EtcdClient([get_client_url(config.address, 0)], SecretFiles(config.secrets_directory))
+    read_range = client.members[0].kv.Range
+
+    def read_local_copy(request, metadata):
+        request.serializable = True
+        return read_range(request)
+
+    client.members[0].kv.Range = read_local_copy
+    async with EtcdStore(client) as store:
+        assert await store.get_value("key") is None
+        (process,) = cluster.list_processes(C)
+        await suspend_member(cluster, process)
+        await write_value(cluster, "key")
+        await cluster.kill(A, B)
+        process.resume()
+        with pytest.raises(StoreUnavailableError):
+            await store.get_value("key")
 
 
 @pytest.mark.parametrize("is_disk_replaced", [False, True])
@@ -250,7 +300,7 @@ async def test_one_empty_and_one_damaged_disk_of_three_need_the_override(cluster
     cluster.erase_disk(erased)
     cluster.start(damaged, erased)
     await wait_for_state(cluster, erased, f"{cluster.configs[damaged].name} cannot start")
-    await override_waiting_members(cluster.configs[leader], timeout=120)
+    await override_waiting_members(cluster.configs[leader])
     await assert_on_every_member(cluster, "key")
 
 
@@ -355,7 +405,7 @@ async def test_override_recovers_from_one_running_node_and_acknowledges_nothing_
     cluster.start(B)
     await wait_for_state(cluster, B, OVERRIDE_COMMAND)
     await cluster.kill(B)
-    await override_waiting_members(cluster.configs[A], timeout=120)
+    await override_waiting_members(cluster.configs[A])
     with pytest.raises(StoreUnavailableError):
         await cluster.stores.control.commit(expected={}, puts={"refused": b""})
     cluster.start(B, C)
@@ -455,17 +505,17 @@ async def test_commits_through_leader_kills_are_applied_at_most_once_and_never_f
     assert {key: key in stored for key in outcomes} == outcomes
 
 
-@pytest.mark.parametrize("survivors", [(A,), (A, B)], ids=["reseed", "start"])
-async def test_override_fences_paused_writers_although_its_command_is_interrupted(cluster, survivors):
+@pytest.mark.parametrize("survivors", [(A,), (A, B)], ids=["minority", "majority"])
+async def test_override_fences_paused_writers_before_the_group_has_a_leader(cluster, survivors):
     paused_writer = await fence_store(cluster.stores.control)
     await assert_on_every_member(cluster, INCARNATION_KEY, paused_writer.incarnation)
     await cluster.kill(A, B, C)
     cluster.start(*survivors)
-
-    async def send_override():
-        return any(each and each.has_leader for each in await cluster.fetch_reports(accept_data_loss=True))
-
-    await wait_until(send_override)
+    await override_waiting_members(cluster.configs[A])
+    with pytest.raises(FencedError):
+        await paused_writer.check_incarnation()
+    with pytest.raises(FencedError, match="a recovery is unfinished"):
+        await fence_store(cluster.stores.control)
     for index in {A, B, C} - set(survivors):
         cluster.erase_disk(index)
         cluster.start(index)

@@ -12,6 +12,9 @@ make one quorum, which cannot elect a leader without the first member's vote.
 A rebuild removes the old member, records the others, erases its log and joins as a learner. It becomes a
 voter once it has caught up and a majority has recorded it. After a reseed, commits are refused until a
 majority of the group's nodes has joined, so that nothing is acknowledged on one copy.
+
+The operator's override always reseeds, even if a quorum could start. A reseed runs without clients, so it
+can fence every writer before the group accepts a write on a log that may lack acknowledged ones.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -23,6 +26,7 @@ import msgspec
 from splitrank.cluster.etcd.raft_log import RaftLog
 
 OVERRIDE_COMMAND = "splitrank store recover --accept-data-loss"
+_OVERRIDE_SECONDS = 15.0
 _BOOTSTRAP_TERM = 1  # The term of the entries that create a group. Its first leader has a higher one.
 
 
@@ -43,9 +47,30 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     has_free_space: bool = True
     free_bytes: int | None = None  # None from release 0.1.0.
     group_token: str = ""  # Random. A new group takes its first node's, so it never repeats an old identity.
+    bootstrap_token: str = ""  # Of the new group that this node's member is creating.
+    is_reseeding: bool = False
+    outage_id: str = ""  # Random, and replaced whenever the supervisor sees a leader.
+    monotonic_time: float = 0.0  # Of the supervisor's clock.
     state: str = ""  # For the operator.
     topology_revision: int = 0
     target_size: int = 0  # Of the group, by that revision.
+
+
+class Override(msgspec.Struct, frozen=True):
+    """The operator's consent to lose the writes that only `absent_names` hold, in one outage."""
+
+    outage_id: str  # These two are from a report of the node that receives the override.
+    monotonic_time: float
+    absent_names: frozenset[str]
+
+    def is_valid(self, name: str, reports: Mapping[str, MemberReport | None]) -> bool:
+        report = reports[name]
+        return (
+            report is not None
+            and report.outage_id == self.outage_id
+            and report.monotonic_time < self.monotonic_time + _OVERRIDE_SECONDS
+            and all(reports[key] or key in self.absent_names for key in reports)
+        )
 
 
 class Action(StrEnum):
@@ -54,6 +79,7 @@ class Action(StrEnum):
     START = "start"  # Start from the local disk.
     REBUILD = "rebuild"  # Leave the group, erase the disk and join as a new member.
     RESEED = "reseed"  # Become the group's only member. The others then rebuild from this one.
+    RECOVER = "recover"  # A reseed that may lose writes, and therefore requires a new epoch.
     STOP = "stop"  # Only for a running member.
 
 
@@ -63,10 +89,19 @@ class Decision(NamedTuple):
 
 
 _NO_SPACE = Decision(Action.WAIT, "the disk is full; free space in the data directory's file system")
+_MIXED_CLUSTERS = Decision(
+    Action.WAIT, "some disks predate a restore; erase the store directory on those nodes"
+)
+_NO_USABLE_MEMBER = Decision(Action.WAIT, "no member can start; see etcd's messages in each node's log")
+REMOVED = Decision(Action.WAIT, "this node was removed from the cluster")
 
 
 def get_quorum_size(voter_count: int) -> int:
     return voter_count // 2 + 1
+
+
+def _get_minority_size(node_count: int) -> int:
+    return (node_count - 1) // 2
 
 
 def decide_with_quorum(name: str, report: MemberReport, members: Sequence[GroupMember]) -> Decision:
@@ -89,6 +124,10 @@ def _wait_for_override(cause: str) -> Decision:
     return Decision(Action.WAIT, f"{cause}; if that cannot be repaired, run `{OVERRIDE_COMMAND}`")
 
 
+def _wait_for_reseed(name: str) -> Decision:
+    return Decision(Action.WAIT, f"{name} is restarting the group from its log")
+
+
 def decide_without_quorum(
     name: str,
     reports: Mapping[str, MemberReport | None],
@@ -99,79 +138,144 @@ def decide_without_quorum(
 ) -> Decision:
     """Decide when no member has a leader. `reports` has each node of the group; None if it is silent.
 
-    Every acknowledged write is on a majority of the voters, of which at least one is assumed to have kept
-    its disk. So the most up-to-date log among all voters holds them all. That member starts first, and
-    only enough others follow to make one quorum, which therefore cannot elect a leader that is behind it.
     `has_timed_out` says that the silent nodes have been so for long enough to count as absent.
     """
     answers = {node_name: report for node_name, report in reports.items() if report is not None}
-    logs = {node_name: report.log for node_name, report in answers.items() if report.log is not None}
     if not answers[name].has_free_space:
         return _NO_SPACE
+    if reseeding_names := [key for key in answers if answers[key].is_reseeding and key != name]:
+        return _wait_for_reseed(reseeding_names[0])
+    if not any(
+        each.members or (each.log and each.log.position[0] > _BOOTSTRAP_TERM) for each in answers.values()
+    ):
+        return _decide_bootstrap(name, reports, removed_names, accept_data_loss)
+    decision = _decide_restart(name, reports, removed_names, has_timed_out)
+    if not (accept_data_loss and OVERRIDE_COMMAND in decision.reason):
+        return decision
+    if len({report.log.cluster_id for report in answers.values() if report.log}) > 1:
+        return _MIXED_CLUSTERS
+    for key in _rank_logs(answers):
+        if _can_start(answers[key]) and not _is_rebuilding(answers, key):
+            reason = "the operator accepts the loss of writes, and this log is the most recent"
+            return Decision(Action.RECOVER, reason) if key == name else _wait_for_reseed(key)
+    return _NO_USABLE_MEMBER
+
+
+def list_founders(reports: Mapping[str, MemberReport | None], removed_names: Collection[str]) -> list[str]:
+    """Return the initial members of a new group."""
+    return [name for name, report in reports.items() if report and name not in removed_names]
+
+
+def get_bootstrap_token(reports: Mapping[str, MemberReport | None], removed_names: Collection[str]) -> str:
+    group_token = next(report.group_token for report in reports.values() if report)
+    return ",".join([group_token, *list_founders(reports, removed_names)])
+
+
+def _decide_bootstrap(
+    name: str,
+    reports: Mapping[str, MemberReport | None],
+    removed_names: Collection[str],
+    accept_data_loss: bool,
+) -> Decision:
+    """Decide when no node that answers has ever had a leader."""
+    if name in removed_names:
+        return REMOVED
+    answers = {key: report for key, report in reports.items() if report is not None}
+    if len({report.topology_revision for report in answers.values()}) > 1:
+        return Decision(Action.WAIT, "the nodes are exchanging their lists of store nodes")
+    leaving_names, silent_names = reports.keys() & removed_names, reports.keys() - answers.keys()
+    # The saved files of a replacement still list the replaced node. At least three of a group's nodes have
+    # been voters, so if all but that one are empty, a majority of the disks is lost in any case.
+    if silent_names - (leaving_names if len(leaving_names) == 1 else set()):
+        cause = f"no answer from {', '.join(sorted(silent_names))}, and the other disks are empty"
+        if len(answers.keys() - leaving_names) < get_quorum_size(len(reports) - len(leaving_names)):
+            return Decision(Action.WAIT, f"{cause}; start every node")
+        if not accept_data_loss:
+            return _wait_for_override(f"{cause}; start every node")
+    # Members with different lists of founders could form two groups.
+    token = get_bootstrap_token(reports, removed_names)
+    outdated_names = [key for key, report in answers.items() if report.bootstrap_token not in ("", token)]
+    if name in outdated_names:
+        return Decision(Action.STOP, "the founders of the new group have changed")
+    if outdated_names:
+        return Decision(Action.WAIT, f"{outdated_names[0]} is creating the group with other founders")
+    return Decision(Action.BOOTSTRAP, "no member has ever had a leader")
+
+
+def _decide_restart(
+    name: str, reports: Mapping[str, MemberReport | None], removed_names: Collection[str], has_timed_out: bool
+) -> Decision:
+    """Decide how a group that has had a leader resumes without losing a write.
+
+    Every acknowledged write is on a majority of the voters, of which at least one is assumed to have kept
+    its disk. So the most up-to-date log among all voters holds them all. That member starts first, and
+    only enough others follow to make one quorum, which therefore cannot elect a leader that is behind it.
+    """
+    answers = {node_name: report for node_name, report in reports.items() if report is not None}
+    logs = {node_name: report.log for node_name, report in answers.items() if report.log is not None}
     # A member becomes a voter only after a majority has recorded it, so the union misses no voter.
     recorded_names = {member.name for report in answers.values() for member in report.members}
-    is_recorded = len(recorded_names) >= get_quorum_size(len(reports))
+    # If it is a minority of the nodes, all their disks may date from before the group grew.
+    is_recorded = len(recorded_names) > _get_minority_size(len(reports.keys() - removed_names))
     is_recorded &= any(_is_recorded_voter(answers, node_name) for node_name in logs)
     required_names = recorded_names if is_recorded else set(reports)
     # An old disk may list a node that has left for good. The group's present nodes then hold its writes.
     if departed_names := required_names.intersection(removed_names) - reports.keys():
         required_names = (required_names - departed_names) | reports.keys()
     silent_names = sorted(required_names - answers.keys())
-    tolerated_count = _count_tolerated_silences(answers, logs) if is_recorded and has_timed_out else 0
-    if len(silent_names) > tolerated_count and not (accept_data_loss and logs):
+    tolerated_count = _count_tolerated_silences(answers) if is_recorded and has_timed_out else 0
+    if len(silent_names) > tolerated_count:
         cause = f"no answer from {', '.join(silent_names)}, which may hold acknowledged writes"
         return _wait_for_override(cause) if logs else Decision(Action.WAIT, f"{cause}; start every node")
-    if not recorded_names and all(log.position[0] <= _BOOTSTRAP_TERM for log in logs.values()):
-        return Decision(Action.BOOTSTRAP, "no member has ever had a leader")
     if not logs:
-        return Decision(Action.WAIT, "every member's log is lost; run `splitrank store restore`")
+        return Decision(
+            Action.WAIT, "every member's log is lost; erase the data directories, and restore a backup"
+        )
     if len({log.cluster_id for log in logs.values()}) > 1:
-        return Decision(Action.WAIT, "some disks predate a restore; erase the store directory on those nodes")
+        return _MIXED_CLUSTERS
 
-    # The sort is stable, so every node breaks ties in the same way.
-    ranking = sorted(sorted(logs), key=lambda node_name: logs[node_name].position, reverse=True)
+    ranking = _rank_logs(answers)
     ranking = [key for key in ranking if not _is_rebuilding(answers, key)] or ranking
     members = next((answers[key].members for key in ranking if answers[key].members), ())
     voter_ids = {member.member_id for member in members if member.is_voter}
     # A removed member that has not learned of its removal would vote for an old disk that still lists it.
     member_ids = {member.member_id for member in members}
     unlisted = [key for key in logs if answers[key].is_running and logs[key].member_id not in member_ids]
-    if members and unlisted and not accept_data_loss:
+    if members and unlisted:
         if name in unlisted:
             return Decision(Action.STOP, "the most recent log does not list this member")
-        return _wait_for_override(f"{', '.join(unlisted)} must first stop a member that was removed")
+        return Decision(Action.WAIT, f"{', '.join(unlisted)} must first stop a member that was removed")
     voters = [key for key in ranking if logs[key].member_id in voter_ids or not members]
     quorum_size = get_quorum_size(len(voter_ids) or len(reports))
-    usable = [key for key in voters if answers[key].has_free_space and not answers[key].is_damaged]
+    usable = [key for key in voters if _can_start(answers[key])]
     if not usable:
-        return Decision(Action.WAIT, "no member can start; see etcd's messages in each node's log")
-    if not accept_data_loss:
-        # A node that has left the group to be rebuilt did so only after the others held its writes.
-        departed_count = sum(_has_departed(answers, member) for member in members)
-        voter_count = (len(voter_ids) or len(reports)) - departed_count
-        if voter_count - len(voters) >= get_quorum_size(voter_count):
-            return _wait_for_override("a majority of the members lost their disks")
-        if logs[usable[0]].position < logs[ranking[0]].position:
-            return _wait_for_override(f"{ranking[0]} has the most recent log but cannot start")
-        # A learner may have been promoted, and have acknowledged writes, before any node recorded that.
-        listed_ids = {member.member_id for key in ranking for member in answers[key].members}
-        for key, log in sorted(logs.items()):
-            if log.member_id in listed_ids and log.position > logs[usable[0]].position:
-                return _wait_for_override(f"the learner {key} has a more recent log than every voter")
-        # Damaged voters count as lost, unless they could start after all and form a quorum without the first.
-        is_reseed_safe = (
-            len(voters) == quorum_size
-            and voter_count - len(usable) < get_quorum_size(voter_count)
-            and all(answers[key].has_free_space for key in voters)
-        )
-        if len(usable) < quorum_size <= len(voters) and not is_reseed_safe:
-            return _wait_for_override(f"{', '.join(key for key in voters if key not in usable)} cannot start")
+        return _NO_USABLE_MEMBER
+    # A node that has left the group to be rebuilt did so only after the others held its writes.
+    departed_count = sum(_has_departed(answers, member) for member in members)
+    voter_count = (len(voter_ids) or len(reports)) - departed_count
+    if voter_count - len(voters) >= get_quorum_size(voter_count):
+        return _wait_for_override("a majority of the members lost their disks")
+    if logs[usable[0]].position < logs[ranking[0]].position:
+        return _wait_for_override(f"{ranking[0]} has the most recent log but cannot start")
+    # A learner may have been promoted, and have acknowledged writes, before any node recorded that.
+    listed_ids = {member.member_id for key in ranking for member in answers[key].members}
+    for key, log in sorted(logs.items()):
+        if log.member_id in listed_ids and log.position > logs[usable[0]].position:
+            return _wait_for_override(f"the learner {key} has a more recent log than every voter")
+    # Damaged voters count as lost, unless they could start after all and form a quorum without the first.
+    is_reseed_safe = (
+        len(voters) == quorum_size
+        and voter_count - len(usable) < get_quorum_size(voter_count)
+        and all(answers[key].has_free_space for key in voters)
+    )
+    if len(usable) < quorum_size <= len(voters) and not is_reseed_safe:
+        return _wait_for_override(f"{', '.join(key for key in voters if key not in usable)} cannot start")
     if len(usable) < quorum_size:
         if name == usable[0]:
             return Decision(
                 Action.RESEED, "too few disks remain for a quorum, and this log is the most recent"
             )
-        return Decision(Action.WAIT, f"{usable[0]} is restarting the group from its log")
+        return _wait_for_reseed(usable[0])
     stopped = [key for key in usable if not answers[key].is_running]
     if name in stopped:
         if logs[name].position == logs[usable[0]].position:
@@ -185,13 +289,14 @@ def decide_without_quorum(
     return Decision(Action.WAIT, "the members with more recent logs start first")
 
 
-def _count_tolerated_silences(answers: Mapping[str, MemberReport], logs: Mapping[str, RaftLog]) -> int:
-    """Return how many nodes may be silent, so that each write is on an answering disk even if one is old.
+def _count_tolerated_silences(answers: Mapping[str, MemberReport]) -> int:
+    """Return how many nodes may be silent, so that each write is on an answering disk that is not old.
 
-    That is two fewer than the quorum, provided that nothing else is wrong: the answering voters can start,
-    and agree on the group. Its quorum shrinks only after every remaining node reports the smaller size.
+    Any minority of the disks may be old, so that is one in a group of four and otherwise none. Nothing else
+    may be wrong: the answering voters can start, and agree on the group. Its quorum shrinks only after every
+    remaining node reports the smaller size.
     """
-    members = answers[max(sorted(logs), key=lambda name: logs[name].position)].members
+    members = answers[_rank_logs(answers)[0]].members
     for member in members:
         if not member.is_voter:
             return 0
@@ -204,9 +309,18 @@ def _count_tolerated_silences(answers: Mapping[str, MemberReport], logs: Mapping
                 or not report.has_free_space
             ):
                 return 0
-    return max(
-        get_quorum_size(min(len(members), *(report.target_size for report in answers.values()))) - 2, 0
-    )
+    sizes = [len(members), *(report.target_size for report in answers.values())]
+    return max(get_quorum_size(min(sizes)) - 1 - _get_minority_size(max(sizes)), 0)
+
+
+def _rank_logs(answers: Mapping[str, MemberReport]) -> list[str]:
+    """Return the nodes with a log, most recent first. Every node breaks ties in the same way."""
+    positions = {name: report.log.position for name, report in answers.items() if report.log}
+    return sorted(sorted(positions), key=positions.__getitem__, reverse=True)
+
+
+def _can_start(report: MemberReport) -> bool:
+    return report.has_free_space and not report.is_damaged
 
 
 def _is_recorded_voter(answers: Mapping[str, MemberReport], name: str) -> bool:

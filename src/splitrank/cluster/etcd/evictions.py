@@ -85,12 +85,13 @@ class MemberEvictor:
             get_quorum_size(voter_count) == get_quorum_size(voter_count - 1) >= get_quorum_size(active_count)
         )
         min_count = self._config.store.absent_member_timeout_seconds / EVICTION_INTERVAL_SECONDS
+        removed_names = get_topology(self._config).removed_names  # These are not expected to return.
         return [
             member
             for member in members
             if member.name != self._config.name
             and (keeps_quorum_size or not member.is_voter)
-            and self._absence_counts[member.member_id] >= min_count
+            and self._absence_counts[member.member_id] >= (1 if member.name in removed_names else min_count)
         ]
 
     async def _record_departure(self, names: set[str]) -> None:

@@ -13,10 +13,7 @@ from splitrank.membership.placement import get_group_nodes, get_peer_url
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
 from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, REQUIRE_LEADER, MemberConnection, RpcError
-from splitrank.store.fencing import INCARNATION_KEY
-from splitrank.store.interface import get_prefix_range
 
-_PROBE_KEY = b"splitrank-internal/probe"
 _HASH_TIMEOUT_SECONDS = 120.0
 
 
@@ -53,15 +50,12 @@ class EtcdGroup:
         )
 
     async def commit_probe(self) -> None:
-        """A deletion goes through the Raft log even if the key is absent, and works at the quota too."""
-        request = rpc.DeleteRangeRequest(key=_PROBE_KEY)
-        await self._client.call_any_member(
-            lambda member: member.kv.DeleteRange(request, metadata=REQUIRE_LEADER)
-        )
+        await self._client.call_any_member(MemberConnection.commit_probe)
 
     async def list_members(self) -> tuple[GroupMember, ...]:
         async def list_from(member: MemberConnection) -> Any:
             # etcd 3.4 lists members from local state. The linearizable read brings that up to date.
+            await member.prepare_read()
             barrier = await member.kv.Range(rpc.RangeRequest(key=WRITE_BARRIER_KEY), metadata=REQUIRE_LEADER)
             self.has_write_barrier = bool(barrier.kvs)
             return await member.cluster.MemberList(rpc.MemberListRequest())
@@ -95,10 +89,6 @@ class EtcdGroup:
     async def remove_write_barrier(self) -> None:
         request = rpc.DeleteRangeRequest(key=WRITE_BARRIER_KEY)
         await self.local_member.kv.DeleteRange(request, timeout=REQUEST_TIMEOUT_SECONDS)
-
-    async def fence_earlier_writers(self) -> None:
-        store = EtcdStore(self._client, obeys_barrier=False)
-        await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range(INCARNATION_KEY)])
 
     async def is_local_copy_corrupt(self) -> bool | None:
         """Compare the hash of all keys and values with the other members'. Return None if undecided.

@@ -30,11 +30,13 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_client_url, get_peer_url
 from splitrank.runtime.files import sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
+from splitrank.runtime.progress import wait_for_stall
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles
-from splitrank.store.etcd import WRITE_BARRIER_KEY
+from splitrank.store.etcd import WRITE_BARRIER_KEY, EtcdStore
 from splitrank.store.etcd_client import EtcdClient, MemberConnection
 from splitrank.store.etcd_maintenance import clear_quota_alarms, get_backend_limit
+from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.records import STORE_FORMAT_VERSION
 
@@ -110,9 +112,8 @@ class EtcdProcess:
         self._log_task: tuple[object, asyncio.Future[RaftLog | None]] | None = None
         self.directory = config.data_directory / "store" / f"group-{group_index}"
         self._members_path = self.directory / "members.json"
-        self._reseed_marker_path = self.directory / "member" / "reseeding"  # Erased together with the log.
-        # Exists from a start that may lose writes until the writers that read those have been fenced.
-        self.override_marker_path = self.directory / "overridden"
+        # Erased together with the log. It is not empty if the reseed may lose writes.
+        self._reseed_marker_path = self.directory / "member" / "reseeding"
         self._output_task: asyncio.Task[None] | None = None
 
     @property
@@ -197,13 +198,14 @@ class EtcdProcess:
             }
         )
 
-    async def reseed_group(self) -> None:
+    async def reseed_group(self, *, may_lose_writes: bool) -> None:
         """Make this stopped member its group's only one, and set the write barrier over a private socket.
 
         Until others have joined, a write would be acknowledged with a single copy.
         """
         name = self._config.name
-        write_atomically(self._reseed_marker_path, b"")
+        may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
+        write_atomically(self._reseed_marker_path, b"lossy" * may_lose_writes)
         if log := await self.read_log():
             await asyncio.to_thread(commit_whole_log, self.directory, log.position[1])
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
@@ -220,6 +222,8 @@ class EtcdProcess:
                 while True:
                     try:
                         _, response = await client.call_any_member(_set_write_barrier)
+                        if may_lose_writes:
+                            await require_recovery(EtcdStore(client, obeys_barrier=False))
                         break
                     except StoreUnavailableError:
                         if not self.is_running:
@@ -263,6 +267,12 @@ class EtcdProcess:
     async def wait_for_exit(self) -> None:
         if self._process is not None:
             await self._process.wait()
+
+    async def kill_when_stalled(self, get_progress: Callable[[], object]) -> None:
+        assert self._process
+        await wait_for_stall(self._process.pid, get_progress)
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
 
     async def stop(self) -> None:
         """On SIGTERM, a leader hands over its role before it exits."""

@@ -16,6 +16,7 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
 VERIFIED_ETCD_SERIES = ("3.4", "3.5")  # Add one only when `make test-store` passes with it.
+_RESEED_TERM_STEP = 1 << 20
 _FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length; the next 3 are the padding.
 _METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = range(1, 6)
 
@@ -94,7 +95,8 @@ def commit_whole_log(member_directory: Path, last_index: int) -> None:
     """Mark the entries up to `last_index` as committed, on a stopped member.
 
     `--force-new-cluster` discards the entries after the member's own commit index. That index trails the
-    group's, so those entries can include acknowledged writes.
+    group's, so those entries can include acknowledged writes. The term is raised, so that no member that was
+    left behind has a more recent log than the new group's.
     """
     segment = list_segments(member_directory)[-1]
     state, checksum, end_offset = _HardState(), 0, 0
@@ -103,6 +105,7 @@ def commit_whole_log(member_directory: Path, last_index: int) -> None:
         if record.type == _STATE_TYPE:
             state = _HardState.FromString(record.data)
     state.commit = last_index
+    state.term += _RESEED_TERM_STEP
     data = state.SerializeToString()
     frame = _Record(type=_STATE_TYPE, crc=google_crc32c.extend(checksum, data), data=data).SerializeToString()
     padding = -len(frame) % 8

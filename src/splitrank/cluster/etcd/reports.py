@@ -6,14 +6,14 @@ from collections.abc import Awaitable, Callable, Mapping
 import msgspec
 from aiohttp import web
 
-from splitrank.cluster.etcd.decision_table import MemberReport
+from splitrank.cluster.etcd.decision_table import MemberReport, Override
 from splitrank.cluster.peers import PeerClient
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.membership.placement import get_group_nodes
 
 _REPORT_PATH = "/v1/store-groups/{}"
 
-ReportHandler = Callable[[bool], Awaitable[MemberReport]]  # The argument is `accept_data_loss`.
+ReportHandler = Callable[[Override | None], Awaitable[MemberReport]]
 
 
 def create_report_routes(handlers: Mapping[int, ReportHandler]) -> list[web.RouteDef]:
@@ -23,7 +23,8 @@ def create_report_routes(handlers: Mapping[int, ReportHandler]) -> list[web.Rout
         handler = handlers.get(int(request.match_info["index"]))
         if handler is None:
             raise web.HTTPNotFound
-        return web.Response(body=msgspec.json.encode(await handler(request.method == "POST")))
+        override = msgspec.json.decode(await request.read() or b"null", type=Override | None)
+        return web.Response(body=msgspec.json.encode(await handler(override)))
 
     return [route(_REPORT_PATH.format("{index:[0-9]}"), handle_request) for route in (web.get, web.post)]
 
@@ -34,14 +35,13 @@ class ReportClient(PeerClient):
         self._config = config
 
     async def fetch_reports(
-        self, group_index: int, *, accept_data_loss: bool = False
+        self, group_index: int, *, overrides: Mapping[str, Override] = {}
     ) -> dict[str, MemberReport | None]:
         """Return the report of each node of the group, or None where there is no answer."""
 
         async def fetch_report(node: NodeAddress) -> MemberReport | None:
-            body = await self.send_request(
-                node, _REPORT_PATH.format(group_index), b"" if accept_data_loss else None
-            )
+            override = msgspec.json.encode(overrides[node.name]) if node.name in overrides else None
+            body = await self.send_request(node, _REPORT_PATH.format(group_index), override)
             try:
                 return msgspec.json.decode(body or b"", type=MemberReport)
             except msgspec.DecodeError:

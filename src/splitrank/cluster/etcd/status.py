@@ -6,7 +6,6 @@ import msgspec
 
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.config.node import NodeConfig
-from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_group_count
 from splitrank.membership.topology import get_topology
 
@@ -22,21 +21,13 @@ class MemberStatus(msgspec.Struct, frozen=True):
         return self.state in ("leader", "follower")
 
 
-async def fetch_member_statuses(config: NodeConfig, *, accept_data_loss: bool = False) -> list[MemberStatus]:
-    """Return nothing for SQLite or an external etcd.
-
-    With `accept_data_loss`, also tell waiting members to go on with the nodes that answer now.
-    """
+async def fetch_member_statuses(config: NodeConfig) -> list[MemberStatus]:
+    """Return nothing for SQLite or an external etcd."""
     if config.store.backend != "etcd" or config.store.external_endpoints:
         return []
     client = ReportClient(config)
     try:
-        groups = await asyncio.gather(
-            *(
-                client.fetch_reports(index, accept_data_loss=accept_data_loss)
-                for index in range(get_group_count(config))
-            )
-        )
+        groups = await asyncio.gather(*map(client.fetch_reports, range(get_group_count(config))))
     finally:
         await client.close()
     removed_names = get_topology(config).removed_names
@@ -53,16 +44,3 @@ async def is_node_voting(config: NodeConfig) -> bool:
     """Return whether every member of this node votes, so that a rolling restart can take the next node."""
     statuses = await fetch_member_statuses(config)
     return all(status.is_voting for status in statuses if status.node_name == config.name)
-
-
-async def override_waiting_members(config: NodeConfig, timeout: float) -> None:
-    """Tell each group without a leader to go on with the nodes that answer, and wait for its leader."""
-    deadline = asyncio.get_running_loop().time() + timeout
-    while True:
-        statuses = await fetch_member_statuses(config, accept_data_loss=True)
-        led_groups = {status.group_index for status in statuses if status.state == "leader"}
-        if led_groups == {status.group_index for status in statuses}:
-            return
-        if asyncio.get_running_loop().time() > deadline:
-            raise SplitRankError(f"no leader after {timeout:g} s; `splitrank store status` shows the cause")
-        await asyncio.sleep(0.5)

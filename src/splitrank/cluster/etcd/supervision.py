@@ -7,13 +7,17 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from splitrank.cluster.etcd.decision_table import (
+    REMOVED,
     Action,
     Decision,
     GroupMember,
     MemberReport,
+    Override,
     decide_with_quorum,
     decide_without_quorum,
+    get_bootstrap_token,
     get_quorum_size,
+    list_founders,
 )
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
 from splitrank.cluster.etcd.group import EtcdGroup
@@ -23,7 +27,6 @@ from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_random
 from splitrank.membership.placement import get_client_url
 from splitrank.membership.topology import get_topology
-from splitrank.runtime.files import write_atomically
 from splitrank.store.etcd_client import RpcError, discard_future
 from splitrank.store.etcd_maintenance import (
     COMPACTION_INTERVAL_SECONDS,
@@ -37,7 +40,6 @@ _RETRY_INTERVAL_SECONDS = 0.1
 _MONITOR_INTERVAL_SECONDS = 0.5
 _INTEGRITY_RETRY_SECONDS = 10.0
 _ELECTION_SECONDS = 4.0  # Longer than an ordinary election.
-_OVERRIDE_SECONDS = 15.0
 _DAMAGED_EXIT_COUNT = 2  # Exits, with no integrity check in between, after which the disk counts as damaged.
 _DAMAGED_RETRY_SECONDS = 10.0
 _MAX_UNOBSERVED_SECONDS = 2.5  # Between etcd's last status and the notice of its exit.
@@ -54,10 +56,6 @@ def _has_leader(reports: dict[str, MemberReport | None]) -> bool:
     return any(report and report.has_leader for report in reports.values())
 
 
-def _get_group_token(reports: dict[str, MemberReport | None]) -> str:
-    return next(report.group_token for report in reports.values() if report)
-
-
 class MemberSupervisor:
     def __init__(self, config: NodeConfig, group_index: int, report_client: ReportClient) -> None:
         self._config = config
@@ -68,12 +66,12 @@ class MemberSupervisor:
         self._space_maintainer = SpaceMaintainer(self._group.store, self._fetch_free_bytes)
         self._members = self._process.load_members()  # Always equal to what the disk holds.
         self._state = "starting"
-        self._is_admitted = self._has_leader = self._is_leader = False
-        self._exit_count = self._member_id = self._commit_index = 0
+        self._is_admitted = self._has_leader = self._is_leader = self._is_reseeding = False
+        self._progress_count = self._exit_count = self._member_id = self._commit_index = 0
         self._status_time = -math.inf
-        self._retry_time = self._override_deadline = self._leader_time = self._listed_time = 0.0
+        self._retry_time = self._leader_time = self._listed_time = 0.0
         self._group_token, self._bootstrap_token = get_random().randbytes(16).hex(), ""
-        self._silent_since: dict[str, float] = {}  # By node name, while the group has no leader.
+        self._end_outage()
         self._evictor = MemberEvictor(config, self._group, report_client)
 
     def _set_state(self, state: str, level: int = logging.INFO) -> None:
@@ -81,12 +79,14 @@ class MemberSupervisor:
             logger.log(level, "store group %d: %s", self._group_index, state)
         self._state = state
 
-    async def create_report(self, accept_data_loss: bool = False) -> MemberReport:
-        if accept_data_loss and not self._has_leader:
-            self._override_deadline = get_monotonic_time() + _OVERRIDE_SECONDS
+    def _end_outage(self) -> None:
+        self._outage_id = get_random().randbytes(16).hex()
+        self._override: Override | None = None
+        self._silent_since: dict[str, float] = {}  # By node name.
+
+    async def create_report(self, override: Override | None = None) -> MemberReport:
+        self._override = override or self._override
         has_leader, free_bytes = self._has_leader, self._process.get_free_bytes()
-        # `store recover` returns on the state "leader", and the operator's next command must not be fenced.
-        is_fencing = self._state == "leader" and self._process.override_marker_path.exists()
         return MemberReport(
             log=None if has_leader else await self._process.read_log(),
             is_running=self._is_admitted,
@@ -96,7 +96,11 @@ class MemberSupervisor:
             has_free_space=self._is_admitted or free_bytes >= MIN_FREE_BYTES,
             free_bytes=free_bytes,
             group_token=self._group_token,
-            state="fencing earlier writers" if is_fencing else self._state,
+            bootstrap_token=self._bootstrap_token,
+            is_reseeding=self._is_reseeding,
+            outage_id=self._outage_id,
+            monotonic_time=get_monotonic_time(),
+            state=self._state,
             target_size=self._group.target_size,
             topology_revision=get_topology(self._config).revision,
         )
@@ -109,6 +113,7 @@ class MemberSupervisor:
                         await self._run_member()
                 except _TRANSIENT_ERRORS as error:
                     self._set_state(f"waiting: {_describe_error(error)}", logging.WARNING)
+                self._bootstrap_token, self._is_reseeding = "", False
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
         finally:
             await self._process.stop()
@@ -116,12 +121,16 @@ class MemberSupervisor:
 
     async def _fetch_reports(self) -> dict[str, MemberReport | None]:
         reports = await self._report_client.fetch_reports(self._group_index)
-        return {**reports, self._config.name: await self.create_report()}
+        own_report = await self.create_report()
+        # The names are listed again, so that they are those of `own_report.topology_revision`.
+        reports = {name: reports.get(name) for name in self._group.peer_urls} | {
+            self._config.name: own_report
+        }
+        if _has_leader(reports):
+            self._end_outage()
+        return reports
 
-    def _decide_without_quorum(
-        self, reports: dict[str, MemberReport | None], *, allows_override: bool = True
-    ) -> Decision:
-        accept_data_loss = allows_override and get_monotonic_time() < self._override_deadline
+    def _decide_without_quorum(self, reports: dict[str, MemberReport | None]) -> Decision:
         now, timeout_seconds = get_monotonic_time(), self._config.store.absent_member_timeout_seconds
         self._silent_since = {
             name: self._silent_since.get(name, now) for name in reports if reports[name] is None
@@ -130,7 +139,7 @@ class MemberSupervisor:
         return decide_without_quorum(
             self._config.name,
             reports,
-            accept_data_loss=accept_data_loss,
+            accept_data_loss=bool(self._override and self._override.is_valid(self._config.name, reports)),
             has_timed_out=has_timed_out,
             removed_names=get_topology(self._config).removed_names,
         )
@@ -148,7 +157,7 @@ class MemberSupervisor:
             discard_future(probe)
 
     async def _start_if_safe(self) -> bool:
-        name, peer_urls = self._config.name, self._group.peer_urls
+        name = self._config.name
         if self._exit_count >= _DAMAGED_EXIT_COUNT and get_monotonic_time() > self._retry_time:
             self._exit_count = _DAMAGED_EXIT_COUNT - 1  # The cause may have been repaired.
         reports = await self._fetch_reports()
@@ -160,19 +169,19 @@ class MemberSupervisor:
             action, reason = decide_with_quorum(name, await self.create_report(), members)
         else:
             action, reason = self._decide_without_quorum(reports)
-            safe_action = self._decide_without_quorum(reports, allows_override=False).action
-            if action in (Action.START, Action.RESEED) and action is not safe_action:
-                write_atomically(self._process.override_marker_path, b"")
+        peer_urls, removed_names = self._group.peer_urls, get_topology(self._config).removed_names
         if action is Action.START and self._process.is_reseed_unfinished:
             # Its log may already make this member the only voter, with no write barrier.
             action, reason = Action.REBUILD if members else Action.RESEED, "an earlier reseed was interrupted"
-        if action is Action.REBUILD and name in get_topology(self._config).removed_names:
-            action, reason = Action.WAIT, "this node was removed from the cluster"
+        if action is Action.REBUILD and name in removed_names:
+            action, reason = REMOVED
         if action is Action.WAIT:
             self._set_state(f"waiting: {reason}", logging.WARNING)
             return False
         self._set_state(f"{action}: {reason}")
-        self._bootstrap_token = _get_group_token(reports) if action is Action.BOOTSTRAP else ""
+        if action is Action.BOOTSTRAP:
+            self._bootstrap_token = get_bootstrap_token(reports, removed_names)
+            peer_urls = {founder: peer_urls[founder] for founder in list_founders(reports, removed_names)}
         if action in (Action.BOOTSTRAP, Action.REBUILD):
             for member in members:
                 if member.name == name:
@@ -182,10 +191,10 @@ class MemberSupervisor:
             self._members, self._exit_count = other_members, 0
         if action is Action.REBUILD:
             peer_urls = await self._group.add_learner(name)
-        elif action is Action.RESEED:
-            self._override_deadline = 0.0
-            await self._process.reseed_group()
-            self._members = self._process.load_members()
+        elif action in (Action.RESEED, Action.RECOVER):
+            self._is_reseeding = True
+            await self._process.reseed_group(may_lose_writes=action is Action.RECOVER)
+            self._members, self._is_reseeding = self._process.load_members(), False
         await self._process.start(peer_urls, self._bootstrap_token)
         return True
 
@@ -208,6 +217,7 @@ class MemberSupervisor:
             asyncio.create_task(coroutine)
             for coroutine in (
                 self._wait_for_exit(),
+                self._run_periodic_task(self._kill_when_hung, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._poll_status, _RETRY_INTERVAL_SECONDS),
                 self._run_periodic_task(self._stop_if_stuck, _MONITOR_INTERVAL_SECONDS),
                 self._run_periodic_task(self._follow_membership, _RETRY_INTERVAL_SECONDS),
@@ -245,6 +255,12 @@ class MemberSupervisor:
                 and is_same_directory()
             )
 
+    async def _kill_when_hung(self) -> float:
+        await self._process.kill_when_stalled(lambda: self._progress_count)
+        self._exit_count -= 1  # This exit is no evidence of a damaged disk.
+        self._set_state("etcd was killed, because it did not answer", logging.ERROR)
+        return _MONITOR_INTERVAL_SECONDS
+
     async def _run_periodic_task(
         self, run_task: Callable[[], Awaitable[float | None]], first_delay: float
     ) -> None:
@@ -264,23 +280,22 @@ class MemberSupervisor:
             status = await self._group.local_member.get_status()
         except RpcError:
             self._has_leader = self._is_leader = False
-        else:
-            self._member_id, self._status_time, self._commit_index = (
-                status.header.member_id,
-                request_time,
-                status.raftIndex,
-            )
-            # A learner has no election timeout, so it names its last leader even when that one is gone.
-            is_outdated = status.isLearner and get_monotonic_time() - self._listed_time > _ELECTION_SECONDS
-            self._has_leader = bool(status.leader) and not is_outdated
-            self._is_leader = status.leader == self._member_id
+            if self._status_time > -math.inf:  # A starting etcd answers only once it has a quorum.
+                self._set_state("etcd does not answer", logging.WARNING)
+            return _RETRY_INTERVAL_SECONDS
+        self._progress_count += 1
+        self._member_id, self._commit_index = status.header.member_id, status.raftIndex
+        self._status_time = request_time
+        # A learner has no election timeout, so it names its last leader even when that one is gone.
+        is_outdated = status.isLearner and get_monotonic_time() - self._listed_time > _ELECTION_SECONDS
+        self._has_leader = bool(status.leader) and not is_outdated
+        self._is_leader = status.leader == self._member_id
         if self._has_leader:
-            self._leader_time, self._override_deadline = get_monotonic_time(), 0.0
-            self._silent_since = {}
+            self._leader_time = get_monotonic_time()
+            self._end_outage()
             self._set_state("learner" if status.isLearner else "leader" if self._is_leader else "follower")
             return _MONITOR_INTERVAL_SECONDS
-        if self._state in ("leader", "follower", "learner"):
-            self._set_state("running without a quorum", logging.WARNING)
+        self._set_state("running without a quorum", logging.WARNING)
         return _RETRY_INTERVAL_SECONDS
 
     async def _stop_if_stuck(self) -> float | None:
@@ -294,10 +309,8 @@ class MemberSupervisor:
             is_stuck = log is not None and all(member.member_id != log.member_id for member in members)
         else:
             action = self._decide_without_quorum(reports).action
-            is_token_outdated = action is Action.BOOTSTRAP and self._bootstrap_token != _get_group_token(
-                reports
-            )
-            is_stuck = action in (Action.RESEED, Action.STOP) or is_token_outdated
+            is_stuck = action in (Action.RESEED, Action.RECOVER, Action.STOP)
+            self._progress_count += self._status_time == -math.inf  # It is waiting for its first quorum.
         return None if is_stuck else _MONITOR_INTERVAL_SECONDS
 
     async def _follow_membership(self) -> float | None:
@@ -306,9 +319,6 @@ class MemberSupervisor:
         if own_entry is None or own_entry.member_id != self._member_id:
             return _RETRY_INTERVAL_SECONDS
         self._listed_time = get_monotonic_time()
-        if self._process.override_marker_path.exists():
-            await self._group.fence_earlier_writers()
-            self._process.override_marker_path.unlink()
         if members != self._members:
             # etcd saves its commit index only with the next entry. Until then, a restart undoes the change.
             await self._group.commit_probe()

@@ -13,7 +13,8 @@ from typing import Any, Self, TypeVar, get_args
 import psutil
 
 from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
-from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting, override_waiting_members
+from splitrank.cluster.etcd.recovery import recover_groups
+from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting
 from splitrank.cluster.launcher import LocalCluster, LocalNode
 from splitrank.membership.placement import get_group_count, get_group_nodes
 from splitrank.membership.probes import is_gateway_ready
@@ -219,7 +220,7 @@ class ServerFaults:
             is_waiting = any(OVERRIDE_COMMAND in status.state for status in statuses)
             if is_waiting and all(status.state != "unreachable" for status in statuses):
                 self.records.append(record := FaultRecord("store_override", names, time.time()))
-                await override_waiting_members(config, _REJOIN_TIMEOUT_SECONDS)
+                await recover_groups(config, _REJOIN_TIMEOUT_SECONDS)
                 record.end_time = time.time()
                 return
             await asyncio.sleep(0.5)

@@ -1,0 +1,124 @@
+"""The start of a new epoch, after a restore or a recovery that may have lost writes. See journal/recovery.md.
+
+An epoch is numbered above every lost version. Version numbers, catalog revisions and receipts all derive from
+it, so none is reused.
+"""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+
+from splitrank.access.revocations import list_erased_devices
+from splitrank.admin.operator import Operator
+from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.version_records import LATEST_KEY, RecordCache, VersionRecord
+from splitrank.catalog.blobs import get_cache_directory
+from splitrank.catalog.writer import CatalogWriter
+from splitrank.environment import get_unix_time
+from splitrank.errors import SplitRankError
+from splitrank.membership.topology import get_topology
+from splitrank.protocol.versions import Manifest
+from splitrank.store.fencing import (
+    RECOVERY_PLAN_KEY,
+    RESTORING_KEY,
+    fence_log_groups,
+    is_recovery_pending,
+    is_recovery_required,
+    start_incarnation,
+)
+from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.leases import hold_lease
+from splitrank.store.stores import Stores
+from splitrank.versions.erasure import erase_uploads
+from splitrank.versions.lineage import Version
+from splitrank.versions.manifests import require_manifest
+from splitrank.versions.releases import publish_restore
+
+_LEASE_KEY = "recovery/lease"
+_POLL_INTERVAL_SECONDS = 1.0
+_MIN_SKIPPED_COUNT = 100_000  # A year of versions at the default cadence.
+_MAX_SKIPPED_COUNT = 1_000_000  # Bounds the effect of a wrong clock.
+
+logger = logging.getLogger(__name__)
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    """Replaces the pointer to the latest version during a recovery, so that any node can continue it."""
+
+    parent_version: int
+    epoch: int = 0
+
+
+async def start_epoch(
+    operator: Operator, stores: Stores, parent: Version, epoch: int, action: str
+) -> Manifest:
+    """Publish version `epoch`. `stores` come from `start_incarnation`, and have no latest version."""
+    config = operator.config
+    await CatalogWriter(stores.control, get_cache_directory(config)).start_epoch(epoch)
+    heads = [
+        await ShardLog(stores, shard).start_epoch(epoch, parent.record)
+        for shard in range(len(parent.record.log_ends))
+    ]
+    access_records = operator.get_access_records(stores)
+    await access_records.reconcile_copies()
+    if erased_ids := await list_erased_devices(access_records):
+        await erase_uploads(config, stores, erased_ids)
+    await operator.change_log.record_result(stores.control, action, f"version {parent.record.version}")
+    return await publish_restore(config, stores, parent, heads)
+
+
+def select_epoch(highest_known_version: int, parent_age_seconds: float) -> int:
+    """Skip one more number for each second, to pass the epoch of an earlier recovery that was lost too."""
+    return highest_known_version + min(
+        _MIN_SKIPPED_COUNT + max(int(parent_age_seconds), 0), _MAX_SKIPPED_COUNT
+    )
+
+
+async def _start_recovered_epoch(operator: Operator) -> None:
+    stores, control = operator.stores, operator.stores.control
+    expected = {key: await control.get_value(key) for key in (LATEST_KEY, RECOVERY_PLAN_KEY, RESTORING_KEY)}
+    if not await is_recovery_pending(stores):
+        return
+    if encoded_plan := expected[RECOVERY_PLAN_KEY]:
+        plan = msgspec.json.decode(encoded_plan, type=_Plan)
+    elif encoded_record := expected[LATEST_KEY]:
+        plan = _Plan(decode_message(encoded_record, VersionRecord).version)
+    else:
+        await start_incarnation(stores, expected)
+        raise SplitRankError("no version has survived; restore a backup, or erase every data directory")
+    record = await RecordCache(control).require_record(plan.parent_version)
+    parent = Version(await require_manifest(control, record.version), record)
+    # After another loss in the control group, the planned epoch may have been published.
+    if not plan.epoch or await is_recovery_required(control):
+        epochs = [(await ShardLog(stores, shard).read_head()).epoch for shard in range(len(record.log_ends))]
+        age_seconds = get_unix_time() - parent.manifest.published_at
+        plan = _Plan(record.version, select_epoch(max(record.version, plan.epoch, *epochs), age_seconds))
+    if fenced_stores := await start_incarnation(stores, expected, msgspec.json.encode(plan), LATEST_KEY):
+        await start_epoch(operator, fenced_stores, parent, plan.epoch, "store recover")
+
+
+async def finish_recovery(operator: Operator) -> None:
+    """Start a new epoch if a group may have lost writes."""
+    stores = operator.stores
+    await fence_log_groups(stores)
+    if not await is_recovery_pending(stores):
+        return
+    # This raises while a log group waits for nodes, so that catalog changes go on until then.
+    for store in stores.groups[1:]:
+        await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range(_LEASE_KEY)])
+    async with hold_lease(stores.control, _LEASE_KEY):
+        await _start_recovered_epoch(operator)
+
+
+async def run_recovery(operator: Operator) -> None:
+    """Every store node runs this, so a recovery does not depend on the command that began it."""
+    while get_topology(operator.config).groups:
+        try:
+            with contextlib.suppress(StoreUnavailableError):
+                await finish_recovery(operator)
+        except SplitRankError as error:
+            logger.error("cannot start the epoch of a recovery: %s", error)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

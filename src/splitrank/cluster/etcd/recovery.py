@@ -1,0 +1,143 @@
+"""The operator's side of a recovery: the override of waiting members, and the wait for its result."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.version_records import read_latest_record
+from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND, MemberReport, Override, get_quorum_size
+from splitrank.cluster.etcd.reports import ReportClient
+from splitrank.config.node import NodeConfig
+from splitrank.environment import get_monotonic_time
+from splitrank.errors import SplitRankError
+from splitrank.membership.connections import create_group_client, open_stores
+from splitrank.membership.topology import get_topology
+from splitrank.store.etcd_client import MemberConnection
+from splitrank.store.fencing import (
+    FencedError,
+    fence_log_groups,
+    fence_store,
+    is_recovery_pending,
+    require_recovery,
+)
+from splitrank.store.interface import StoreUnavailableError
+from splitrank.store.stores import Stores
+
+_POLL_INTERVAL_SECONDS = 0.5
+_PROBE_TIMEOUT_SECONDS = 2.0
+_DISCOVERY_SECONDS = 30.0  # From the command's start, for nodes that were started just before it.
+_MAX_POLL_GAP_SECONDS = 5.0  # A longer one means that the command was suspended.
+_MIN_ABSENCE_SECONDS = 2.0  # Nodes that were started together do not answer at the same moment.
+
+
+class OverridePlanner:
+    """Limits a command to the outage in which it was started, however long it is suspended. No I/O."""
+
+    def __init__(self, start_time: float, now: float) -> None:
+        self._discovery_deadline = start_time + _DISCOVERY_SECONDS
+        self._poll_time = self._discovery_time = now
+        self._outage_ids: dict[str, str] = {}  # By node name.
+
+    def plan_overrides(
+        self, reports: Mapping[str, MemberReport | None], now: float
+    ) -> dict[str, Override] | None:
+        """Return the overrides for the next poll by node name, or None if no node has answered in time."""
+        if now - self._poll_time > _MAX_POLL_GAP_SECONDS:
+            self._discovery_deadline = min(self._discovery_deadline, self._poll_time)
+        self._poll_time = now
+        answers = {name: report for name, report in reports.items() if report and not report.has_leader}
+        for name, report in answers.items():
+            if self._outage_ids.get(name) != report.outage_id and now < self._discovery_deadline:
+                self._outage_ids[name], self._discovery_time = report.outage_id, now
+        current = {
+            name: report for name, report in answers.items() if report.outage_id == self._outage_ids.get(name)
+        }
+        if not current and not any(report and report.has_leader for report in reports.values()):
+            if answers:
+                raise SplitRankError(
+                    "this outage may have begun after the command did; check `splitrank store status` before "
+                    "you repeat the command"
+                )
+            if now >= self._discovery_deadline:
+                return None
+        absent_names = frozenset(reports.keys() - self._outage_ids.keys())
+        if absent_names and now < self._discovery_time + _MIN_ABSENCE_SECONDS:
+            return {}
+        return {
+            name: Override(each.outage_id, each.monotonic_time, absent_names)
+            for name, each in current.items()
+        }
+
+
+async def _override_group(config: NodeConfig, group_index: int, start_time: float) -> int:
+    """Return the number of nodes that answer once the group has a leader, or 0 if none answers."""
+    planner = OverridePlanner(start_time, get_monotonic_time())
+    overrides: dict[str, Override] | None = {}
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((report_client := ReportClient(config)).close)
+        stack.push_async_callback((etcd_client := create_group_client(config, group_index)).close)
+        while overrides is not None:
+            reports = await report_client.fetch_reports(group_index, overrides=overrides)
+            overrides = planner.plan_overrides(reports, get_monotonic_time())
+            if any(report and report.state == "leader" for report in reports.values()):
+                with contextlib.suppress(StoreUnavailableError):  # It may just have lost its quorum.
+                    await etcd_client.call_any_member(MemberConnection.commit_probe, _PROBE_TIMEOUT_SECONDS)
+                    return sum(report is not None for report in reports.values())
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    return 0
+
+
+async def override_waiting_members(config: NodeConfig, command_age_seconds: float = 0.0) -> bool:
+    """Give each group that has a node left a leader, and return whether each has a majority of its nodes."""
+    topology, start_time = get_topology(config), get_monotonic_time() - command_age_seconds
+    node_counts = await asyncio.gather(
+        *(_override_group(config, index, start_time) for index in range(len(topology.groups)))
+    )
+    if node_counts[:1] == [0]:
+        raise SplitRankError(
+            "no node of store group 0 answers; start the remaining nodes, or restore a backup"
+        )
+    return all(
+        count >= get_quorum_size(len(topology.list_active_members(index)))
+        for index, count in enumerate(node_counts)
+    )
+
+
+async def _has_lost_log(stores: Stores) -> bool:
+    """Return whether a log lacks folded batches, as it does once every disk of its group was empty."""
+    if record := await read_latest_record(stores.control):
+        for shard, log_end in enumerate(record.log_ends):
+            head = await ShardLog(stores, shard).read_head()
+            if (head.epoch, head.sequence) < (record.epoch, log_end):
+                return True
+    return False
+
+
+async def check_recovery_finished(config: NodeConfig) -> None:
+    async with await open_stores(config) as stores:
+        if await is_recovery_pending(stores):
+            raise SplitRankError("a recovery is starting its epoch; if that lasts, see the nodes' logs")
+        if await _has_lost_log(stores):
+            raise SplitRankError(f"a log group has lost acknowledged uploads; run `{OVERRIDE_COMMAND}`")
+
+
+async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds: float = 0.0) -> bool:
+    """Return once earlier writers are fenced: True in the new epoch, and False if nodes must join first."""
+    try:
+        async with asyncio.timeout(timeout), await open_stores(config) as stores:
+            has_majority = await override_waiting_members(config, command_age_seconds)
+            await fence_log_groups(stores)
+            if not has_majority:
+                return False
+            with contextlib.suppress(FencedError):
+                control = await fence_store(stores.control)
+                if await _has_lost_log(stores):
+                    await require_recovery(control)
+            while await is_recovery_pending(stores):
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            return True
+    except TimeoutError:
+        raise SplitRankError(
+            f"not recovered after {timeout:g} s; `splitrank store status` shows the cause"
+        ) from None
