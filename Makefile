@@ -3,7 +3,7 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd nginx schema
+.PHONY: install demo test test-lowest test-procedures test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd nginx schema
 
 install: .venv/installed
 
@@ -49,6 +49,11 @@ test-store: .venv/installed-dev etcd
 		scripts/install-program etcd etcd=3.5 'etcd-server=3.5.*'
 	OLDER_ETCD=$$(command -v etcd) PATH="$(CURDIR)/.tools/etcd-3.5/bin:$$PATH" .venv/bin/pytest \
 		--numprocesses 4 --dist worksteal tests/store tests/cluster/etcd $(ARGS)
+
+# Every ordered pair of the documented operator procedures. `make test` runs a sample of them.
+test-procedures: .venv/installed-dev etcd
+	ALL_PROCEDURE_PAIRS=1 .venv/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal \
+		tests/procedures/test_pairs.py $(ARGS)
 
 # A short run on the lowest version of each dependency that pyproject.toml allows.
 test-lowest: .venv-lowest/installed etcd

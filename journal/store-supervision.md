@@ -92,6 +92,8 @@ file now makes the member repeat the reseed, or be rebuilt, before it serves.
 | Two of three restart after a power loss | No: the silent one and the old one may be a write's only holders |
 | One of two voters runs on, and the node that was removed earlier returns | No. The running voter has every write and could reseed. But its old disk and the silent voter's disk list only each other, and could later restart the group without the newer writes |
 
+Since release 0.3.0, four of five wait; see [recovery.md](recovery.md).
+
 ## Which etcd
 
 The supervisor reads and appends to etcd's private log, so it accepts only the series on which the store tests pass: 3.4 and
