@@ -15,6 +15,7 @@ import aiohttp
 import numpy as np
 
 from fixtures.cluster import run_cluster
+from splitrank.candidates.replica import ADOPTION_INTERVAL_SECONDS
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
@@ -95,16 +96,14 @@ async def measure_changes(directory: Path, arguments: argparse.Namespace) -> Non
                 f"{(await operator.catalog.get_summary()).revision - first_revision} commits",
                 flush=True,
             )
-        await asyncio.sleep(5)
+        await asyncio.sleep(ADOPTION_INTERVAL_SECONDS + 2)
         device = Device(
             gateways=cluster.gateway_urls, token=operator.issue_token("a"), storage=MemoryStorage()
         )
         with BackgroundRunner(device):
             device.start_session()
             await asyncio.to_thread(device.wait_for_slate, 60)
-            print(
-                "prices of 100 tiles after 5 s:", Counter(tile.price for tile in device.get_next_tiles(100))
-            )
+            print("prices of 100 tiles:", Counter(tile.price for tile in device.get_next_tiles(100)))
 
 
 def main() -> None:

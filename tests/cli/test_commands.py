@@ -252,7 +252,11 @@ def test_partial_files_and_a_repeated_up_keep_the_other_data(tmp_path, base_port
         result = run_command(tmp_path, "catalog", "show", "knife ", "fork", check=True)
         assert json.loads(result.stdout)[0]["regions"] == ["US"]
         assert result.stderr == "warning: the catalog lacks 'fork'\n"
-        assert "includes 1 out of stock" in run_command(tmp_path, "catalog", "import", "all.csv").stdout
+        assert "hidden if added: 'cup'" in run_command(tmp_path, "catalog", "recall", "cup").stdout
+        output = run_command(tmp_path, "catalog", "import", "all.csv").stdout
+        assert "includes 1 out of stock" in output and "stored but not shown: 'cup'" in output
+        assert read_json(tmp_path, "catalog", "recalls") == ["cup"]
+        assert "recall of 1 stored" in run_command(tmp_path, "catalog", "lift-recall", "cup").stdout
 
 
 def test_credentials_devices_and_the_change_log(tmp_path, base_port):
