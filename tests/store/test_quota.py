@@ -32,7 +32,9 @@ async def store(request, tmp_path):
 
 async def write_chunk(store, key):
     await wait_for_space(store, CHUNK_BYTES)
-    assert await store.commit(expected={}, puts={key: os.urandom(CHUNK_BYTES)})
+    chunk = os.urandom(CHUNK_BYTES)
+    assert await store.commit(expected={}, puts={key: chunk})
+    return chunk
 
 
 async def fill_share(store, prefix):
@@ -68,8 +70,10 @@ async def test_write_that_can_never_fit_is_refused_without_a_wait(tmp_path):
 
 
 async def test_overwrites_of_several_quotas_all_succeed(store):
-    for index in range(3 * QUOTA_BYTES // CHUNK_BYTES):
-        await write_chunk(store, f"bulk/{index % 20}")
+    keys = [f"bulk/{index % 20}" for index in range(3 * QUOTA_BYTES // CHUNK_BYTES)]
+    expected_chunks = {key: await write_chunk(store, key) for key in keys}
+    assert dict(await store.get_range(*get_prefix_range("bulk/"), 100)) == expected_chunks
+    assert await store.get_usage_fraction() < 1
 
 
 async def test_stalled_backup_does_not_stop_a_writer_of_reserved_space(store):
@@ -78,7 +82,9 @@ async def test_stalled_backup_does_not_stop_a_writer_of_reserved_space(store):
         await anext(pages)
         with allow_reserved_space():
             for _ in range(2 * QUOTA_BYTES // CHUNK_BYTES):
-                await write_chunk(store, "bulk/0")
+                last_chunk = await write_chunk(store, "bulk/0")
+        assert await store.get_value("bulk/0") == last_chunk
+        assert await store.get_usage_fraction() < 1
 
 
 async def test_group_that_an_earlier_release_left_with_an_alarm_recovers(tmp_path, monkeypatch):
