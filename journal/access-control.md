@@ -11,17 +11,65 @@ restarting every node.
 | The store, read for each request | Immediate | No metrics, when they matter most | Revoked credentials return |
 | The store, with a copy on each node (chosen) | One watch | Works, also after a restart | The copy wins |
 
-The first two were rejected on these properties, not measured. Each record has a revision, and both the store and the copy
-move to the higher one. The copy is in the secrets directory, because a restore begins by erasing the data directory.
+The first two were rejected on these properties, not measured. The copy is in the secrets directory, because a restore begins by erasing the data directory.
 A node that is cut off from the store keeps accepting a credential that was revoked meanwhile. Refusing everything but
 metrics there would stop new installations from getting tokens in a store outage, during which syncs still work.
+
+## Merging instead of the higher revision
+
+In 0.2.0, the store and each copy moved to the higher revision of a whole record. That failed three ways: a gateway's copy
+from another cluster replaced the credentials; one change in an empty store outranked a backup's whole bucket; and a
+reinstatement was lost if the store died within the second before a copy had it.
+
+Now each entry has its own revision, removed entries leave a trace, and two states are merged. A command saves the
+node's copy before it returns. Only store nodes have a copy, and its checksum covers the cluster's identity.
+
+| Rule for a device | Result |
+|---|---|
+| The last change wins | A one-day revocation in an empty store shortens the backup's permanent one |
+| The longest expiry wins | Revoking for good, reinstating and revoking for a day gives a permanent revocation |
+| The longest expiry among the revocations after the last reinstatement (chosen) | Neither; a row has 37 bytes instead of 21 |
+
+No merge recovers a revocation of which every copy is lost. A restore therefore suspends every credential unless the node's
+copy has followed a store with versions and includes the backup's entries. A copy from a disk snapshot that is newer than
+the backup passes this test although it may be outdated. Suspending after every restore would close that gap, but would stop
+the issue of tokens after restores that lost nothing.
+
+## Gateway nodes
+
+A gateway node faces the internet, and had a client certificate for etcd, the admin credential and the join secret.
+
+| Option | Verdict |
+|---|---|
+| etcd's roles, by the certificate's common name | They cover only etcd's client port. The same certificate opens the Raft port, the aggregators and `store recover`'s override. Roles are lost with the data directory, so an erased store would be open until it is set up again. They cannot check a heartbeat's content, which every node decodes |
+| A second authority for gateway nodes | Keeps them out of etcd, so it needs the proxy too, and a new secret on every store node |
+| A proxy on the store nodes, and a credential with a MAC (chosen) | No new secret. A gateway's certificate is valid only for a server, so etcd refuses it. The credential is checked for each request, so a revocation ends open connections |
+
+These were compared on their properties, not measured. The proxy passes calls through without merging them: a shared rate
+limit would let one gateway's clients delay the other gateways' reads.
+
+Tokens are encrypted with a symmetric key, so whoever can read one can issue one. A compromised gateway therefore requires
+new token keys. The receipt key only lets it invent a log position to ask about, which changes no count.
 
 ## Revoked devices
 
 A worker holds them in a set, so a request costs one lookup. One record for 120,000 devices would have 2.5 MB, above the
 1 MiB of a commit, and every worker would decode it for each change. The list is therefore 64 records of at most 43 KB.
 
+## Erased devices
+
+An erasure was a revocation, which limited erasures to 120,000 in 30 days and left the device without prices. Only its uploads
+need to be refused, and the aggregators already did so. So erased devices have their own list of 256 buckets, which workers
+never read. An aggregator holds 24 bytes for each device of its shard. It refuses with `rate_limited`, because `stale` would
+be untrue, and a retry of a counted upload still gets its receipt.
+
+An erasure replaced a segment only if the log's head had not moved, so a slow command never won against appends. Now a
+sealed segment is replaced whatever the head is, and an aggregator seals its batches when it sees an erasure's barrier.
+
 ## The change log
+
+One ring of 10,000 entries let refused requests displace every command, and could hold 160 MB. Now each scope has its own
+ring, a command's entry stays in a ring of attempts until it has succeeded, and all rings together hold at most 2.8% of the quota.
 
 An entry in the same commit as the change would be exact, but every writer would need to carry it, and an import is many
 commits. Instead, a command writes its entry first and its outcome afterwards, so a killed command still leaves a trace.

@@ -6,11 +6,12 @@ from fixtures.admin import create_headers, serve_api
 from fixtures.aggregation import cancel_task
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
-from splitrank.access.change_log import Stream, read_entries
+from splitrank.access.change_log import ChangeLog, Stream, read_entries
 from splitrank.access.credentials import Scope
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+from splitrank.store.sqlite import SqliteStore
 
 
 @pytest.fixture
@@ -42,7 +43,7 @@ async def test_item_changes_are_bounded_and_displace_no_command(operator, monkey
         await operator.apply_catalog_changes(removed_item_ids=[f"item-{index}"])
     details = [entry.detail for entry in await read_entries(operator.stores.control, 100)]
     assert details == ["40 items", "remove item-3", "remove item-4", "remove item-5"]
-    assert len(await operator.stores.control.get_range(*get_prefix_range("changes/"), 100)) == 6
+    assert len(await operator.stores.control.get_range(*get_prefix_range("changes/"), 100)) == 7
 
 
 async def test_listener_merges_item_changes_and_writes_them_when_it_stops(operator, monkeypatch):
@@ -66,3 +67,34 @@ async def test_failed_write_logs_the_command_in_plain_text(operator, monkeypatch
         "'store add-node 10.0.0.4' by user:operator succeeded, but the change log may lack it: "
         "the store is rebuilding"
     ]
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body", "is_applied"),
+    [
+        ("DELETE", "/v1/campaigns/absent", None, False),
+        ("DELETE", "/v1/credentials/absent", None, False),
+        ("POST", "/v1/devices/reinstate", {"devices": ["phone"]}, True),
+        ("PATCH", "/v1/switches", {"is_training_enabled": True}, True),
+    ],
+)
+async def test_requests_displace_no_applied_command_of_another_scope(
+    operator, monkeypatch, method, path, body, is_applied
+):
+    monkeypatch.setattr("splitrank.access.change_log.MAX_ENTRY_COUNT", 10)
+    async with serve_api(operator) as client:
+        await client.put("/v1/campaigns/hidden", json={"item_ids": ["item-1"], "action": "bury"})
+        expected_entries = await read_entries(operator.stores.control, 10)
+        for _ in range(12):
+            assert (await client.request(method, path, json=body)).ok == is_applied
+    assert (await read_entries(operator.stores.control, 10))[:2] == expected_entries
+
+
+async def test_log_of_a_small_store_stays_within_its_share_of_the_quota(tmp_path):
+    quota_bytes = 16 << 20
+    async with SqliteStore(tmp_path / "store", quota_bytes) as store:
+        for _ in range(100):
+            async with ChangeLog("node").record_command(store, "device reinstate", "\U0001f600" * 4000):
+                pass
+        entries = await store.get_range(*get_prefix_range("changes/"), 1000)
+    assert 0 < sum(len(value) for _, value in entries) < 0.01 * quota_bytes

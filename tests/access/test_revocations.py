@@ -1,27 +1,35 @@
 import asyncio
 import time
+from random import Random
 
 import aiohttp
+import numpy as np
 import pytest
 
+from fixtures.aggregation import create_table, create_upload
 from fixtures.clocks import override_clock
 from fixtures.cluster import run_cluster
 from fixtures.waiting import wait_until
+from splitrank.access import revocations
 from splitrank.access.records import AccessRecords
-from splitrank.access.revocations import RevocationFollower, revoke_devices
+from splitrank.access.revocations import RevocationFollower, record_erasures, revoke_devices
+from splitrank.aggregation.log import ShardLog
+from splitrank.aggregation.revoked_devices import RevokedDevices
 from splitrank.errors import SplitRankError
-from splitrank.protocol.messages import UPLOADS_PATH, UploadKind, UploadRequest
-from splitrank.protocol.token_format import get_device_id, parse_token
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, UploadKind, UploadRequest
+from splitrank.protocol.token_format import compute_shard, get_device_id, parse_token
 from splitrank.protocol.wire import encode_message
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.sqlite import SqliteStore
+from splitrank.store.stores import Stores
 from splitrank.versions.audit import audit_version
 
 
 async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.access.revocations._MAX_BUCKET_LENGTH", 2)
+    monkeypatch.setattr(revocations, "_REVOKED_LIST", revocations._REVOKED_LIST._replace(max_bucket_length=2))
     permanent, temporary, excess = (bytes([index] + 15 * [0]) for index in range(3))
     async with SqliteStore(tmp_path / "store") as store:
-        records, follower = AccessRecords(store, tmp_path / "access"), RevocationFollower(store)
+        records, follower = AccessRecords(store, SecretFiles(tmp_path)), RevocationFollower(store)
         await revoke_devices(records, [permanent], None)
         await revoke_devices(records, [permanent, temporary], 1)
         with pytest.raises(SplitRankError, match="is full"):
@@ -37,26 +45,52 @@ async def test_revocations_expire_are_never_shortened_and_are_bounded(tmp_path, 
         assert follower.device_ids == {permanent, excess}
 
 
-@pytest.mark.slow
-async def test_erased_device_is_refused_everywhere_and_its_later_retry_gets_the_first_receipt(tmp_path):
-    async with run_cluster(tmp_path, node_count=3) as (cluster, operator), aiohttp.ClientSession() as session:
-        erased, other = (parse_token(operator.issue_token(name)) for name in ("erased", "other"))
+async def test_a_million_erasures_reach_the_aggregators_and_no_gateway_worker(tmp_path):
+    device_ids = np.frombuffer(Random(0).randbytes(16 * 1_000_100), "V16").tolist()
+    async with SqliteStore(tmp_path / "store") as store:
+        await record_erasures(AccessRecords(store, SecretFiles(tmp_path)), device_ids[100:], 30)
+        follower, log = RevocationFollower(store), ShardLog(Stores((store,)), 2)
+        await follower.refresh()
+        assert not follower.device_ids
 
-        async def upload_everywhere(token, expected_status):
+        await log.replace_barrier()
+        await (view := RevokedDevices(log, 3)).follow_barrier()
+        own_ids = [each for each in device_ids[:200] if compute_shard(each, 3) == 2]
+        uploads = create_table([create_upload(device_id=each) for each in own_ids])
+        expected_rows = [index for index, each in enumerate(own_ids) if each not in device_ids[:100]]
+        assert await view.find_rows(uploads) == expected_rows != []
+        later_time = time.time() + 31 * 86400
+        with override_clock(get_unix_time=lambda: later_time):
+            assert await view.find_rows(uploads) == []
+
+
+@pytest.mark.slow
+async def test_erased_device_syncs_and_gets_its_receipt_but_cannot_upload(tmp_path):
+    async with run_cluster(tmp_path, node_count=3) as (cluster, operator), aiohttp.ClientSession() as session:
+        erased, revoked = (parse_token(operator.issue_token(name)) for name in ("erased", "revoked"))
+
+        async def send_everywhere(path, body, expected_status):
             await asyncio.sleep(0.3)
-            body = encode_message(UploadRequest(token, bytes(range(16)), 1, UploadKind.DELTA, b"\3"))
-            responses = [await session.post(url + UPLOADS_PATH, data=body) for url in cluster.gateway_urls]
+            responses = [await session.post(url + path, data=body) for url in cluster.gateway_urls]
             bodies = {await response.read() for response in responses}
             return {response.status for response in responses} == {expected_status} and bodies
 
-        receipts = await wait_until(lambda: upload_everywhere(erased, 200))
+        async def wait_for_upload(token, upload_number, expected_status):
+            body = encode_message(
+                UploadRequest(token, bytes([upload_number] * 16), 1, UploadKind.DELTA, b"\3")
+            )
+            return await wait_until(lambda: send_everywhere(UPLOADS_PATH, body, expected_status))
+
+        receipts = await wait_for_upload(erased, 1, 200)
         assert (await operator.erase_devices(["erased"])).upload_count == 1
-        assert b"revoked" in (await wait_until(lambda: upload_everywhere(erased, 401))).pop()
-        await wait_until(lambda: upload_everywhere(other, 200))
+        await operator.revoke_devices(["revoked"])
+        assert b"revoked" in (await wait_for_upload(revoked, 1, 401)).pop()
+        assert await send_everywhere(SYNC_PATH, encode_message(SyncRequest(token=erased)), 200)
+        assert await wait_for_upload(erased, 1, 200) == receipts
+        assert b"upload quota" in (await wait_for_upload(erased, 2, 429)).pop()
         entries = await operator.stores.control.get_range("", "~", 10_000)
-        assert [key[:15] for key, value in entries if get_device_id(erased) in value] == ["access/devices-"]
+        assert [key[:14] for key, value in entries if get_device_id(erased) in value] == ["access/erased-"]
 
         await operator.reinstate_devices(["erased"])
-        assert await wait_until(lambda: upload_everywhere(erased, 200)) == receipts
-        report = await audit_version(operator.stores, (await operator.publish()).model.version)
-        assert (report.is_match, report.counted_upload_count) == (True, 2)
+        await wait_for_upload(erased, 2, 200)
+        assert (await audit_version(operator.stores, (await operator.publish()).model.version)).is_match

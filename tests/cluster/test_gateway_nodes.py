@@ -29,8 +29,12 @@ from splitrank.device.transport import Transport
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import MembershipFollower
+from splitrank.membership.placement import get_client_url, get_group_nodes
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.etcd import EtcdStore
+from splitrank.store.etcd_client import EtcdClient
+from splitrank.store.stores import Stores
 
 pytestmark = pytest.mark.slow
 
@@ -122,7 +126,12 @@ async def test_uploads_survive_the_replacement_of_every_store_node(tmp_path):
     async with run_cluster(tmp_path, node_count=3, settings={"drain_seconds": 1}) as (cluster, operator):
         await (gateway_node := await cluster.add_gateway_node()).start()
         await cluster.wait_until_ready()
-        stores = await open_stores(gateway_node.config)
+        # Only the gateway node's topology stays current throughout.
+        client = EtcdClient(
+            lambda: [get_client_url(node, 0) for node in get_group_nodes(gateway_node.config, 0)],
+            cluster.secret_files,
+        )
+        stores = Stores((EtcdStore(client),))
         operator = Operator(gateway_node.config, stores)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(stores.close)
@@ -217,7 +226,7 @@ async def test_running_clients_and_servers_outlive_their_first_certificates(tmp_
             renew_certificates(files, config.address)
             cluster.start(0)
             gateway_config = await join(config, tmp_path / "gateway")
-        stores, report_client = await open_stores(gateway_config), ReportClient(gateway_config)
+        stores, report_client = await open_stores(config), ReportClient(config)
         stack.push_async_callback(stores.close)
         stack.push_async_callback(report_client.close)
         assert stores.control.client.members
@@ -230,6 +239,7 @@ async def test_running_clients_and_servers_outlive_their_first_certificates(tmp_
         await cluster.wait_until_healthy()
         assert await stores.control.commit(expected={}, puts={"key": b""})
         assert (await report_client.fetch_reports(0))["node-1"].has_leader
+        assert x509.load_pem_x509_certificate((tmp_path / "gateway/secrets/node.crt").read_bytes()) != first
 
 
 async def test_cluster_without_an_authority_key_is_upgraded_in_a_rolling_restart(tmp_path):
@@ -251,7 +261,7 @@ async def test_cluster_without_an_authority_key_is_upgraded_in_a_rolling_restart
         stores = await open_stores(
             await join(cluster.configs[0], tmp_path / "gateway", credential=credential)
         )
-        assert await stores.control.commit(expected={}, puts={"key": b""})
+        assert await stores.control.get_value("versions/latest") is None
         await stores.close()
         cluster.start(await cluster.add_node())
         await wait_until(lambda: is_node_voting(cluster.configs[3]))

@@ -4,7 +4,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from fixtures.aggregation import create_table, create_upload, erase_stores
+from fixtures.aggregation import create_table, create_upload, erase_stores, intercept_stores
 from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
@@ -97,6 +97,22 @@ async def test_erasure_under_traffic_changes_no_version_receipt_or_count(start_h
     assert await read_quality_signal(harness.stores.control, published) == signal
 
 
+async def test_erasure_finishes_although_an_append_precedes_each_of_its_store_calls(start_harness):
+    harness = await start_harness(shard_count=1)
+    erased = [create_upload() for _ in range(5)]
+    positions = [await harness.submit(upload) for upload in erased]
+
+    async def append_before_call(name, keywords, call):
+        positions.append(await harness.submit(create_upload()))
+        assert len(positions) < 100, "the erasure is starved"
+        return await call()
+
+    stores = intercept_stores(harness.stores, append_before_call)
+    assert await erase_uploads(harness.config, stores, [upload[0] for upload in erased]) == len(erased)
+    await assert_erased(harness.stores, erased)
+    await harness.assert_counted_once(positions)
+
+
 async def test_segment_is_split_if_its_totals_exceed_a_commit(start_harness, monkeypatch):
     monkeypatch.setattr("splitrank.aggregation.shard.MAX_SEGMENT_BATCH_COUNT", 16)
     harness = await start_harness(shard_count=1)
@@ -170,9 +186,11 @@ async def test_restore_of_an_earlier_backup_erases_again(start_harness, tmp_path
 
 
 async def test_restore_applies_an_erasure_that_the_empty_store_confirmed(start_harness, tmp_path):
-    harness = await start_harness(shard_count=1)
+    harness = await start_harness(shard_count=1, with_aggregator=False)
+    await erase_stores(harness.stores)
     operator = Operator(harness.config, harness.stores)
     await operator.import_catalog(create_items(20))
+    harness.start_aggregator()
     await harness.submit(upload := create_upload(device_id=compute_digest(b"phone")))
     await create_backup(operator, tmp_path / "backup", lambda *_: None)
     await erase_stores(harness.stores)

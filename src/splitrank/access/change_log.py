@@ -4,34 +4,62 @@ import asyncio
 import contextlib
 import getpass
 import logging
+import math
 import os
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextvars import ContextVar
 from enum import StrEnum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from splitrank.access.formats import Scope
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
-MAX_ENTRY_COUNT = 10_000  # Of each stream.
+MAX_ENTRY_COUNT = 10_000  # Of the largest rings.
 _FORMAT = 1
-_MAX_DETAIL_LENGTH = 4000
+_MAX_DETAIL_BYTES = 4000
+_MAX_STORED_ENTRY_BYTES = 8192  # Two pages of the store's file.
+_QUOTA_SHARE = 0.01  # Of each of the largest rings.
 _FLUSH_INTERVAL_SECONDS = 1.0
 _PAGE_LENGTH = 100
 
 current_actor: ContextVar[str] = ContextVar("current_actor")
+current_scope: ContextVar[Scope | None] = ContextVar("current_scope", default=None)  # That the request needs.
 logger = logging.getLogger(__name__)
 
 
 class Stream(StrEnum):
-    """Each has its own limit, so that frequent changes of items displace no command."""
-
     COMMANDS = "commands"
     ITEMS = "items"
+
+
+class _Ring(NamedTuple):
+    """A sequence of entries with its own limit, so that an entry displaces only those of its kind."""
+
+    name: str
+    size_fraction: float  # Of the largest ring.
+
+    def get_key(self, sequence: int | None = None) -> str:
+        return f"changes/{_FORMAT}/{self.name}/" + ("count" if sequence is None else f"{sequence:016}")
+
+    def get_capacity(self, store: Store) -> int:
+        max_count = min(MAX_ENTRY_COUNT, _QUOTA_SHARE * store.quota_bytes / _MAX_STORED_ENTRY_BYTES)
+        return math.ceil(self.size_fraction * max_count)
+
+    @property
+    def attempts(self) -> "_Ring":
+        """The ring of this one's unfinished and failed commands."""
+        return _Ring(f"{self.name}-attempts", 0.05)
+
+
+_COMMAND_RING, _ITEM_RING = _Ring(Stream.COMMANDS, 1), _Ring(Stream.ITEMS, 1)
+_RING_BY_SCOPE: dict[Scope | None, _Ring] = {
+    scope: _Ring(scope, 0.2) for scope in (Scope.TOKENS, Scope.CATALOG, Scope.OPERATION)
+}
 
 
 class LogEntry(msgspec.Struct, frozen=True):
@@ -54,38 +82,43 @@ def _get_actor() -> str:
 
 
 def _truncate_detail(detail: str) -> str:
-    return detail if len(detail) <= _MAX_DETAIL_LENGTH else detail[:_MAX_DETAIL_LENGTH] + "…"
+    if len(encoded := detail.encode()) <= _MAX_DETAIL_BYTES:
+        return detail
+    return encoded[:_MAX_DETAIL_BYTES].decode(errors="ignore") + "…"
 
 
-def _get_key(stream: Stream, sequence: int | None = None) -> str:
-    return f"changes/{_FORMAT}/{stream}/" + ("count" if sequence is None else f"{sequence:016}")
-
-
-async def _append_entry(store: Store, stream: Stream, entry: LogEntry) -> str:
+async def _append_entry(store: Store, ring: _Ring, entry: LogEntry, replaced_key: str) -> str:
     """Return the entry's key."""
-    count_key = _get_key(stream)
+    count_key = ring.get_key()
     while True:
         count_value = await store.get_value(count_key)
         count = int(count_value or 0) + 1
-        key, first_key = _get_key(stream, count - 1), _get_key(stream, max(count - MAX_ENTRY_COUNT, 0))
+        key, first_sequence = ring.get_key(count - 1), count - ring.get_capacity(store)
+        deleted_ranges = [(ring.get_key(0), ring.get_key(first_sequence))] if first_sequence > 0 else []
+        if replaced_key:
+            deleted_ranges.append((replaced_key, replaced_key + "\0"))
         if await store.commit(
             expected={count_key: count_value},
             puts={count_key: b"%d" % count, key: msgspec.msgpack.encode(entry)},
-            deleted_ranges=[(_get_key(stream, 0), first_key)] if count > MAX_ENTRY_COUNT else [],
+            deleted_ranges=deleted_ranges,
         ):
             return key
 
 
 async def read_entries(store: Store, limit: int, stream: Stream | None = None) -> list[LogEntry]:
     """Return the last `limit` entries, oldest first."""
+    rings = [] if stream is Stream.ITEMS else [_COMMAND_RING, *_RING_BY_SCOPE.values()]
+    rings += [ring.attempts for ring in rings] + ([] if stream is Stream.COMMANDS else [_ITEM_RING])
     entries = []
-    for each in [stream] if stream else Stream:
-        count = int(await store.get_value(_get_key(each)) or 0)
-        for start in range(max(count - limit, 0), count, _PAGE_LENGTH):
-            page = await store.get_range(
-                _get_key(each, start), _get_key(each, start + _PAGE_LENGTH), _PAGE_LENGTH
-            )
+    for ring in rings:
+        if not (count := int(await store.get_value(ring.get_key()) or 0)):
+            continue
+        # A ring of attempts has a gap for each command that succeeded, so it is read whole.
+        length = max(limit, _COMMAND_RING.attempts.get_capacity(store))
+        start_key = ring.get_key(max(count - length, 0))
+        while page := await store.get_range(start_key, ring.get_key(count), _PAGE_LENGTH):
             entries += [msgspec.msgpack.decode(value, type=LogEntry) for _, value in page]
+            start_key = page[-1][0] + "\0"
     return sorted(entries, key=lambda entry: entry.time)[-limit:]
 
 
@@ -101,10 +134,11 @@ class ChangeLog:
     def _create_entry(self, actor: str, action: str, detail: str) -> LogEntry:
         return LogEntry(get_unix_time(), actor, self._node_name, action, _truncate_detail(detail))
 
-    async def _write_entry(self, store: Store, stream: Stream, entry: LogEntry, key: str = "") -> str:
+    async def _write_entry(self, store: Store, ring: _Ring, entry: LogEntry, key: str = "") -> str:
+        """`key` is that of the command's "started" entry, which `entry` replaces."""
         try:
-            if not key:
-                return await _append_entry(store, stream, entry)
+            if entry.outcome != "failed":
+                return await _append_entry(store, ring, entry, key)
             await store.commit(expected={}, puts={key: msgspec.msgpack.encode(entry)})
         except SplitRankError as error:
             if entry.outcome == "done":
@@ -118,21 +152,20 @@ class ChangeLog:
     async def record_command(self, store: Store, action: str, detail: str) -> AsyncIterator[None]:
         """The entry is written first, so that a command that is killed leaves one."""
         entry = self._create_entry(_get_actor(), action, detail)
-        key = await self._write_entry(
-            store, Stream.COMMANDS, msgspec.structs.replace(entry, outcome="started")
-        )
+        ring = _RING_BY_SCOPE.get(current_scope.get(), _COMMAND_RING)
+        key = await self._write_entry(store, ring.attempts, msgspec.structs.replace(entry, outcome="started"))
         try:
             yield
         except Exception:
             if key:
                 await self._write_entry(
-                    store, Stream.COMMANDS, msgspec.structs.replace(entry, outcome="failed"), key
+                    store, ring.attempts, msgspec.structs.replace(entry, outcome="failed"), key
                 )
             raise
-        await self._write_entry(store, Stream.COMMANDS, entry, key)
+        await self._write_entry(store, ring, entry, key)
 
     async def record_result(self, store: Store, action: str, detail: str = "") -> None:
-        await self._write_entry(store, Stream.COMMANDS, self._create_entry(_get_actor(), action, detail))
+        await self._write_entry(store, _COMMAND_RING, self._create_entry(_get_actor(), action, detail))
 
     async def record_item_change(self, store: Store, detail: str) -> None:
         key = store, _get_actor()
@@ -149,7 +182,7 @@ class ChangeLog:
         for (store, actor), detail in details.items():
             prefix = f"{count} requests: " if (count := counts[store, actor]) > 1 else ""
             await self._write_entry(
-                store, Stream.ITEMS, self._create_entry(actor, "catalog change", prefix + detail)
+                store, _ITEM_RING, self._create_entry(actor, "catalog change", prefix + detail)
             )
 
     async def buffer_item_changes(self) -> None:

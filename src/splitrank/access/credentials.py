@@ -2,63 +2,43 @@
 
 import hashlib
 import re
-from collections.abc import Collection
-from enum import StrEnum
+from collections.abc import Callable, Collection
 
 import msgspec
+from msgspec.structs import replace
 
-from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords
+from splitrank.access.formats import CREDENTIALS_NAME, Credential, CredentialEntry, Scope, decode_credentials
+from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords, load_copy, merge_records
 from splitrank.environment import generate_secret, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles, read_secret
-from splitrank.store.interface import Store
+from splitrank.store.interface import StoreReader
 
-ADMIN_NAME = "admin"  # The credential whose secret is each node's `admin-credential` file.
+__all__ = ["Credential", "Scope"]
+
 MAX_CREDENTIAL_COUNT = 256
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")
-_RECORD_NAME = "credentials"
-
-
-class Scope(StrEnum):
-    METRICS = "metrics"
-    TOKENS = "tokens"
-    CATALOG = "catalog"
-    OPERATION = "operation"
-    CREDENTIALS = "credentials"
 
 
 class UnknownCredentialError(SplitRankError):
     """No credential has the given name."""
 
 
-class Credential(msgspec.Struct, frozen=True):
-    name: str
-    scopes: tuple[Scope, ...]
-    created_at: int | None = None  # Unix time.
-
-
 class IssuedCredential(Credential, frozen=True, kw_only=True):
     secret: str
-
-
-class _Entry(msgspec.Struct, frozen=True):
-    credential: Credential
-    digest: bytes | None  # None for the secret in the `admin-credential` file.
 
 
 def _compute_digest(secret: bytes) -> bytes:
     return hashlib.sha256(secret).digest()
 
 
-def _decode_entries(content: bytes) -> dict[str, _Entry]:
-    if not content:
-        return {ADMIN_NAME: _Entry(Credential(ADMIN_NAME, tuple(Scope)), None)}
-    return msgspec.msgpack.decode(content, type=dict[str, _Entry])
+def _list_unrevoked(content: bytes) -> list[Credential]:
+    credentials = [entry.credential for entry in decode_credentials(content) if not entry.is_revoked]
+    return sorted(credentials, key=lambda credential: credential.created_at or 0)
 
 
 async def list_credentials(records: AccessRecords) -> list[Credential]:
-    entries = _decode_entries((await records.read_record(_RECORD_NAME)).content)
-    return [entry.credential for entry in entries.values()]
+    return _list_unrevoked((await records.read_record(CREDENTIALS_NAME)).content)
 
 
 async def create_credential(records: AccessRecords, name: str, scopes: Collection[Scope]) -> IssuedCredential:
@@ -69,43 +49,83 @@ async def create_credential(records: AccessRecords, name: str, scopes: Collectio
     credential = Credential(name, tuple(scope for scope in Scope if scope in scopes), int(get_unix_time()))
     secret = f"splitrank_{generate_secret()}"
 
-    def add_entry(content: bytes) -> bytes:
-        if name in (entries := _decode_entries(content)):
+    def add_entry(content: bytes, revision: int) -> bytes:
+        if name in (names := [each.name for each in _list_unrevoked(content)]):
             raise SplitRankError(f"the credential {name!r} exists; revoke it, or choose another name")
-        if len(entries) >= MAX_CREDENTIAL_COUNT:
+        if len(names) >= MAX_CREDENTIAL_COUNT:
             raise SplitRankError(f"a cluster has at most {MAX_CREDENTIAL_COUNT} credentials; revoke one")
-        return msgspec.msgpack.encode(entries | {name: _Entry(credential, _compute_digest(secret.encode()))})
+        entry = CredentialEntry(credential, _compute_digest(secret.encode()), revision=revision)
+        return msgspec.msgpack.encode([*decode_credentials(content), entry])
 
-    await records.update_record(_RECORD_NAME, add_entry)
+    await records.update_record(CREDENTIALS_NAME, add_entry)
     return IssuedCredential(*msgspec.structs.astuple(credential), secret=secret)
 
 
-async def revoke_credential(records: AccessRecords, name: str) -> None:
-    def remove_entry(content: bytes) -> bytes:
-        if (entries := _decode_entries(content)).pop(name, None) is None:
-            raise UnknownCredentialError(f"no credential has the name {name[:100]!r}")
+async def _update_entries(
+    records: AccessRecords,
+    names: Collection[str] | None,
+    update_entry: Callable[[CredentialEntry], CredentialEntry],
+    *merged_records: AccessRecord,
+) -> None:
+    """Update the unrevoked credentials with `names`, or with None all of them."""
+
+    def update_content(content: bytes, revision: int) -> bytes:
+        if unknown_names := set(names or ()) - {each.name for each in _list_unrevoked(content)}:
+            raise UnknownCredentialError(f"no credential has the name {min(unknown_names)[:100]!r}")
+        entries = decode_credentials(content)
+        for index, entry in enumerate(entries):
+            if not entry.is_revoked and (names is None or entry.credential.name in names):
+                entries[index] = replace(update_entry(entry), revision=revision)
         return msgspec.msgpack.encode(entries)
 
-    await records.update_record(_RECORD_NAME, remove_entry)
+    await records.update_record(CREDENTIALS_NAME, update_content, *merged_records)
+
+
+def _set_suspension(entry: CredentialEntry, *, is_suspended: bool) -> CredentialEntry:
+    return replace(entry, credential=replace(entry.credential, is_suspended=is_suspended))
+
+
+async def revoke_credential(records: AccessRecords, name: str) -> None:
+    await _update_entries(records, [name], lambda entry: replace(entry, is_revoked=True))
+
+
+async def confirm_credentials(records: AccessRecords, names: Collection[str]) -> None:
+    all_names = [credential.name for credential in await list_credentials(records)]
+    if repeated_names := [name for name in names if all_names.count(name) > 1]:
+        raise SplitRankError(
+            f"the backup and the new store each had a credential {repeated_names[0]!r}; revoke it, "
+            "and create it again"
+        )
+    await _update_entries(records, names, lambda entry: _set_suspension(entry, is_suspended=False))
+
+
+async def suspend_credentials(records: AccessRecords, *merged_records: AccessRecord) -> None:
+    """Suspend every credential. Those of `merged_records` are added in the same commit."""
+    await _update_entries(
+        records, None, lambda entry: _set_suspension(entry, is_suspended=True), *merged_records
+    )
 
 
 class CredentialVerifier(AccessFollower):
-    """Answers from memory. It starts from the node's copy, so it needs no store."""
+    """Answers from memory. It starts from a store node's copy, so there it needs no store."""
 
-    def __init__(self, store: Store, files: SecretFiles) -> None:
-        super().__init__(store, _RECORD_NAME, self._load_credentials)
-        if not (admin_secret := read_secret(files.admin_credential).strip()):
-            raise SplitRankError(f"{files.admin_credential} is empty; write a long random string to it")
-        self._admin_digest = _compute_digest(admin_secret)
-        self._load_credentials(_RECORD_NAME, AccessRecord())
-        self.offer_record(_RECORD_NAME, AccessRecords(store, files.access_directory).load_copy(_RECORD_NAME))
+    def __init__(self, store: StoreReader, files: SecretFiles) -> None:
+        super().__init__(store, (CREDENTIALS_NAME,), self._load_credentials)
+        self._admin_digest = b""  # A gateway node does not accept that credential.
+        if not files.node_credential.exists():
+            if not (admin_secret := read_secret(files.admin_credential).strip()):
+                raise SplitRankError(f"{files.admin_credential} is empty; write a long random string to it")
+            self._admin_digest = _compute_digest(admin_secret)
+        self._record = AccessRecord()
+        self._load_credentials(CREDENTIALS_NAME, load_copy(files, CREDENTIALS_NAME))
 
-    async def poll_store(self) -> None:
-        await self.refresh()
-
-    def _load_credentials(self, _: str, record: AccessRecord) -> None:
-        entries = _decode_entries(record.content).values()
-        self._credentials = {entry.digest or self._admin_digest: entry.credential for entry in entries}
+    def _load_credentials(self, name: str, record: AccessRecord) -> None:
+        self._record = merge_records(name, self._record, record)
+        self._credentials = {
+            entry.digest or self._admin_digest: entry.credential
+            for entry in decode_credentials(self._record.content)
+            if not entry.is_revoked and not entry.credential.is_suspended
+        }
 
     def find_credential(self, secret: str) -> Credential | None:
         """The time of the lookup depends only on digests, which reveal nothing about a secret."""

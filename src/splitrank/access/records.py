@@ -1,31 +1,30 @@
-"""The records of credentials and revoked devices, in the store and in each node's copy of them.
+"""The access records, in the store and in each store node's copy of them. See journal/access-control.md.
 
-The copy outlives the node's data directory. It serves while the store is down, and it undoes the effect of a
-restore on these records, because the higher revision of a record always wins. See journal/access-control.md.
+The copy outlives the node's data directory, and serves while the store is down. Two states of a record are
+merged entry by entry, so neither a restore nor an outdated copy undoes a change.
 """
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from splitrank.access.formats import get_content_format
 from splitrank.environment import get_unix_time
-from splitrank.runtime.files import write_atomically
+from splitrank.protocol.digests import compute_digest
+from splitrank.runtime.files import get_file_stamp, write_atomically
+from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.follower import KeyFollower
-from splitrank.store.interface import (
-    CorruptRecordError,
-    Store,
-    StoreFormatError,
-    StoreReader,
-)
+from splitrank.store.interface import CorruptRecordError, Store, StoreFormatError, StoreReader
 from splitrank.store.records import decode_record, encode_record
 
-ACCESS_FORMAT = 1
+ACCESS_FORMAT = 2
 ACCESS_PREFIX = "access/"
-# Each record's revision by name. It sorts after the records, so that a restore writes it last.
-_REVISIONS_KEY = ACCESS_PREFIX + "revisions"
+REVISIONS_KEY = ACCESS_PREFIX + "revisions"  # Each record's revision by name.
 _POLL_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 60.0
 
@@ -34,110 +33,150 @@ class AccessRecord(msgspec.Struct, frozen=True, array_like=True):
     format: int = ACCESS_FORMAT
     revision: int = 0  # Increases, and is at least the Unix time of the change in microseconds.
     content: bytes = b""
+    # The revision of the record of format 1 from which this one descends. That format kept no trace of a
+    # removed entry, so its earlier revisions are superseded instead of merged.
+    migrated_revision: int = 0
 
 
-def _decode_access_record(value: bytes | None) -> AccessRecord:
+def _decode_access_record(name: str, value: bytes | None) -> AccessRecord:
     record = AccessRecord() if value is None else msgspec.msgpack.decode(value, type=AccessRecord)
+    if record.format == 1:
+        content = get_content_format(name).migrate_content(record.content)
+        return AccessRecord(ACCESS_FORMAT, record.revision, content, record.revision)
     if record.format != ACCESS_FORMAT:
         raise StoreFormatError(f"an access record has format {record.format}; upgrade SplitRank on this node")
     return record
 
 
 def _decode_revisions(value: bytes | None) -> dict[str, int]:
-    return msgspec.msgpack.decode(_decode_access_record(value).content, type=dict[str, int]) if value else {}
-
-
-async def _commit_record(
-    store: Store, name: str, record: AccessRecord, revisions_value: bytes | None
-) -> bool:
-    revisions = msgspec.msgpack.encode(_decode_revisions(revisions_value) | {name: record.revision})
-    records = {ACCESS_PREFIX + name: record, _REVISIONS_KEY: AccessRecord(content=revisions)}
-    return await store.commit(
-        expected={_REVISIONS_KEY: revisions_value},
-        puts={key: msgspec.msgpack.encode(value) for key, value in records.items()},
+    if value is None:
+        return {}
+    return msgspec.msgpack.decode(
+        msgspec.msgpack.decode(value, type=AccessRecord).content, type=dict[str, int]
     )
 
 
-class AccessRecords:
-    """Reads and writes the records of `store`, given the node's copy in `directory`."""
+def merge_records(name: str, *records: AccessRecord) -> AccessRecord:
+    migrated_revision = max(record.migrated_revision for record in records)
+    contents = [
+        record.content
+        for record in records
+        if not record.revision == record.migrated_revision < migrated_revision
+    ]
+    content = get_content_format(name).merge_contents(list(dict.fromkeys(contents)))
+    return AccessRecord(ACCESS_FORMAT, max(record.revision for record in records), content, migrated_revision)
 
-    def __init__(self, store: Store, directory: Path) -> None:
-        self._store = store
-        self._directory = directory
 
-    def load_copy(self, name: str) -> AccessRecord:
+async def list_record_names(store: StoreReader) -> list[str]:
+    return sorted(_decode_revisions(await store.get_value(REVISIONS_KEY)))
+
+
+async def read_stored_record(store: StoreReader, name: str) -> AccessRecord:
+    return _decode_access_record(name, await store.get_value(ACCESS_PREFIX + name))
+
+
+def _get_checksum_key(files: SecretFiles, name: str) -> str:
+    """The receipt key identifies the cluster, so another cluster's copy fails its checksum."""
+    receipt_key = read_secret(files.receipt_key) if files.receipt_key.exists() else b""  # A trial restore.
+    return compute_digest(receipt_key).hex() + name
+
+
+def load_copy(files: SecretFiles, name: str) -> AccessRecord:
+    for key in (_get_checksum_key(files, name), name):  # Format 1 used the name alone.
         with contextlib.suppress(FileNotFoundError, CorruptRecordError):
-            return _decode_access_record(decode_record(name, (self._directory / name).read_bytes()))
-        return AccessRecord()
+            return _decode_access_record(
+                name, decode_record(key, (files.access_directory / name).read_bytes())
+            )
+    return AccessRecord()
 
-    def save_copy(self, name: str, record: AccessRecord) -> None:
-        if record.revision > self.load_copy(name).revision:
-            self._directory.mkdir(0o700, exist_ok=True)
-            write_atomically(self._directory / name, encode_record(name, msgspec.msgpack.encode(record)))
 
-    async def list_names(self) -> list[str]:
-        """Return the names of the records in the store."""
-        return sorted(_decode_revisions(await self._store.get_value(_REVISIONS_KEY)))
+@functools.lru_cache(maxsize=1024)
+def _load_copy_revision(files: SecretFiles, name: str, stamp: object) -> int:
+    return load_copy(files, name).revision
+
+
+class AccessRecords:
+    """Reads and writes the records of `store`, given the copy in a store node's `files`."""
+
+    def __init__(self, store: Store, files: SecretFiles) -> None:
+        self.store = store
+        self.files = files
+
+    def _get_copy_path(self, name: str) -> Path:
+        return self.files.access_directory / name
+
+    def _save_copy(self, name: str, record: AccessRecord) -> None:
+        """`record` includes the copy as it was read. A later revision is another process's, and stays."""
+        if record.revision > load_copy(self.files, name).revision:
+            self.files.access_directory.mkdir(0o700, exist_ok=True)
+            encoded = encode_record(_get_checksum_key(self.files, name), msgspec.msgpack.encode(record))
+            write_atomically(self._get_copy_path(name), encoded)
 
     async def read_record(self, name: str) -> AccessRecord:
-        stored = _decode_access_record(await self._store.get_value(ACCESS_PREFIX + name))
-        return max(stored, self.load_copy(name), key=lambda record: record.revision)
+        return merge_records(name, await read_stored_record(self.store, name), load_copy(self.files, name))
 
-    async def update_record(self, name: str, update_content: Callable[[bytes], bytes]) -> None:
+    async def update_record(
+        self, name: str, update_content: Callable[[bytes, int], bytes], *merged_records: AccessRecord
+    ) -> None:
+        """Store `update_content(content, next_revision)`. The node's copy has it too once this returns."""
         while True:
-            revisions_value = await self._store.get_value(_REVISIONS_KEY)
-            record = await self.read_record(name)
+            revisions_value = await self.store.get_value(REVISIONS_KEY)
+            stored = await read_stored_record(self.store, name)
+            record = merge_records(name, stored, load_copy(self.files, name), *merged_records)
             revision = max(record.revision + 1, int(get_unix_time() * 1e6))
-            record = AccessRecord(revision=revision, content=update_content(record.content))
-            if await _commit_record(self._store, name, record, revisions_value):
-                return
+            record = replace(record, revision=revision, content=update_content(record.content, revision))
+            revisions = msgspec.msgpack.encode(_decode_revisions(revisions_value) | {name: revision})
+            puts = {
+                ACCESS_PREFIX + name: msgspec.msgpack.encode(record),
+                REVISIONS_KEY: msgspec.msgpack.encode(AccessRecord(content=revisions)),
+            }
+            if await self.store.commit(expected={REVISIONS_KEY: revisions_value}, puts=puts):
+                return await asyncio.to_thread(self._save_copy, name, record)
+
+    async def merge_record(self, name: str, *records: AccessRecord) -> None:
+        await self.update_record(name, lambda content, _: content, *records)
 
     async def reconcile_copies(self) -> None:
-        """Bring the store and the node's copy to the higher revision of each record."""
-        revisions = _decode_revisions(await self._store.get_value(_REVISIONS_KEY))
-        for name in sorted(revisions.keys() | {path.name for path in self._directory.glob("[a-z]*")}):
-            copy = self.load_copy(name)
-            if copy.revision < revisions.get(name, 0):
-                await asyncio.to_thread(self.save_copy, name, await self.read_record(name))
-            elif copy.revision > revisions.get(name, 0):
-                await self._restore_record(name, copy)
+        """Bring the store and the node's copy to the merge of both."""
+        revisions = _decode_revisions(await self.store.get_value(REVISIONS_KEY))
+        copy_names = {path.name for path in self.files.access_directory.glob("[a-z]*")}
+        for name in sorted(revisions.keys() | copy_names):
+            stamp = get_file_stamp(self._get_copy_path(name))
+            if _load_copy_revision(self.files, name, stamp) == revisions.get(name, 0):
+                continue
+            copy, stored = load_copy(self.files, name), await read_stored_record(self.store, name)
+            if merge_records(name, stored, copy) == merge_records(name, stored):
+                await asyncio.to_thread(self._save_copy, name, stored)
+            else:
+                await self.merge_record(name)
 
     async def reconcile_and_wait(self) -> None:
         """Reconcile the copies, and return once the store's records have changed."""
-        value = await self._store.get_value(_REVISIONS_KEY)
+        value = await self.store.get_value(REVISIONS_KEY)
         await self.reconcile_copies()
-        await self._store.wait_for_change(_REVISIONS_KEY, value, _RECONCILIATION_INTERVAL_SECONDS)
-
-    async def _restore_record(self, name: str, copy: AccessRecord) -> None:
-        while True:
-            value = await self._store.get_value(_REVISIONS_KEY)
-            is_current = _decode_revisions(value).get(name, 0) >= copy.revision
-            if is_current or await _commit_record(self._store, name, copy, value):
-                return
+        await self.store.wait_for_change(REVISIONS_KEY, value, _RECONCILIATION_INTERVAL_SECONDS)
 
 
 class AccessFollower(KeyFollower):
-    """Calls `apply_record` with each newer revision of the records whose name starts with `name_prefix`."""
+    """Calls `apply_record` with each new revision of the records whose name has one of `name_prefixes`."""
 
     def __init__(
-        self, store: StoreReader, name_prefix: str, apply_record: Callable[[str, AccessRecord], None]
+        self,
+        store: StoreReader,
+        name_prefixes: tuple[str, ...],
+        apply_record: Callable[[str, AccessRecord], None],
     ) -> None:
-        super().__init__(store, _REVISIONS_KEY)
-        self._name_prefix = name_prefix
+        super().__init__(store, REVISIONS_KEY)
+        self._name_prefixes = name_prefixes
         self._apply_record = apply_record
         self._revisions: dict[str, int] = {}
 
-    def offer_record(self, name: str, record: AccessRecord) -> None:
-        if record.revision > self._revisions.get(name, 0):
-            self._revisions[name] = record.revision
-            self._apply_record(name, record)
-
     async def _adopt_value(self, value: bytes | None) -> None:
         for name, revision in _decode_revisions(value).items():
-            if name.startswith(self._name_prefix) and revision > self._revisions.get(name, 0):
-                self.offer_record(
-                    name, _decode_access_record(await self._store.get_value(ACCESS_PREFIX + name))
-                )
+            if name.startswith(self._name_prefixes) and revision != self._revisions.get(name):
+                record = await read_stored_record(self._store, name)
+                self._apply_record(name, record)
+                self._revisions[name] = record.revision
 
     async def _wait_until_read_due(self) -> None:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -1,29 +1,54 @@
-"""The list of revoked devices. It is split into buckets, so that a change moves at most 43 KB."""
+"""The lists of revoked and of erased devices. Each is split into buckets, so that a change moves little.
+
+Gateway workers follow only the first. An erased device still syncs, and the aggregators refuse its uploads.
+"""
 
 import functools
 import math
-import struct
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from splitrank.access.records import AccessFollower, AccessRecord, AccessRecords
+import numpy as np
+
+from splitrank.access.formats import (
+    DEVICE_DTYPE,
+    ERASED_PREFIX,
+    REVOKED_PREFIX,
+    decode_listed_devices,
+    merge_devices,
+)
+from splitrank.access.records import (
+    AccessFollower,
+    AccessRecord,
+    AccessRecords,
+    list_record_names,
+    merge_records,
+)
 from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.digests import compute_digest
-from splitrank.store.interface import StoreReader
+from splitrank.store.interface import MAX_COMMIT_BYTES, StoreReader
+from splitrank.store.quota import allow_reserved_space, wait_for_space
 
 MAX_REQUEST_DEVICE_COUNT = 10_000
-_BUCKET_COUNT = 64
-_MAX_BUCKET_LENGTH = 2048  # 120,000 devices fill a bucket with a probability below 1%.
-_NAME_PREFIX = "devices-"
-_ENTRY = struct.Struct("<16sI?")
 _NO_EXPIRY = 2**32 - 1
+_MIN_REINSTATEMENT_DAYS = 30  # For which it is kept, in case a restore brings the revocation that it ends.
+_QUOTA_SHARE = 0.1  # Of each list.
+_BUCKETS_PER_SPACE_CHECK = 16
 
 
-class Revocation(NamedTuple):
-    expires_at: int = 0  # Unix time.
-    is_erased: bool = False  # A restore erases the device's uploads again.
+class _DeviceList(NamedTuple):
+    description: str
+    name_prefix: str
+    bucket_count: int
+    max_bucket_length: int
+
+
+# 120,000 devices fill a bucket with a probability below 1%.
+_REVOKED_LIST = _DeviceList("revoked", REVOKED_PREFIX, 64, 2048)
+# The merge of two full buckets must fit in one commit.
+_ERASED_LIST = _DeviceList("erased", ERASED_PREFIX, 256, int(0.48 * MAX_COMMIT_BYTES / DEVICE_DTYPE.itemsize))
 
 
 def compute_device_ids(devices: Collection[str]) -> set[bytes]:
@@ -34,72 +59,85 @@ def compute_device_ids(devices: Collection[str]) -> set[bytes]:
     return {compute_digest(device.encode()) for device in devices}
 
 
-def _decode_bucket(content: bytes) -> dict[bytes, Revocation]:
-    now = get_unix_time()
-    return {entry[0]: Revocation(*entry[1:]) for entry in _ENTRY.iter_unpack(content) if entry[1] > now}
-
-
-async def _update_devices(
-    records: AccessRecords, device_ids: Iterable[bytes], update: Callable[[Revocation], Revocation]
+async def _update_list(
+    records: AccessRecords,
+    device_list: _DeviceList,
+    device_ids: Iterable[bytes],
+    days: float | None,
+    revision_field: str,
 ) -> None:
-    def update_bucket(bucket_ids: list[bytes], content: bytes) -> bytes:
-        bucket = _decode_bucket(content)
-        bucket |= {device_id: update(bucket.get(device_id, Revocation())) for device_id in bucket_ids}
-        entries = [_ENTRY.pack(device_id, *entry) for device_id, entry in bucket.items() if entry.expires_at]
-        if len(entries) > _MAX_BUCKET_LENGTH:
-            raise SplitRankError(
-                "the list of revoked devices is full, so this request was applied in part at most; "
-                "reinstate devices whose tokens have expired, and repeat it"
-            )
-        return b"".join(entries)
-
-    ids_by_bucket = defaultdict(list)
-    for device_id in device_ids:
-        ids_by_bucket[device_id[-1] % _BUCKET_COUNT].append(device_id)
-    for index, bucket_ids in sorted(ids_by_bucket.items()):
-        await records.update_record(f"{_NAME_PREFIX}{index}", functools.partial(update_bucket, bucket_ids))
-
-
-async def revoke_devices(
-    records: AccessRecords, device_ids: Iterable[bytes], days: float | None, *, is_erased: bool = False
-) -> None:
-    """Revoke for `days`, or with None until further notice. An existing revocation is never shortened."""
     if days is not None and not days > 0:
         raise SplitRankError(f"days must be positive, got {days}")
     expires_at = math.ceil(min(get_unix_time() + 86400 * (days or math.inf), _NO_EXPIRY))
-    await _update_devices(
-        records,
-        device_ids,
-        lambda old: Revocation(max(old.expires_at, expires_at), old.is_erased or is_erased),
-    )
+    bucket_quota_bytes = _QUOTA_SHARE * records.store.quota_bytes / device_list.bucket_count
+    max_length = min(device_list.max_bucket_length, int(bucket_quota_bytes / DEVICE_DTYPE.itemsize))
+
+    def update_bucket(bucket_ids: list[bytes], content: bytes, revision: int) -> bytes:
+        changes = np.zeros(len(bucket_ids), DEVICE_DTYPE)
+        changes["device_id"] = np.frombuffer(b"".join(bucket_ids), "V16")
+        changes["expires_at"], changes["is_erased"] = expires_at, device_list is _ERASED_LIST
+        changes[revision_field] = revision
+        rows = np.frombuffer(merge_devices([content, changes.tobytes()]), DEVICE_DTYPE)
+        (ended_indices,) = (rows["listed_at"] <= rows["reinstated_at"]).nonzero()
+        excess_count = max(len(rows) - max(max_length, len(content) // DEVICE_DTYPE.itemsize), 0)
+        if excess_count > len(ended_indices):
+            raise SplitRankError(
+                f"the list of {device_list.description} devices is full, at about "
+                f"{max_length * device_list.bucket_count:,}, so this request was applied in part at most; "
+                "reinstate devices whose tokens have expired, and repeat it"
+            )
+        oldest_indices = ended_indices[rows["reinstated_at"][ended_indices].argsort()[:excess_count]]
+        return np.delete(rows, oldest_indices).tobytes()
+
+    ids_by_bucket = defaultdict(list)
+    for device_id in device_ids:
+        ids_by_bucket[device_id[-1] % device_list.bucket_count].append(device_id)
+    for done_count, (index, bucket_ids) in enumerate(sorted(ids_by_bucket.items())):
+        if done_count % _BUCKETS_PER_SPACE_CHECK == 0:
+            with allow_reserved_space():
+                await wait_for_space(records.store, 0)
+        name = f"{device_list.name_prefix}{index}"
+        await records.update_record(name, functools.partial(update_bucket, bucket_ids))
 
 
-async def reinstate_devices(records: AccessRecords, device_ids: Iterable[bytes]) -> None:
-    await _update_devices(records, device_ids, lambda _: Revocation())
+async def revoke_devices(records: AccessRecords, device_ids: Iterable[bytes], days: float | None) -> None:
+    """Revoke for `days`, or with None until further notice. An existing revocation is never shortened."""
+    await _update_list(records, _REVOKED_LIST, device_ids, days, "listed_at")
+
+
+async def record_erasures(records: AccessRecords, device_ids: Iterable[bytes], days: float) -> None:
+    """For `days`, refuse the devices' uploads, and make a restore erase their earlier ones again."""
+    await _update_list(records, _ERASED_LIST, device_ids, days, "listed_at")
+
+
+async def reinstate_devices(records: AccessRecords, device_ids: Collection[bytes]) -> None:
+    for device_list in (_ERASED_LIST, _REVOKED_LIST):
+        await _update_list(records, device_list, device_ids, _MIN_REINSTATEMENT_DAYS, "reinstated_at")
 
 
 async def list_erased_devices(records: AccessRecords) -> set[bytes]:
-    return {
-        device_id
-        for name in await records.list_names()
-        if name.startswith(_NAME_PREFIX)
-        for device_id, revocation in _decode_bucket((await records.read_record(name)).content).items()
-        if revocation.is_erased
-    }
+    device_ids: set[bytes] = set()
+    for name in await list_record_names(records.store):
+        if name.startswith((ERASED_PREFIX, REVOKED_PREFIX)):  # Format 1 had only the second list.
+            rows = decode_listed_devices((await records.read_record(name)).content)
+            device_ids.update(rows["device_id"][rows["is_erased"]].tolist())
+    return device_ids
 
 
 class RevocationFollower(AccessFollower):
     def __init__(self, store: StoreReader) -> None:
-        super().__init__(store, _NAME_PREFIX, self._load_bucket)
+        super().__init__(store, (REVOKED_PREFIX,), self._load_bucket)
         self.device_ids: set[bytes] = set()  # Updated in place.
-        self._buckets: dict[str, tuple[AccessRecord, float]] = {}  # Each with its next expiry.
+        self._buckets: dict[str, tuple[AccessRecord, int]] = {}  # Each with its next expiry.
 
     def _load_bucket(self, name: str, record: AccessRecord) -> None:
         if name in self._buckets:
-            self.device_ids -= {entry[0] for entry in _ENTRY.iter_unpack(self._buckets[name][0].content)}
-        bucket = _decode_bucket(record.content)
-        self.device_ids.update(bucket)
-        self._buckets[name] = record, min((entry.expires_at for entry in bucket.values()), default=math.inf)
+            previous, _ = self._buckets[name]
+            self.device_ids -= set(np.frombuffer(previous.content, DEVICE_DTYPE)["device_id"].tolist())
+            record = merge_records(name, previous, record)
+        rows = decode_listed_devices(record.content)
+        self.device_ids.update(rows["device_id"].tolist())
+        self._buckets[name] = record, int(rows["expires_at"].min(initial=_NO_EXPIRY))
 
     def drop_expired_devices(self) -> None:
         for name, (record, expiry_time) in list(self._buckets.items()):

@@ -58,7 +58,7 @@ def create_device_routes(operator: Operator) -> RouteTable:
 
     @routes.add("POST", "/v1/devices/erase")
     async def erase_devices(body: ErasureBody) -> ErasureResult:
-        """Revoke the devices for `days`, and remove their identity from the stored uploads.
+        """Refuse the devices' uploads for `days`, and remove their identity from the stored ones.
 
         This reads the whole log of each device's shard, so send many devices in one request.
         """

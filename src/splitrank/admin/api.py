@@ -10,7 +10,7 @@ from aiohttp import BasicAuth, hdrs, web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from splitrank.access.change_log import current_actor
+from splitrank.access.change_log import current_actor, current_scope
 from splitrank.access.credentials import CredentialVerifier, UnknownCredentialError
 from splitrank.admin.access_api import create_credential_routes, create_device_routes
 from splitrank.admin.catalog_api import create_catalog_routes
@@ -147,6 +147,7 @@ def create_application(routes: list[Route], verifier: CredentialVerifier) -> web
         if scope and scope not in credential.scopes:
             return _create_error_response(403, f"the credential {credential.name!r} lacks the scope {scope}")
         current_actor.set(f"credential:{credential.name}")
+        current_scope.set(scope)
         try:
             return await handler(request)
         except web.HTTPClientError as error:
@@ -172,11 +173,13 @@ async def run_admin_listener(operator: Operator, routes: list[Route]) -> None:
     secret_files = SecretFiles(config.secrets_directory)
     verifier = CredentialVerifier(operator.stores.control, secret_files)
     with contextlib.suppress(TimeoutError, SplitRankError):  # The node's copy may lack a revocation.
-        await asyncio.wait_for(verifier.poll_store(), _FIRST_POLL_TIMEOUT_SECONDS)
+        await asyncio.wait_for(verifier.refresh(), _FIRST_POLL_TIMEOUT_SECONDS)
     tls_context = None
     if config.is_admin_tls_enabled:
         tls_context = create_mutual_tls_context(secret_files, is_server=True)
         tls_context.verify_mode = ssl.CERT_NONE  # Callers authenticate with a credential.
+    if config.is_gateway_node:
+        routes = [route for route in routes if route.path == "/metrics"]
     application = create_application(routes, verifier)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=2.0)
     await runner.setup()

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitrank.access.records import ACCESS_PREFIX
+from splitrank.access.restores import merge_backup
 from splitrank.admin.epochs import start_epoch
 from splitrank.admin.operator import Operator, ProgressCallback
 from splitrank.aggregation.version_records import LATEST_KEY, MAX_VERSION
@@ -147,7 +148,7 @@ async def _copy_records(
     for store in stores.groups:  # Removes what an interrupted restore of another backup has left.
         ranges = [
             get_prefix_range(prefix)
-            for prefix in (_SHARD_PREFIX, SETTINGS_PREFIX, ACCESS_PREFIX, "changes/", "versions/", "catalog/")
+            for prefix in (_SHARD_PREFIX, SETTINGS_PREFIX, "changes/", "versions/", "catalog/")
         ]
         await store.commit(expected={}, puts={}, deleted_ranges=ranges)
     record_count = 0
@@ -156,7 +157,7 @@ async def _copy_records(
         for key, value in page:
             if key.startswith(_SHARD_PREFIX):
                 entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
-            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY):
+            elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(ACCESS_PREFIX):
                 entries_by_store[stores.control].append((key, value))
         for store, entries in entries_by_store.items():
             await _write_entries(store, entries)
@@ -183,7 +184,6 @@ async def restore_backup(
         _check_version_floor(version_floor, summary.version)
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
-        access_records = operator.get_access_records(stores)
-        await access_records.reconcile_copies()  # Saves the changes that the empty store has confirmed.
+        await merge_backup(operator.get_access_records(stores), backup)
         await _copy_records(backup, stores, summary, report_progress)
     return await start_epoch(operator, stores, parent, version_floor + 1, "store restore")

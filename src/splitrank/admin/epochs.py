@@ -10,6 +10,7 @@ import logging
 
 import msgspec
 
+from splitrank.access.credentials import suspend_credentials
 from splitrank.access.revocations import list_erased_devices
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import decode_message
@@ -50,6 +51,7 @@ class _Plan(msgspec.Struct, frozen=True):
 
     parent_version: int
     epoch: int = 0
+    has_control_loss: bool = False  # The control group may have lost writes, such as revocations.
 
 
 async def start_epoch(
@@ -92,11 +94,14 @@ async def _start_recovered_epoch(operator: Operator) -> None:
     record = await RecordCache(control).require_record(plan.parent_version)
     parent = Version(await require_manifest(control, record.version), record)
     # After another loss in the control group, the planned epoch may have been published.
-    if not plan.epoch or await is_recovery_required(control):
+    if (has_control_loss := await is_recovery_required(control)) or not plan.epoch:
         epochs = [(await ShardLog(stores, shard).read_head()).epoch for shard in range(len(record.log_ends))]
         age_seconds = get_unix_time() - parent.manifest.published_at
-        plan = _Plan(record.version, select_epoch(max(record.version, plan.epoch, *epochs), age_seconds))
+        epoch = select_epoch(max(record.version, plan.epoch, *epochs), age_seconds)
+        plan = _Plan(record.version, epoch, has_control_loss or plan.has_control_loss)
     if fenced_stores := await start_incarnation(stores, expected, msgspec.json.encode(plan), LATEST_KEY):
+        if plan.has_control_loss:
+            await suspend_credentials(operator.get_access_records(fenced_stores))
         await start_epoch(operator, fenced_stores, parent, plan.epoch, "store recover")
 
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.access import credentials, revocations
+from splitrank.access import credentials, gateway_nodes, revocations
 from splitrank.access.change_log import ChangeLog
 from splitrank.access.records import AccessRecords
 from splitrank.admin.preloading import wait_for_preloading
@@ -175,7 +175,7 @@ class Operator:
             return await update_controls(stores.control, **changes)
 
     def get_access_records(self, stores: Stores) -> AccessRecords:
-        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory).access_directory)
+        return AccessRecords(stores.control, SecretFiles(self.config.secrets_directory))
 
     async def list_credentials(self) -> list[credentials.Credential]:
         return await credentials.list_credentials(self.get_access_records(self.stores))
@@ -190,6 +190,14 @@ class Operator:
         async with self.run_command("credential revoke", name) as (stores, _, _):
             await credentials.revoke_credential(self.get_access_records(stores), name)
 
+    async def confirm_credentials(self, names: Sequence[str]) -> None:
+        async with self.run_command("credential confirm", _join_names(names)) as (stores, _, _):
+            await credentials.confirm_credentials(self.get_access_records(stores), names)
+
+    async def revoke_gateway_node(self, name: str) -> None:
+        async with self.run_command("cluster revoke-gateway", name) as (stores, _, _):
+            await gateway_nodes.revoke_gateway_node(self.get_access_records(stores), name)
+
     async def revoke_devices(self, devices: Sequence[str], days: float | None = None) -> None:
         device_ids = revocations.compute_device_ids(devices)
         async with self.run_command("device revoke", _join_names(devices)) as (stores, _, _):
@@ -203,12 +211,10 @@ class Operator:
     async def erase_devices(
         self, devices: Sequence[str], days: float = DEFAULT_LIFETIME_DAYS
     ) -> ErasureResult:
-        """Revoke `devices` for `days`, and remove their identity from the stored uploads."""
+        """Refuse the uploads of `devices` for `days`, and remove their identity from the stored uploads."""
         device_ids = revocations.compute_device_ids(devices)
         async with self.run_command("device erase", f"count {len(device_ids)}") as (stores, _, incarnation):
-            await revocations.revoke_devices(
-                self.get_access_records(stores), device_ids, days, is_erased=True
-            )
+            await revocations.record_erasures(self.get_access_records(stores), device_ids, days)
             stores = Stores((stores.control, *[await fence_store(store) for store in stores.groups[1:]]))
             # A restore takes the control group first, so after this check no fence is that of a restore.
             await FencedStore(self.stores.control, incarnation).check_incarnation()

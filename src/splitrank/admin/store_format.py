@@ -31,6 +31,8 @@ async def check_store_format(config: NodeConfig, stores: Stores) -> None:
         "experiments and campaigns": lambda: read_settings(stores.control),
         "membership": MembershipFollower(config, stores.control).poll_store,
     }
+    if config.is_gateway_node:
+        del readers["upload logs"]
     for name, read_records in readers.items():
         try:
             await read_records()

@@ -71,7 +71,8 @@ class LogEraser:
 
     async def _erase_next_segment(self, after: int, through: int) -> int:
         """Make one attempt on the segment after batch `after`, and return the last batch that is done."""
-        erasures, head = await self._log.read_erasures(), await self._log.read_head()
+        barrier, erasures = await self._log.read_barrier(), await self._log.read_erasures()
+        head = await self._log.read_head()
         segment = await self._log.read_next_segment(after)
         if segment is None or not len(row_indices := self._find_rows(segment)):
             return segment.last_sequence if segment else through
@@ -84,8 +85,8 @@ class LogEraser:
                 )
             middle = (first + last) // 2
             halves = [segment.slice_batches(first - 1, middle), segment.slice_batches(middle, last)]
-            await self._log.replace_segment(head, erasures, halves)
-        elif await self._log.replace_segment(head, erasures, [erased]):
+            await self._log.replace_segment(head, barrier, erasures, halves)
+        elif await self._log.replace_segment(head, barrier, erasures, [erased]):
             self.upload_count += len(row_indices)
             if (segment.uploads.rows["kind"][row_indices] == UploadKind.COMPARISON).any():
                 self.last_comparison_sequence = segment.last_sequence

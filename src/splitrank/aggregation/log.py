@@ -184,25 +184,27 @@ class ShardLog:
         value = await self.store.get_value(self._erasures_key)
         return Erasures() if value is None else decode_message(value, Erasures)
 
-    async def replace_segment(self, head: Head, erasures: Erasures, parts: Sequence[Segment]) -> bool:
-        """Replace a segment, which was read after `head` and `erasures`, by `parts` with the same batches.
+    async def replace_segment(
+        self, head: Head, barrier: bytes | None, erasures: Erasures, parts: Sequence[Segment]
+    ) -> bool:
+        """Replace a segment, which was read after the other arguments, by `parts` with the same batches.
 
-        They count as sealed from then on, so that no aggregator writes its own copy over them.
+        They count as sealed from then on, so that no aggregator writes its own copy over them. A segment that
+        is already sealed is replaced whatever the head is, so appends cannot starve an erasure. Retention may
+        have deleted it meanwhile, and then deletes it again. `barrier` excludes an erasure that missed it.
         """
         after, through = parts[0].first_sequence - 1, parts[-1].last_sequence
-        next_head = msgspec.structs.replace(head, sealed_sequence=max(head.sealed_sequence, through))
         ranges = (*erasures.latest_ranges, (after, through))[-_MAX_ERASURE_RANGE_COUNT:]
-        return await self.store.commit(
-            expected={
-                self._head_key: encode_message(head),
-                self._erasures_key: encode_message(erasures) if erasures.count else None,
-            },
-            puts={
-                self._head_key: encode_message(next_head),
-                self._erasures_key: encode_message(Erasures(erasures.count + 1, ranges)),
-                **{self._get_segment_key(part.last_sequence): encode_message(part) for part in parts},
-            },
-        )
+        expected = {
+            self._barrier_key: barrier,
+            self._erasures_key: encode_message(erasures) if erasures.count else None,
+        }
+        puts = {self._get_segment_key(part.last_sequence): encode_message(part) for part in parts}
+        puts[self._erasures_key] = encode_message(Erasures(erasures.count + 1, ranges))
+        if through > head.sealed_sequence:
+            expected[self._head_key] = encode_message(head)
+            puts[self._head_key] = encode_message(msgspec.structs.replace(head, sealed_sequence=through))
+        return await self.store.commit(expected=expected, puts=puts)
 
     async def read_seals(self, after: int, through: int) -> AsyncIterator[Seal]:
         """Yield the seals that lie wholly in (after, through]. They need not cover that range."""

@@ -1,37 +1,62 @@
-"""An aggregator's view of the revoked devices, for uploads that a gateway accepted with an outdated one.
+"""An aggregator's view of its shard's erased and revoked devices, whose uploads it refuses.
 
-An erasure revokes its devices, replaces the log's barrier, and then scans the log. An append succeeds only
+An erasure lists its devices, replaces the log's barrier, and then scans the log. An append succeeds only
 against the barrier that preceded this view. So either the scan finds an upload, or the view refuses it.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from splitrank.access.revocations import RevocationFollower
+from splitrank.access.formats import ERASED_PREFIX, REVOKED_PREFIX, decode_listed_devices
+from splitrank.access.records import AccessFollower, AccessRecord
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.uploads import UploadTable
+from splitrank.aggregation.uploads import UploadTable, compute_device_keys
+from splitrank.environment import get_unix_time
 
 
 class RevokedDevices:
-    def __init__(self, log: ShardLog) -> None:
+    def __init__(self, log: ShardLog, shard_count: int) -> None:
         self.barrier: bytes | None = None
         self._log = log
-        self._revocations = RevocationFollower(log.control_store)
+        self._shard_count = shard_count
+        self._follower = AccessFollower(log.control_store, (ERASED_PREFIX, REVOKED_PREFIX), self._load_bucket)
+        self._buckets: dict[str, tuple[NDArray[np.uint64], NDArray[np.uint32]]] = {}  # Keys and expiry times.
+        self._sorted_columns: tuple[NDArray[np.uint64], NDArray[np.uint32]] | None = None
 
-    async def follow_barrier(self) -> None:
-        if (barrier := await self._log.read_barrier()) != self.barrier:
-            await self._revocations.refresh()
-            self.barrier = barrier
+    def _load_bucket(self, name: str, record: AccessRecord) -> None:
+        rows = decode_listed_devices(record.content)
+        words = np.frombuffer(rows["device_id"].tobytes(), [("device_id", "<u8", 2)])
+        shards = words["device_id"][:, 0].astype(np.uint32) % self._shard_count  # As in `compute_shard`.
+        is_own = shards == self._log.shard
+        self._buckets[name] = compute_device_keys(words)[is_own], rows["expires_at"][is_own]
+        self._sorted_columns = None
+
+    async def follow_barrier(self) -> bool:
+        """Return whether an erasure has begun since the last call."""
+        if (barrier := await self._log.read_barrier()) == self.barrier:
+            return False
+        await self._follower.refresh()
+        self.barrier = barrier
+        return True
 
     async def find_rows(self, uploads: UploadTable) -> list[int]:
-        """Return the indices of the uploads of revoked devices."""
+        """Return the indices of the uploads of listed devices."""
         if not self._match_rows(uploads):
             return []
-        await self._revocations.refresh()  # The revocation may have ended.
-        self._revocations.drop_expired_devices()
+        await self._follower.refresh()  # The device may have been reinstated.
         return self._match_rows(uploads)
 
     def _match_rows(self, uploads: UploadTable) -> list[int]:
-        if not (revoked_ids := self._revocations.device_ids):
+        if not self._buckets:
             return []
-        device_ids = np.frombuffer(uploads.rows["device_id"].tobytes(), "V16").tolist()
-        return [index for index, device_id in enumerate(device_ids) if device_id in revoked_ids]
+        if self._sorted_columns is None:
+            keys, expiry_times = map(np.concatenate, zip(*self._buckets.values(), strict=True))
+            order = keys.argsort()
+            self._sorted_columns = keys[order], expiry_times[order]
+        (keys, expiry_times), upload_keys = self._sorted_columns, compute_device_keys(uploads.rows)
+        starts, ends = keys.searchsorted(upload_keys), keys.searchsorted(upload_keys, side="right")
+        return [
+            index
+            for index in np.flatnonzero(starts < ends).tolist()
+            if expiry_times[starts[index] : ends[index]].max() > get_unix_time()
+        ]

@@ -10,12 +10,12 @@ aggregator once a probe finds it ready. See journal/upload-overload.md.
 import asyncio
 import logging
 import math
-import ssl
 
 from splitrank.aggregation.transport import (
     CONNECTION_ERRORS,
     REPLY_DEADLINE_SECONDS,
     WARM_AGGREGATOR_COUNT,
+    AggregatorConnector,
     AppendReply,
     AppendRequest,
     Channel,
@@ -26,8 +26,6 @@ from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, MembershipFollower
-from splitrank.runtime.secrets import SecretFiles
-from splitrank.runtime.tls import create_mutual_tls_context
 
 logger = logging.getLogger(__name__)
 
@@ -40,14 +38,16 @@ _MIN_FAILOVER_ERROR_COUNT = 2  # A slow store causes single errors.
 
 
 class _Connection:
-    def __init__(self, node: NodeAddress, context: ssl.SSLContext, membership: MembershipFollower) -> None:
+    def __init__(
+        self, node: NodeAddress, connector: AggregatorConnector, membership: MembershipFollower
+    ) -> None:
         self.node = node
         self.is_reachable = True
         self.checked_at = -math.inf  # When `is_reachable` was last set, on the monotonic clock.
         self.silent_since: float | None = None  # The first of the latest consecutive timeouts.
         self._membership = membership
         self._loop = asyncio.get_running_loop()
-        self._channel = Channel(lambda: asyncio.open_connection(node.host, node.aggregator_port, ssl=context))
+        self._channel = Channel(lambda: connector.open_streams(node))
 
     async def exchange_messages(self, request: AppendRequest) -> AppendReply:
         timer: asyncio.TimerHandle
@@ -81,15 +81,15 @@ class _Connection:
 
 class ShardRoute:
     def __init__(
-        self, config: NodeConfig, shard: int, context: ssl.SSLContext, membership: MembershipFollower
+        self, config: NodeConfig, shard: int, connector: AggregatorConnector, membership: MembershipFollower
     ) -> None:
         self.shard = shard
         self._membership = membership
         self._shard_count = config.aggregation.shard_count
-        self._context = context
+        self._connector = connector
         self._config = config
         self._nodes = self._list_nodes()
-        self._connections = [_Connection(node, context, membership) for node in self._nodes]
+        self._connections = [_Connection(node, connector, membership) for node in self._nodes]
         self._current = self._connections[0]
         self._failover_task: asyncio.Task[None] | None = None
         self._failback_task: asyncio.Task[None] | None = None
@@ -134,7 +134,7 @@ class ShardRoute:
         previous = {connection.node: connection for connection in self._connections}
         self._nodes = nodes
         self._connections = [
-            previous.pop(node, _Connection(node, self._context, self._membership))
+            previous.pop(node, _Connection(node, self._connector, self._membership))
             for node in dict.fromkeys([*nodes, self._current.node])
         ]
         for connection in previous.values():
@@ -169,7 +169,7 @@ class ShardRoute:
 
     async def _probe_node(self, connection: _Connection) -> bool:
         """Return whether the aggregator is ready, without occupying `connection`."""
-        probe = _Connection(connection.node, self._context, self._membership)
+        probe = _Connection(connection.node, self._connector, self._membership)
         try:
             reply = await probe.exchange_messages(
                 AppendRequest(self.shard, self._shard_count, UploadTable(b"", []))
@@ -209,5 +209,7 @@ class ShardRoute:
 
 
 def create_routes(config: NodeConfig, membership: MembershipFollower) -> list[ShardRoute]:
-    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=False)
-    return [ShardRoute(config, shard, context, membership) for shard in range(config.aggregation.shard_count)]
+    connector = AggregatorConnector(config)
+    return [
+        ShardRoute(config, shard, connector, membership) for shard in range(config.aggregation.shard_count)
+    ]

@@ -1,8 +1,10 @@
-"""A node's aggregator process: a mutual TLS listener in front of its shard aggregators."""
+"""A node's aggregator process: a TLS listener in front of its shard aggregators."""
 
 import asyncio
 import logging
+import ssl
 
+from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.aggregation import metrics
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
@@ -80,11 +82,15 @@ class _AggregatorService:
 
 
 async def run_aggregator(config: NodeConfig, stores: Stores, versions: VersionSource) -> None:
-    context = create_mutual_tls_context(SecretFiles(config.secrets_directory), is_server=True)
+    files = SecretFiles(config.secrets_directory)
+    context = create_mutual_tls_context(files, is_server=True)
+    context.verify_mode = ssl.CERT_OPTIONAL  # A gateway node sends its credential instead.
+    authenticator = GatewayAuthenticator(stores.control, files)
     async with asyncio.TaskGroup() as tasks:
         service = _AggregatorService(config, stores, versions, tasks)
         tasks.create_task(service.follow_topology())
-        server = AppendServer(config, service.submit_uploads, tasks)
+        tasks.create_task(authenticator.run())
+        server = AppendServer(config, service.submit_uploads, tasks, authenticator.verify_credential)
         address = config.listen_host, config.address.aggregator_port
         await server.serve(
             await asyncio.start_server(server.accept_connection, *address, ssl=context, backlog=1024)

@@ -68,7 +68,8 @@ class ShardAggregator:
         self._settings = settings
         self._log = log
         self._versions = versions
-        self._revoked_devices = RevokedDevices(log)
+        self._revoked_devices = RevokedDevices(log, settings.shard_count)
+        self._is_seal_requested = False
         self._reset_state(epoch=0)
         self._requests: deque[QueuedRequest] = deque()
         self._has_requests = asyncio.Event()
@@ -172,7 +173,8 @@ class ShardAggregator:
                 f"shard {self._log.shard} went back from batch {self._indexed_sequence} to {head.sequence}; "
                 "the store lost acknowledged data, see docs/operator/recovery.md"
             )
-        await self._revoked_devices.follow_barrier()
+        # An erasure rewrites a sealed segment without competing with appends for the head.
+        self._is_seal_requested |= await self._revoked_devices.follow_barrier()
         if self._erasure_count is None:
             self._erasure_count = (await self._log.read_erasures()).count
         after = max(self._indexed_sequence, head.deleted_sequence)
@@ -289,7 +291,8 @@ class ShardAggregator:
             metrics.VERDICTS.labels(Verdict(verdict).name.lower()).inc(verdicts.count(verdict))
 
     async def _seal_if_due(self) -> None:
-        while self._unsealed_bytes >= _SEGMENT_BYTES or len(self._unsealed) >= MAX_SEGMENT_BATCH_COUNT:
+        min_batch_count = 1 if self._is_seal_requested else MAX_SEGMENT_BATCH_COUNT
+        while self._unsealed_bytes >= _SEGMENT_BYTES or len(self._unsealed) >= min_batch_count:
             await asyncio.sleep(0.001)  # Lets the replies leave before the decoding starts.
             batches: list[Segment] = []
             byte_count = 0
@@ -304,3 +307,4 @@ class ShardAggregator:
                 self._is_current = False
                 return
             self._adopt_head(head)
+        self._is_seal_requested = False

@@ -12,8 +12,11 @@ import msgspec
 from splitrank.aggregation.encoding import decode_message, encode_message
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.protocol.framing import Message, MessageT, ProtocolError, UInt32
+from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.tls import create_mutual_tls_context
 
 MAX_MESSAGE_BYTES = 128 << 10
 MAX_TABLE_BYTES = MAX_MESSAGE_BYTES - 1024
@@ -21,8 +24,15 @@ REPLY_DEADLINE_SECONDS = 1.5  # An aggregator that has no verdict by then answer
 WARM_AGGREGATOR_COUNT = 2
 CONNECTION_ERRORS = (OSError, EOFError, ProtocolError)
 _CONNECTION_IDLE_SECONDS = 600.0
+_CREDENTIAL_TIMEOUT_SECONDS = 10.0
 
 _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+class NodeCredential(Message, frozen=True):
+    """The first message of a TLS client without a certificate. It has no reply."""
+
+    credential: bytes
 
 
 class AppendRequest(Message, frozen=True):
@@ -113,6 +123,21 @@ async def read_message(reader: asyncio.StreamReader, message_type: type[MessageT
     return decode_message(await reader.readexactly(length), message_type)
 
 
+class AggregatorConnector:
+    def __init__(self, config: NodeConfig) -> None:
+        files = SecretFiles(config.secrets_directory)
+        self._context = create_mutual_tls_context(files, is_server=False)
+        self._credential = (
+            NodeCredential(read_secret(files.node_credential)) if config.is_gateway_node else None
+        )
+
+    async def open_streams(self, node: NodeAddress) -> _Streams:
+        reader, writer = await asyncio.open_connection(node.host, node.aggregator_port, ssl=self._context)
+        if self._credential:
+            write_message(writer, self._credential)
+        return reader, writer
+
+
 class Channel:
     """The client's side of a connection, opened on demand. One task uses it at a time."""
 
@@ -149,7 +174,10 @@ class AppendServer:
         config: NodeConfig,
         submit_uploads: Callable[[int, UploadTable], Awaitable[AppendReply]],
         tasks: asyncio.TaskGroup,
+        verify_credential: Callable[[bytes], object] | None = None,
     ) -> None:
+        """`verify_credential` must accept a client without a certificate before each of its requests."""
+        self._verify_credential = verify_credential
         self._shard_count = config.aggregation.shard_count
         self._submit_uploads = submit_uploads
         self._tasks = tasks
@@ -183,11 +211,17 @@ class AppendServer:
         return await self._submit_uploads(shard, request.uploads)
 
     async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.suppress(*CONNECTION_ERRORS):
+        verify_credential = None if writer.get_extra_info("peercert") else self._verify_credential
+        with contextlib.suppress(*CONNECTION_ERRORS, SplitRankError):
+            if verify_credential:
+                async with asyncio.timeout(_CREDENTIAL_TIMEOUT_SECONDS):
+                    verify_credential(credential := (await read_message(reader, NodeCredential)).credential)
             while True:
                 async with asyncio.timeout(_CONNECTION_IDLE_SECONDS):
                     await writer.drain()
                     request = await read_message(reader, AppendRequest)
+                if verify_credential:
+                    verify_credential(credential)
                 reply = await self._answer_request(request)
                 if writer.is_closing():
                     return

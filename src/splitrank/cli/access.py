@@ -36,6 +36,22 @@ DevicesArgument = Annotated[
 ]
 
 
+def print_restore_advice(suspended_credentials: str) -> None:
+    """Say what the operator must confirm or repeat after a restore or a recovery."""
+    repeated_changes = "changes of the catalog, campaigns, experiments and switches, recalls and rollbacks"
+    if suspended_credentials:
+        typer.echo(
+            f"A revocation may have been lost, so credentials are suspended: {suspended_credentials}. "
+            "Pass those that are still valid to `splitrank credential confirm`.",
+            err=True,
+        )
+        repeated_changes += (
+            "; also `device revoke`, `device reinstate`, `device erase`, `credential create` "
+            "and `cluster revoke-gateway`"
+        )
+    typer.echo(f"Repeat what was done after the surviving state: {repeated_changes}.", err=True)
+
+
 @credential_app.command("create")
 def create_credential(
     name: NameArgument,
@@ -53,13 +69,17 @@ def create_credential(
 
 @credential_app.command("list")
 def list_credentials(as_json: JsonOption = False, config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
-    """List the valid credentials.
+    """List the credentials that are not revoked.
 
     Example: splitrank credential list --json
     """
     credentials = run_operator(config, lambda operator: operator.list_credentials())
     rows = (
-        [each.name, ", ".join(each.scopes), format_time(each.created_at) if each.created_at else "-"]
+        [
+            each.name + " (suspended)" * each.is_suspended,
+            ", ".join(each.scopes),
+            format_time(each.created_at) if each.created_at else "-",
+        ]
         for each in credentials
     )
     return print_json(credentials) if as_json else print_table(["name", "scopes", "created (UTC)"], rows)
@@ -73,6 +93,19 @@ def revoke_credential(name: NameArgument, config: ConfigOption = DEFAULT_CONFIG_
     """
     run_operator(config, lambda operator: operator.revoke_credential(name))
     console.print(f"Revoked the credential {name}.")
+
+
+@credential_app.command("confirm")
+def confirm_credentials(
+    names: Annotated[list[str], typer.Argument(help="Credentials that you have not revoked.")],
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """Accept credentials again that a restore or a recovery has suspended.
+
+    Example: splitrank credential confirm admin
+    """
+    run_operator(config, lambda operator: operator.confirm_credentials(names))
+    console.print(f"Confirmed {', '.join(names)}.")
 
 
 @device_app.command("revoke")
@@ -102,18 +135,18 @@ def reinstate_devices(devices: DevicesArgument, config: ConfigOption = DEFAULT_C
 @device_app.command("erase")
 def erase_devices(
     devices: DevicesArgument,
-    days: Annotated[float, typer.Option(help="How long the devices stay revoked.")] = DEFAULT_LIFETIME_DAYS,
+    days: Annotated[float, typer.Option(help="How long their uploads are refused.")] = DEFAULT_LIFETIME_DAYS,
     as_json: JsonOption = False,
     config: ConfigOption = DEFAULT_CONFIG_PATH,
 ) -> None:
-    """Revoke devices, and remove their identity from the stored uploads. Backups are not changed.
+    """Remove devices' identity from the stored uploads, and refuse new ones. Backups are not changed.
 
     Example: splitrank device erase phone-42 tablet-7
     """
     result = run_operator(config, lambda operator: operator.erase_devices(devices, days))
     if as_json:
         return print_json(result)
-    return console.print(f"Devices revoked: {result.device_count}. Uploads unlinked: {result.upload_count}.")
+    return console.print(f"Devices erased: {result.device_count}. Uploads unlinked: {result.upload_count}.")
 
 
 @app.command("changes")

@@ -1,6 +1,7 @@
 """Commands that create and run nodes."""
 
 import asyncio
+import re
 import socket
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -19,6 +20,7 @@ from splitrank.cli.common import (
     ConfigOption,
     ExecutableOption,
     console,
+    run_operator,
     show_progress,
 )
 from splitrank.config.node import DEFAULT_BASE_PORT, NodeAddress, load_node_config
@@ -211,7 +213,7 @@ def start_gateway_node(
 
 @cluster_app.command("join-credential")
 def print_join_credential(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
-    """Print the credential with which gateway nodes join. It gives full access to the cluster.
+    """Print the credential with which gateway nodes join. It gives access to the token keys.
 
     Example: splitrank cluster join-credential --config deployment/node-1/node.toml
     """
@@ -221,6 +223,24 @@ def print_join_credential(config: ConfigOption = DEFAULT_CONFIG_PATH) -> None:
 
     require_etcd(node_config := load_node_config(config))
     typer.echo(format_join_credential(SecretFiles(node_config.secrets_directory)))
+
+
+@cluster_app.command("revoke-gateway")
+def revoke_gateway_node(
+    name: Annotated[str, typer.Argument(help="As `splitrank status` shows it: gateway-HOST-BASE_PORT.")],
+    config: ConfigOption = DEFAULT_CONFIG_PATH,
+) -> None:
+    """End a gateway node's access to the cluster, on open connections too.
+
+    Example: splitrank cluster revoke-gateway gateway-10.0.0.7-7400
+    """
+    if not re.fullmatch(r"gateway-[A-Za-z0-9._-]{1,300}", name):
+        raise SplitRankError(f"name must have the form gateway-HOST-BASE_PORT, got {name[:100]!r}")
+    run_operator(config, lambda operator: operator.revoke_gateway_node(name))
+    console.print(
+        f"Revoked {name}. If the machine was compromised, also replace the join secret and the token keys: "
+        'see "Revoke a gateway node" in docs/operator/deployment.md.'
+    )
 
 
 @cluster_app.command("upgrade")

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from splitrank.cli.access import print_restore_advice
 from splitrank.cli.common import (
     DEFAULT_CONFIG_PATH,
     DEFAULT_EXECUTABLE,
@@ -182,6 +183,8 @@ def restore_store(
         manifest = run_operator(
             config, lambda operator: restore_backup(operator, file, version_floor, report_progress)
         )
+    credentials = run_operator(config, lambda operator: operator.list_credentials())
+    print_restore_advice(", ".join(each.name for each in credentials if each.is_suspended))
     if as_json:
         return print_json(summarize_version(manifest))
     return console.print(f"Restored version {manifest.parent_version} as version {manifest.model.version}.")
@@ -216,3 +219,4 @@ def recover_store(
         if accepts_writes
         else "Now replace every lost machine. A new epoch starts once a majority of the nodes has joined."
     )
+    print_restore_advice("all of them, if the control group was recovered")

@@ -113,7 +113,12 @@ class Authority:
         self.certificate = x509.load_pem_x509_certificate(content)
 
     def issue_certificate(
-        self, request: CertificateRequest, node: NodeAddress, *, is_for_devices: bool
+        self,
+        request: CertificateRequest,
+        node: NodeAddress,
+        *,
+        is_for_devices: bool,
+        is_for_client: bool = False,
     ) -> bytes:
         """Return a certificate for `node`: the current one, unless it is due for renewal or does not fit.
 
@@ -136,7 +141,7 @@ class Authority:
                 return request.current_certificate
         usages = [
             ExtendedKeyUsageOID.SERVER_AUTH,
-            *([] if is_for_devices else [ExtendedKeyUsageOID.CLIENT_AUTH]),
+            *([ExtendedKeyUsageOID.CLIENT_AUTH] if is_for_client else []),  # This gives full access.
         ]
         extensions = [names, x509.ExtendedKeyUsage(usages)]
         return _sign_certificate(
@@ -183,7 +188,10 @@ def renew_certificates(files: SecretFiles, node: NodeAddress) -> list[Path]:
     ):
         request = create_certificate_request(path, key_path)
         certificate = authority.issue_certificate(
-            request, node, is_for_devices=path == files.gateway_certificate
+            request,
+            node,
+            is_for_devices=path == files.gateway_certificate,
+            is_for_client=path == files.node_certificate,
         )
         if certificate != request.current_certificate:
             write_atomically(path, certificate)

@@ -2,17 +2,19 @@
 
 Rendezvous hashing gives each range of chunks to one starting node, which reads it from the store for all.
 Chunks are immutable and verified by their reader, so nodes need not agree on who is starting.
+A request is authorized by naming its blob, whose digest a node learns only from the store.
 """
 
 import asyncio
+import re
 from collections.abc import Awaitable
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
-from splitrank.catalog.blobs import CHUNK_PREFIX
-from splitrank.cluster.peers import serve_peers
+from splitrank.catalog.blobs import CHUNK_PREFIX, get_chunk_range
+from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, serve_peers
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import MembershipFollower
@@ -21,7 +23,9 @@ from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import Store
 
-_CHUNKS_PATH = "/v1/catalog-chunks"
+_CHUNKS_PATH = GATEWAY_PATH_PREFIX + "catalog-chunks"
+_CHUNK_KEY_PATTERN = re.compile(CHUNK_PREFIX + r"([0-9a-f]{32}-[0-9a-f]+)/[0-9a-f]{8}0000")
+_MAX_CHUNK_COUNT = 2
 _CACHE_SECONDS = 20.0
 _PEER_TIMEOUT_SECONDS = 2.0
 _MAX_FAILED_PEER_COUNT = 3  # With this many, a firewall probably separates the gateway nodes.
@@ -87,5 +91,11 @@ class ChunkSharer:
             return []
 
     async def _answer_peer(self, request: web.Request) -> web.Response:
-        key_range = msgspec.json.decode(await request.read(), type=_Range)
+        try:
+            start_key, end_key, limit = key_range = msgspec.json.decode(await request.read(), type=_Range)
+        except msgspec.DecodeError as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
+        match = _CHUNK_KEY_PATTERN.fullmatch(start_key)
+        if not match or end_key != get_chunk_range(match[1])[1] or not 0 < limit <= _MAX_CHUNK_COUNT:
+            raise web.HTTPForbidden(text=f"the range must hold at most {_MAX_CHUNK_COUNT} chunks of one blob")
         return web.Response(body=msgspec.msgpack.encode(await self._read_once(key_range)))

@@ -9,6 +9,7 @@ from prometheus_client import CollectorRegistry, Gauge
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from splitrank.access.records import AccessRecords
+from splitrank.access.restores import mark_copy_as_served
 from splitrank.admin.api import create_routes, run_admin_listener
 from splitrank.admin.epochs import run_recovery
 from splitrank.admin.operator import Operator
@@ -76,6 +77,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     versions = VersionFollower(stores)
     operator = Operator(config, stores)
     overviews = OverviewReader(operator, announcer.membership.list_nodes)
+    files = SecretFiles(config.secrets_directory)
     assessed_version = 0
 
     async def announce_node() -> None:
@@ -109,13 +111,17 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
             config.format_error_path.unlink(missing_ok=True)
 
     async def reconcile_access_records() -> None:
-        directory = SecretFiles(config.secrets_directory).access_directory
         try:
             with contextlib.suppress(FencedError):
-                await AccessRecords(await fence_store(stores.control), directory).reconcile_and_wait()
+                await AccessRecords(await fence_store(stores.control), files).reconcile_and_wait()
         except OSError as error:
-            logger.error("cannot update %s: %s", directory, error)
+            logger.error("cannot update %s: %s", files.access_directory, error)
             await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
+
+    async def mark_access_copy() -> None:
+        await versions.wait_for_version(1)
+        with contextlib.suppress(OSError):  # Without the mark, a restore only suspends the credentials.
+            mark_copy_as_served(files)
 
     async def watch_quality() -> None:
         nonlocal assessed_version
@@ -142,18 +148,22 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
     ):
         stack.push_async_callback(report_client.close)
         if not config.is_gateway_node:
-            group.create_task(run_service(run_publisher(config, stores)))
-            group.create_task(run_service(run_recovery(operator)))
+            for service in (
+                run_publisher(config, stores),
+                run_recovery(operator),
+                mark_access_copy(),
+                _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
+                _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
+                _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
+            ):
+                group.create_task(run_service(service))
         for service in (
-            _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
             versions.run(),
             run_catalog_maintenance(config, stores, lambda: versions.latest),
             run_admin_listener(operator, create_routes(operator, registry, overviews)),
             _repeat_action(announce_node, HEARTBEAT_INTERVAL_SECONDS),
-            _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
             _repeat_action(inspector.inspect_members, _REPORT_INTERVAL_SECONDS),
             _repeat_action(share_report, _REPORT_INTERVAL_SECONDS),
             _repeat_action(report_format_error, _MAINTENANCE_INTERVAL_SECONDS),
-            _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),
         ):
             group.create_task(run_service(service))

@@ -13,7 +13,7 @@ from splitrank.cluster.certificates import (
     write_authority,
     write_node_secrets,
 )
-from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config
+from splitrank.config.node import ConfigError, NodeAddress, NodeConfig, format_node_config, load_node_config
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.secrets import SecretFiles
 
@@ -114,7 +114,11 @@ def add_authority(directory: Path) -> list[Path]:
     Release 0.1.0 discarded its authority's key. That authority stays trusted, and no certificate changes.
     """
     node_files = [SecretFiles(path) for path in sorted(directory.glob(f"*/{SECRETS_DIRECTORY_NAME}"))]
-    node_files = [files for files in node_files if not files.join_credential.exists()]
+    node_files = [
+        files
+        for files in node_files
+        if not load_node_config(files.directory.parent / CONFIG_FILE_NAME).is_gateway_node
+    ]
     if not node_files:
         raise ConfigError(f"{directory} holds no cluster; pass the directory of `cluster init` or `up`")
     upgraded = next((files for files in node_files if files.authority.exists()), None)

@@ -2,9 +2,11 @@
 
 import asyncio
 import base64
+import contextlib
 import hmac
 import logging
 import random
+import shutil
 import ssl
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -17,6 +19,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
+from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.cluster.certificates import (
     CertificateRequest,
     create_certificate_request,
@@ -28,7 +31,7 @@ from splitrank.cluster.deployment import (
     convert_settings,
     merge_settings,
 )
-from splitrank.cluster.peers import JOIN_PATH, PEER_TIMEOUT_SECONDS
+from splitrank.cluster.peers import GATEWAY_PATH_PREFIX, PEER_TIMEOUT_SECONDS
 from splitrank.cluster.prerequisites import lock_data_directory
 from splitrank.config.node import (
     MAX_WEIGHT,
@@ -45,8 +48,10 @@ from splitrank.membership.topology import Topology, get_topology, save_topology
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.tls import create_mutual_tls_context
 from splitrank.store.interface import StoreUnavailableError
 
+JOIN_PATH = GATEWAY_PATH_PREFIX + "join"
 JOIN_TIMEOUT_SECONDS = 60.0
 _REFRESH_INTERVAL_SECONDS = 5.0
 _RETRY_INTERVAL_SECONDS = 0.5
@@ -67,11 +72,16 @@ class _JoinResponse(msgspec.Struct, frozen=True):
     secret_files: dict[str, bytes]
 
 
+def _read_join_secret(files: SecretFiles) -> bytes:
+    if not (join_secrets := load_cluster_secrets(files).join_secret.split()):
+        raise SplitRankError(f"{files.join_secret} is empty; write a long random string to it")
+    return join_secrets[0]
+
+
 def format_join_credential(files: SecretFiles) -> str:
     """Return the trusted certificates, which authenticate store nodes, and the join secret."""
-    cluster_secrets = load_cluster_secrets(files)
     trusted = b"".join(each.public_bytes(Encoding.DER) for each in read_certificates(files.ca_certificate))
-    return (base64.urlsafe_b64encode(trusted).rstrip(b"=") + b"." + cluster_secrets.join_secret).decode()
+    return (base64.urlsafe_b64encode(trusted).rstrip(b"=") + b"." + _read_join_secret(files)).decode()
 
 
 def _parse_join_credential(credential: str) -> tuple[ssl.SSLContext, str]:
@@ -106,17 +116,18 @@ def _list_gateway_files(config: NodeConfig, request: _JoinRequest) -> dict[Path,
     return {files.gateway_certificate: issued}
 
 
-def _admit_node(config: NodeConfig, request: _JoinRequest) -> _JoinResponse:
+def _admit_node(config: NodeConfig, request: _JoinRequest, node_credential: bytes) -> _JoinResponse:
     files, address, topology = SecretFiles(config.secrets_directory), request.address, get_topology(config)
     if any(node.name == address.name for node in topology.nodes):
         raise SplitRankError(f"{address.name!r} is the name of a store node; choose another")
     authority = load_cluster_secrets(files).authority
-    shared_paths = (files.ca_certificate, files.token_keys, files.receipt_key, files.admin_credential)
+    shared_paths = (files.ca_certificate, files.token_keys, files.receipt_key)
     contents = {
         **{path: read_secret(path) for path in shared_paths},
         files.node_certificate: authority.issue_certificate(
             request.node_certificate, address, is_for_devices=False
         ),
+        files.node_credential: node_credential,
         **_list_gateway_files(config, request),
     }
     gateway_settings = replace(config.gateway, worker_count=None)
@@ -130,14 +141,30 @@ def _admit_node(config: NodeConfig, request: _JoinRequest) -> _JoinResponse:
     )
 
 
-def create_join_route(config: NodeConfig) -> web.RouteDef:
+def create_join_route(config: NodeConfig, authenticator: GatewayAuthenticator) -> web.RouteDef:
+    """A node joins with the join secret, and later refreshes its files with its own credential."""
+
+    async def get_node_credential(presented: bytes, address: NodeAddress) -> bytes:
+        if presented.startswith(b"Node "):
+            identity = authenticator.verify_credential(credential := presented.removeprefix(b"Node "))
+            if (identity.name, *identity.hosts) != (address.name, address.host, address.public_host):
+                raise SplitRankError(
+                    f"the credential is that of {identity.name} at {identity.hosts[0]}; join again"
+                )
+            return credential
+        secret = _read_join_secret(SecretFiles(config.secrets_directory))
+        if not hmac.compare_digest(presented, b"Bearer " + secret):
+            raise SplitRankError("the join credential is not this cluster's current one")
+        with contextlib.suppress(TimeoutError, StoreUnavailableError):  # The name may have just been revoked.
+            await asyncio.wait_for(authenticator.refresh(), PEER_TIMEOUT_SECONDS / 2)
+        return authenticator.issue_credential(address)
+
     async def handle_request(request: web.Request) -> web.Response:
         presented = request.headers.get(hdrs.AUTHORIZATION, "").encode(errors="replace")
         try:
-            secret = load_cluster_secrets(SecretFiles(config.secrets_directory)).join_secret
-            if not secret or not hmac.compare_digest(presented, b"Bearer " + secret):
-                raise SplitRankError("the join credential is not this cluster's current one")
-            response = _admit_node(config, msgspec.json.decode(await request.read(), type=_JoinRequest))
+            join_request = msgspec.json.decode(await request.read(), type=_JoinRequest)
+            node_credential = await get_node_credential(presented, join_request.address)
+            response = _admit_node(config, join_request, node_credential)
         except (SplitRankError, msgspec.DecodeError, ValueError, TypeError, UnsupportedAlgorithm) as error:
             raise web.HTTPForbidden(text=str(error)) from error
         return web.Response(body=msgspec.json.encode(response))
@@ -145,9 +172,14 @@ def create_join_route(config: NodeConfig) -> web.RouteDef:
     return web.post(JOIN_PATH, handle_request)
 
 
-async def _fetch_secrets(files: SecretFiles, address: NodeAddress, endpoints: Sequence[str]) -> _JoinResponse:
+async def _fetch_secrets(
+    files: SecretFiles,
+    address: NodeAddress,
+    endpoints: Sequence[str],
+    context: ssl.SSLContext,
+    authorization: str,
+) -> _JoinResponse:
     """Update `files` from the first of `endpoints` that admits this node."""
-    context, secret = _parse_join_credential(read_secret(files.join_credential).decode())
     request = _JoinRequest(
         address,
         create_certificate_request(files.node_certificate, files.node_key),
@@ -156,7 +188,7 @@ async def _fetch_secrets(files: SecretFiles, address: NodeAddress, endpoints: Se
         else create_certificate_request(files.gateway_certificate, files.gateway_key),
     )
     refusal = cause = ""
-    headers, timeout = {hdrs.AUTHORIZATION: f"Bearer {secret}"}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
+    headers, timeout = {hdrs.AUTHORIZATION: authorization}, aiohttp.ClientTimeout(PEER_TIMEOUT_SECONDS)
     async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
         for endpoint in endpoints:
             url = f"https://{endpoint}{JOIN_PATH}"
@@ -199,14 +231,15 @@ async def join_cluster(
     config_path, files = directory / CONFIG_FILE_NAME, SecretFiles(directory / SECRETS_DIRECTORY_NAME)
     if config_path.exists() and not load_node_config(config_path).is_gateway_node:
         raise SplitRankError(f"{directory} holds a store node; choose another directory")
-    _parse_join_credential(credential)
+    context, secret = _parse_join_credential(credential)
     if config_path.exists():
         lock_data_directory(load_node_config(config_path)).close()
     files.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    write_atomically(files.join_credential, credential.encode())
-    # A machine image may hold the files of another node or cluster.
-    for path in (files.topology, *files.directory.glob("node.*"), *files.directory.glob("gateway.*")):
-        path.unlink(missing_ok=True)
+    # A machine image may hold the files of another node, cluster or release.
+    shutil.rmtree(files.access_directory, ignore_errors=True)
+    for pattern in (files.topology.name, "node.*", "gateway.*", "*-credential"):
+        for path in files.directory.glob(pattern):
+            path.unlink()
     if tls_directory:
         for link in (files.gateway_certificate, files.gateway_key):
             (target := tls_directory.absolute() / link.name).stat()
@@ -215,7 +248,9 @@ async def join_cluster(
     deadline = get_monotonic_time() + JOIN_TIMEOUT_SECONDS
     while True:
         try:
-            response = await _fetch_secrets(files, address, get_random().sample(endpoints, len(endpoints)))
+            response = await _fetch_secrets(
+                files, address, get_random().sample(endpoints, len(endpoints)), context, f"Bearer {secret}"
+            )
             break
         except StoreUnavailableError:
             if get_monotonic_time() > deadline:
@@ -237,12 +272,17 @@ async def join_cluster(
 async def follow_store_nodes(config: NodeConfig) -> NoReturn:
     """Keep a gateway node's topology, token keys and certificates current."""
     files, last_error = SecretFiles(config.secrets_directory), ""
+    if not files.node_credential.exists():
+        raise SplitRankError(f"{files.node_credential} is absent; start this node with `splitrank gateway`")
+    context = create_mutual_tls_context(files, is_server=False)
+    authorization = f"Node {read_secret(files.node_credential).decode()}"
     while True:
         await asyncio.sleep(_REFRESH_INTERVAL_SECONDS)
         endpoints = [f"{node.host}:{node.store_report_port}" for node in get_topology(config).nodes]
         random.Random(config.name).shuffle(endpoints)  # One source, so that keys do not flap in a rotation.
         try:
-            save_topology(config, (await _fetch_secrets(files, config.address, endpoints)).topology)
+            response = await _fetch_secrets(files, config.address, endpoints, context, authorization)
+            save_topology(config, response.topology)
             last_error = ""
         except (SplitRankError, OSError) as error:
             if str(error) != last_error:

@@ -12,15 +12,18 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.runtime.secrets import SecretFiles
 from splitrank.runtime.tls import create_mutual_tls_context
 
-JOIN_PATH = "/v1/join"  # The only path that needs no client certificate. It checks the join secret.
+# Gateway nodes have no client certificate, so the handler of each such path authorizes its requests.
+GATEWAY_PATH_PREFIX = "/v1/gateways/"
 PEER_TIMEOUT_SECONDS = 2.0
 _KEEPALIVE_SECONDS = 3600.0  # aiohttp reads the system's clock for it, so it must outlast a simulation.
 
 
 @web.middleware
 async def _require_certificate(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if request.path != JOIN_PATH and not request.get_extra_info("peercert"):
-        raise web.HTTPForbidden(text="a node certificate is required")
+    if not request.path.startswith(GATEWAY_PATH_PREFIX) and not request.get_extra_info("peercert"):
+        raise web.HTTPForbidden(
+            text="a store node's certificate is required; a gateway node needs the store nodes' release"
+        )
     return await handler(request)
 
 

@@ -8,17 +8,20 @@ from typing import NoReturn
 import msgspec
 from aiohttp import web
 
+from splitrank.access.gateway_nodes import GatewayAuthenticator
 from splitrank.cluster.etcd.process import find_etcd
 from splitrank.cluster.etcd.reports import ReportClient, ReportHandler, create_report_routes
 from splitrank.cluster.etcd.supervision import MemberSupervisor
 from splitrank.cluster.joining import create_join_route
 from splitrank.cluster.peers import PeerClient, serve_peers
+from splitrank.cluster.store_proxy import create_store_proxy_route
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_random
 from splitrank.errors import SplitRankError
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_supervised_groups
 from splitrank.membership.topology import TOPOLOGY_KEY, decode_topology, get_topology, save_topology
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_maintenance import MAINTENANCE_INTERVAL_SECONDS, SpaceMaintainer
 from splitrank.store.interface import Store, StoreUnavailableError
@@ -76,18 +79,22 @@ async def run_store_services(config: NodeConfig) -> None:
         _adopt_topology(config, await request.read(), str(request.remote))
         return web.Response(body=msgspec.json.encode(get_topology(config)))
 
+    store = EtcdStore(create_group_client(config, 0), config.store.quota_bytes)
+    authenticator = GatewayAuthenticator(store, SecretFiles(config.secrets_directory))
     routes = [
         *create_report_routes(handlers),
-        create_join_route(config),
+        create_join_route(config, authenticator),
+        create_store_proxy_route(store, authenticator),
         web.post(_TOPOLOGY_PATH, exchange_topology),
     ]
     async with (
         contextlib.AsyncExitStack() as stack,
-        EtcdStore(create_group_client(config, 0), config.store.quota_bytes) as store,
+        store,
         serve_peers(config, routes),
         asyncio.TaskGroup() as tasks,
     ):
         stack.push_async_callback((client := ReportClient(config)).close)
+        tasks.create_task(authenticator.run())
         tasks.create_task(_follow_stored_topology(config, store))
         tasks.create_task(_gossip_topology(config, client))
         if config.store.external_endpoints:

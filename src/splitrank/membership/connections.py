@@ -62,6 +62,10 @@ async def open_stores(config: NodeConfig, *, is_command: bool = False) -> Stores
     quota_bytes = config.store.quota_bytes
     if config.store.backend == "sqlite":
         return Stores((SqliteStore(get_sqlite_path(config), quota_bytes, is_command=is_command),))
+    if config.is_gateway_node:
+        from splitrank.membership.proxied_store import ProxiedStore
+
+        return Stores((ProxiedStore(config),))
     # Imported here because gRPC takes a quarter of a second to load.
     from splitrank.store.etcd import EtcdStore
 

@@ -45,7 +45,7 @@ class SecretFiles:
 
     @property
     def access_directory(self) -> Path:
-        """The node's copy of the credentials' digests and of the revoked devices."""
+        """A store node's copy of the credentials' digests and of the revoked devices."""
         return self.directory / "access"
 
     @property
@@ -55,13 +55,13 @@ class SecretFiles:
 
     @property
     def join_secret(self) -> Path:
-        """On store nodes."""
+        """On store nodes. Its first line admits gateway nodes. A later line keeps those that it admitted."""
         return self.directory / "join-secret"
 
     @property
-    def join_credential(self) -> Path:
-        """On gateway nodes."""
-        return self.directory / "join-credential"
+    def node_credential(self) -> Path:
+        """On gateway nodes only, in place of a client certificate."""
+        return self.directory / "node-credential"
 
     @property
     def topology(self) -> Path:
@@ -74,7 +74,7 @@ class SecretFiles:
 
     @property
     def node_certificate(self) -> Path:
-        """For mutual TLS between machines, as server and as client."""
+        """For TLS between machines. Only a store node's is valid for a client."""
         return self.directory / "node.crt"
 
     @property

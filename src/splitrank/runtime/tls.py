@@ -31,12 +31,19 @@ class _RenewingContext(ssl.SSLContext):
 
 
 def create_mutual_tls_context(secret_files: SecretFiles, *, is_server: bool) -> ssl.SSLContext:
-    """Return a context that trusts only certificates of the cluster's own authority."""
-    context = _RenewingContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    """Return a context that trusts only certificates of the cluster's own authority.
+
+    A gateway node's client presents no certificate, and must send the node credential instead.
+    """
+    context_type = (
+        _RenewingContext if is_server or not secret_files.node_credential.exists() else ssl.SSLContext
+    )
+    context = context_type(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     restrict_key_exchange(context)
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_verify_locations(secret_files.ca_certificate)
-    context.secret_files = secret_files
-    context.load_certificate()
+    if isinstance(context, _RenewingContext):
+        context.secret_files = secret_files
+        context.load_certificate()
     return context

@@ -1,0 +1,134 @@
+"""The content of each kind of access record, how its states merge, and its migration from format 1.
+
+Every merge is idempotent and independent of order. A change is dated by its record's revision.
+"""
+
+from collections.abc import Callable, Sequence
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from splitrank.environment import get_unix_time
+
+CREDENTIALS_NAME = "credentials"
+GATEWAYS_NAME = "gateways"
+REVOKED_PREFIX = "devices-"
+ERASED_PREFIX = "erased-"
+ADMIN_NAME = "admin"  # The credential whose secret is each store node's `admin-credential` file.
+_MAX_REVOKED_CREDENTIAL_COUNT = 4096
+
+
+class Scope(StrEnum):
+    METRICS = "metrics"
+    TOKENS = "tokens"
+    CATALOG = "catalog"
+    OPERATION = "operation"
+    CREDENTIALS = "credentials"
+
+
+class Credential(msgspec.Struct, frozen=True):
+    name: str
+    scopes: tuple[Scope, ...]
+    created_at: int | None = None  # Unix time.
+    is_suspended: bool = False  # Its revocation may have been lost, so it awaits confirmation.
+
+
+class CredentialEntry(msgspec.Struct, frozen=True):
+    credential: Credential
+    digest: bytes | None  # None for the secret in the `admin-credential` file.
+    is_revoked: bool = False  # Final for this digest.
+    revision: int = 0
+
+
+_ADMIN_ENTRY = CredentialEntry(Credential(ADMIN_NAME, tuple(Scope)), None)
+
+
+def decode_credentials(content: bytes) -> list[CredentialEntry]:
+    return msgspec.msgpack.decode(content, type=list[CredentialEntry]) if content else [_ADMIN_ENTRY]
+
+
+def _merge_credentials(contents: Sequence[bytes]) -> bytes:
+    def get_precedence(entry: CredentialEntry) -> tuple[bool, int, bytes]:
+        return entry.is_revoked, entry.revision, entry.digest or b""
+
+    entries = sorted((entry for each in contents for entry in decode_credentials(each)), key=get_precedence)
+    entries = sorted({entry.digest: entry for entry in entries}.values(), key=get_precedence)
+    revoked = [entry for entry in entries if entry.is_revoked and entry.digest]
+    dropped = set(revoked[:-_MAX_REVOKED_CREDENTIAL_COUNT])
+    return msgspec.msgpack.encode([entry for entry in entries if entry not in dropped])
+
+
+def _migrate_credentials(content: bytes) -> bytes:
+    entries = list(msgspec.msgpack.decode(content, type=dict[str, CredentialEntry]).values())
+    if all(entry.digest for entry in entries):
+        entries.append(msgspec.structs.replace(_ADMIN_ENTRY, is_revoked=True))
+    return msgspec.msgpack.encode(entries)
+
+
+def decode_gateways(content: bytes) -> dict[str, int]:
+    """Return the revision of the last revocation, by the name of a gateway node."""
+    return msgspec.msgpack.decode(content, type=dict[str, int]) if content else {}
+
+
+def _merge_gateways(contents: Sequence[bytes]) -> bytes:
+    items = sorted(item for content in contents for item in decode_gateways(content).items())
+    return msgspec.msgpack.encode(dict(items))
+
+
+_FORMAT_1_FIELDS = [("device_id", "V16"), ("expires_at", "<u4"), ("is_erased", "?")]
+# A row is in force if `listed_at` exceeds `reinstated_at`, both revisions. It is dropped at `expires_at`.
+DEVICE_DTYPE = np.dtype([*_FORMAT_1_FIELDS, ("listed_at", "<u8"), ("reinstated_at", "<u8")])
+
+DeviceRows = NDArray[np.void]
+
+
+def decode_listed_devices(content: bytes) -> DeviceRows:
+    """Return the rows that are in force."""
+    rows = np.frombuffer(content, DEVICE_DTYPE)
+    return rows[(rows["listed_at"] > rows["reinstated_at"]) & (rows["expires_at"] > get_unix_time())]
+
+
+def merge_devices(contents: Sequence[bytes]) -> bytes:
+    """A device stays listed for the longest of the periods that began after its last reinstatement."""
+    rows = np.frombuffer(b"".join(contents), DEVICE_DTYPE)
+    device_ids, indices = np.unique(rows["device_id"].view("S16"), return_inverse=True)
+    merged = np.zeros(len(device_ids), DEVICE_DTYPE)
+    merged["device_id"] = device_ids.view("V16")
+
+    def set_maximum(field: str, mask: NDArray[np.bool_] | bool = True) -> None:
+        maximums = np.zeros(len(merged), np.uint64)
+        np.maximum.at(maximums, indices, rows[field].astype(np.uint64) * mask)
+        merged[field] = maximums
+
+    set_maximum("listed_at")
+    set_maximum("reinstated_at")
+    is_reinstated = merged["listed_at"] <= merged["reinstated_at"]
+    is_in_force = rows["listed_at"] > merged["reinstated_at"][indices]
+    set_maximum("is_erased", is_in_force)
+    set_maximum("expires_at", is_in_force | is_reinstated[indices])  # A reinstatement outlasts what it ends.
+    return merged[merged["expires_at"] > get_unix_time()].tobytes()
+
+
+def _migrate_devices(content: bytes) -> bytes:
+    old_rows = np.frombuffer(content, np.dtype(_FORMAT_1_FIELDS))
+    rows = np.zeros(len(old_rows), DEVICE_DTYPE)
+    for field, _ in _FORMAT_1_FIELDS:
+        rows[field] = old_rows[field]
+    rows["listed_at"] = 1
+    return rows.tobytes()
+
+
+class ContentFormat(NamedTuple):
+    merge_contents: Callable[[Sequence[bytes]], bytes]
+    migrate_content: Callable[[bytes], bytes] = bytes
+
+
+def get_content_format(record_name: str) -> ContentFormat:
+    if record_name == CREDENTIALS_NAME:
+        return ContentFormat(_merge_credentials, _migrate_credentials)
+    if record_name == GATEWAYS_NAME:
+        return ContentFormat(_merge_gateways)
+    return ContentFormat(merge_devices, _migrate_devices)

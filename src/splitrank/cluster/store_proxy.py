@@ -1,0 +1,131 @@
+"""What a gateway node may do to the store. It has no access to etcd. See journal/access-control.md."""
+
+from typing import Annotated
+
+import msgspec
+from aiohttp import hdrs, web
+
+from splitrank.access.formats import CREDENTIALS_NAME, REVOKED_PREFIX
+from splitrank.access.gateway_nodes import GatewayAuthenticator, NodeCredentialError
+from splitrank.access.records import ACCESS_PREFIX, REVISIONS_KEY
+from splitrank.admin.reports import NodeReport, get_report_key
+from splitrank.errors import SplitRankError
+from splitrank.feed_settings.records import SETTINGS_PREFIX, TOKEN_ARMS_PREFIX, read_settings
+from splitrank.membership.heartbeats import Heartbeat, get_heartbeat_key
+from splitrank.membership.proxied_store import MAX_WAIT_SECONDS, STORE_PROXY_PATH
+from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError, get_prefix_range
+
+_READABLE_PREFIXES = (
+    *("versions/latest", "versions/records/", "versions/manifests/"),
+    *("catalog/", "membership/", "tickets/", SETTINGS_PREFIX),
+    *(REVISIONS_KEY, ACCESS_PREFIX + REVOKED_PREFIX, ACCESS_PREFIX + CREDENTIALS_NAME),
+)
+_READABLE_RANGES = [get_prefix_range(prefix) for prefix in _READABLE_PREFIXES]
+_MAX_VALUE_BYTES = 16 << 10
+_MAX_RANGE_LENGTH = 4096
+_MAX_CATALOG_RANGE_LENGTH = 16  # Its values have up to 256 KiB.
+
+
+def _check_readable(start_key: str, end_key: str) -> None:
+    if not any(start <= start_key < end_key <= end for start, end in _READABLE_RANGES):
+        raise SplitRankError(f"a gateway node may not read {start_key[:100]!r}; run commands on a store node")
+
+
+class _Call(msgspec.Struct, frozen=True, array_like=True):
+    """A method of `Store`, with its arguments."""
+
+
+class _GetValue(_Call, frozen=True, tag="get_value"):
+    key: str
+
+    async def run(self, store: Store, node_name: str) -> object:
+        _check_readable(self.key, self.key + "\0")
+        return await store.get_value(self.key)
+
+
+class _GetRange(_Call, frozen=True, tag="get_range"):
+    start_key: str
+    end_key: str
+    limit: Annotated[int, msgspec.Meta(ge=0, le=_MAX_RANGE_LENGTH)]
+
+    async def run(self, store: Store, node_name: str) -> object:
+        _check_readable(self.start_key, self.end_key)
+        if self.start_key.startswith("catalog/") and self.limit > _MAX_CATALOG_RANGE_LENGTH:
+            raise SplitRankError(f"limit must be at most {_MAX_CATALOG_RANGE_LENGTH}, got {self.limit}")
+        return await store.get_range(self.start_key, self.end_key, self.limit)
+
+
+class _WaitForChange(_Call, frozen=True, tag="wait_for_change"):
+    key: str
+    known_value: bytes | None
+    timeout: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
+
+    async def run(self, store: Store, node_name: str) -> object:
+        _check_readable(self.key, self.key + "\0")
+        return await store.wait_for_change(self.key, self.known_value, self.timeout)
+
+
+class _GetUsageFraction(_Call, frozen=True, tag="get_usage_fraction"):
+    async def run(self, store: Store, node_name: str) -> object:
+        return await store.get_usage_fraction()
+
+
+def _check_node_record(value: bytes, record_type: type[Heartbeat | NodeReport], node_name: str) -> None:
+    """Every node decodes these records and computes with their numbers."""
+    if len(value) > _MAX_VALUE_BYTES:
+        raise SplitRankError(f"a value must have at most {_MAX_VALUE_BYTES} bytes, got {len(value)}")
+    record = msgspec.msgpack.decode(value, type=record_type)
+    msgspec.json.decode(msgspec.json.encode(record), type=record_type)  # JSON has no NaN or infinity.
+    if isinstance(record, Heartbeat) and record.address and record.address.name != node_name:
+        raise SplitRankError(f"{node_name} may not announce the node {record.address.name!r}")
+
+
+class _Commit(_Call, frozen=True, tag="commit"):
+    expected: dict[str, bytes | None]
+    puts: dict[str, bytes]
+    deleted_ranges: list[tuple[str, str]]
+
+    async def run(self, store: Store, node_name: str) -> object:
+        own_types: dict[str, type[Heartbeat | NodeReport]] = {
+            get_heartbeat_key(node_name): Heartbeat,
+            get_report_key(node_name): NodeReport,
+        }
+        refused_keys = list(self.expected)
+        refused_keys += [key for key, end in self.deleted_ranges if key not in own_types or end != key + "\0"]
+        for key, value in self.puts.items():
+            if key in own_types:
+                _check_node_record(value, own_types[key], node_name)
+            elif value != b"1" or all(
+                key != TOKEN_ARMS_PREFIX + name for name in (await read_settings(store)).experiments
+            ):
+                refused_keys.append(key)
+        if refused_keys:
+            raise SplitRankError(
+                f"a gateway node may not write {refused_keys[0][:100]!r}; run commands on a store node"
+            )
+        return await store.commit(expected={}, puts=self.puts, deleted_ranges=self.deleted_ranges)
+
+
+_CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _GetUsageFraction | _Commit)
+
+
+def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:
+    async def handle_request(request: web.Request) -> web.Response:
+        credential = (
+            request.headers.get(hdrs.AUTHORIZATION, "").removeprefix("Node ").encode(errors="replace")
+        )
+        try:
+            node_name = authenticator.verify_credential(credential).name
+            result = await _CALL_DECODER.decode(await request.read()).run(store, node_name)
+            authenticator.verify_credential(credential)  # It may have been revoked during a wait.
+        except NodeCredentialError as error:
+            raise web.HTTPUnauthorized(text=str(error)) from error
+        except StoreUnavailableError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        except CorruptRecordError as error:
+            raise web.HTTPBadGateway(text=str(error)) from error
+        except (SplitRankError, msgspec.DecodeError, ValueError) as error:
+            raise web.HTTPForbidden(text=str(error)) from error
+        return web.Response(body=msgspec.msgpack.encode(result))
+
+    return web.post(STORE_PROXY_PATH, handle_request)

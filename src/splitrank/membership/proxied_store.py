@@ -1,0 +1,119 @@
+"""A gateway node's access to the control group, through the store nodes' proxies."""
+
+import asyncio
+import zlib
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from splitrank.config.node import NodeAddress, NodeConfig
+from splitrank.environment import get_monotonic_time
+from splitrank.errors import SplitRankError
+from splitrank.membership.topology import get_topology
+from splitrank.runtime.secrets import SecretFiles, read_secret
+from splitrank.runtime.tls import create_mutual_tls_context
+from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+
+STORE_PROXY_PATH = "/v1/gateways/store"
+MAX_WAIT_SECONDS = 2.5  # Of one request, because a silent store node is noticed only after it.
+_TIMEOUT_SECONDS = 6.0  # Exceeds the store node's own, so that its error arrives.
+_HEDGE_DELAY_SECONDS = 0.5
+_FAILBACK_INTERVAL_SECONDS = 10.0
+_ERROR_BY_STATUS: dict[int, type[SplitRankError]] = {
+    HTTPStatus.FORBIDDEN: SplitRankError,
+    HTTPStatus.BAD_GATEWAY: CorruptRecordError,
+}
+
+
+class ProxiedStore(Store):
+    """The proxy decides which calls are permitted. All of those are idempotent, so a late one is hedged."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        files = SecretFiles(config.secrets_directory)
+        self._config = config
+        self.quota_bytes = config.store.quota_bytes
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_mutual_tls_context(files, is_server=False)),
+            headers={"Authorization": f"Node {read_secret(files.node_credential).decode()}"},
+        )
+        self._responsive_node: NodeAddress | None = None
+        self._failback_time = 0.0
+
+    def _list_nodes(self) -> list[NodeAddress]:
+        """Gateway nodes spread over the store nodes, and stay for a while with one that answered sooner."""
+        nodes = get_topology(self._config).nodes
+        offset = zlib.crc32(self._config.name.encode()) % len(nodes)
+        first_node = self._responsive_node if get_monotonic_time() < self._failback_time else None
+        return sorted(nodes[offset:] + nodes[:offset], key=lambda node: node != first_node)
+
+    async def _send_request(self, node: NodeAddress, request: bytes) -> tuple[int, bytes]:
+        url = f"https://{node.host}:{node.store_report_port}{STORE_PROXY_PATH}"
+        try:
+            async with self._session.post(url, data=request) as response:
+                return response.status, await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
+
+    async def _call_proxy(self, *call: object, wait_seconds: float = 0.0) -> Any:
+        request, idle_nodes, cause = msgspec.msgpack.encode(call), self._list_nodes(), "no answer"
+        first_node, deadline = idle_nodes[0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
+        attempts: dict[asyncio.Task[tuple[int, bytes]], NodeAddress] = {}
+        try:
+            while (idle_nodes or attempts) and (remaining_seconds := deadline - get_monotonic_time()) > 0:
+                if idle_nodes:
+                    node = idle_nodes.pop(0)
+                    attempts[asyncio.create_task(self._send_request(node, request))] = node
+                timeout = min(wait_seconds + _HEDGE_DELAY_SECONDS, remaining_seconds)
+                await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in [attempt for attempt in attempts if attempt.done()]:
+                    node, (status, body) = attempts.pop(attempt), attempt.result()
+                    if status == HTTPStatus.OK:
+                        if node != first_node:
+                            self._responsive_node = node
+                            self._failback_time = get_monotonic_time() + _FAILBACK_INTERVAL_SECONDS
+                        return msgspec.msgpack.decode(body)
+                    cause = f"{node.name}: {body.decode(errors='replace')}"
+                    if status in _ERROR_BY_STATUS:
+                        raise _ERROR_BY_STATUS[status](cause)
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
+
+    async def get_value(self, key: str) -> bytes | None:
+        value: bytes | None = await self._call_proxy("get_value", key)
+        return value
+
+    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
+        return [(key, value) for key, value in await self._call_proxy("get_range", start_key, end_key, limit)]
+
+    async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
+        deadline = get_monotonic_time() + timeout
+        while True:
+            seconds = min(max(deadline - get_monotonic_time(), 0), MAX_WAIT_SECONDS)
+            value: bytes | None = await self._call_proxy(
+                "wait_for_change", key, known_value, seconds, wait_seconds=seconds
+            )
+            if value != known_value or get_monotonic_time() >= deadline:
+                return value
+
+    async def commit(
+        self,
+        *,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        deleted_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        return bool(await self._call_proxy("commit", expected, puts, deleted_ranges))
+
+    async def get_usage_fraction(self) -> float:
+        return float(await self._call_proxy("get_usage_fraction"))
+
+    async def reclaim_space(self) -> None:
+        """The store nodes do this."""
+
+    async def close(self) -> None:
+        await self._session.close()

@@ -1,0 +1,162 @@
+"""A restore, an outdated copy or another cluster's copy undoes no change of the access records."""
+
+import functools
+import shutil
+import struct
+from random import Random
+
+import msgspec
+import pytest
+
+from fixtures.admin import create_headers, serve_api
+from fixtures.aggregation import erase_stores
+from fixtures.cluster import create_items
+from splitrank.access import revocations
+from splitrank.access.credentials import Scope
+from splitrank.access.formats import decode_listed_devices
+from splitrank.access.records import AccessRecords, merge_records
+from splitrank.access.restores import mark_copy_as_served
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import open_operator
+from splitrank.cluster.launcher import LocalCluster
+from splitrank.runtime.secrets import SecretFiles
+from splitrank.store.records import encode_record
+from splitrank.store.sqlite import SqliteStore
+
+OLD_DEVICES, NEW_DEVICES = ([f"{prefix}-{index}" for index in range(20)] for prefix in ("old", "new"))
+
+
+@pytest.fixture
+async def operator(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "cluster").config) as operator:
+        await operator.import_catalog(create_items(20))
+        yield operator
+
+
+@pytest.fixture
+def files(operator):
+    return SecretFiles(operator.config.secrets_directory)
+
+
+def ignore_progress(*_):
+    pass
+
+
+async def read_revoked_ids(operator):
+    follower = revocations.RevocationFollower(operator.stores.control)
+    await follower.refresh()
+    return follower.device_ids
+
+
+async def list_accepted_names(operator, secrets):
+    async with serve_api(operator) as client:
+        return [
+            name
+            for name, secret in secrets.items()
+            if (await client.get("/metrics", headers=create_headers(secret))).ok
+        ]
+
+
+async def test_changes_that_the_empty_store_accepted_are_merged_with_the_backup(operator, files, tmp_path):
+    await operator.revoke_devices([*OLD_DEVICES, "found"])
+    await operator.erase_devices(["found"])
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    await erase_stores(operator.stores)
+    shutil.rmtree(files.access_directory, ignore_errors=True)
+    await operator.revoke_devices(NEW_DEVICES)
+    await operator.reinstate_devices(["found"])
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert await read_revoked_ids(operator) == revocations.compute_device_ids(OLD_DEVICES + NEW_DEVICES)
+    assert not await revocations.list_erased_devices(operator.get_access_records(operator.stores))
+
+
+async def test_changes_acknowledged_just_before_the_loss_of_the_store_survive(operator, tmp_path):
+    await operator.revoke_devices(["found"])
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    await operator.reinstate_devices(["found"])
+    await operator.revoke_devices(["stolen"])
+    await erase_stores(operator.stores)
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert await read_revoked_ids(operator) == revocations.compute_device_ids(["stolen"])
+
+
+@pytest.mark.parametrize("copy_state", ["current", "absent", "corrupt"])
+async def test_credentials_await_confirmation_unless_the_copy_survived(operator, files, tmp_path, copy_state):
+    mark_copy_as_served(files)
+    secrets = {"admin": files.admin_credential.read_text()}
+    for name in ("kept", "leaked"):
+        secrets[name] = (await operator.create_credential(name, [Scope.METRICS])).secret
+    await create_backup(operator, tmp_path / "backup", ignore_progress)
+    for name in ("admin", "leaked"):
+        await operator.revoke_credential(name)
+    await erase_stores(operator.stores)
+    if copy_state == "absent":
+        shutil.rmtree(files.access_directory, ignore_errors=True)
+    elif copy_state == "corrupt":
+        (files.access_directory / "credentials").write_bytes(b"corrupt")
+    await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    if copy_state != "current":
+        assert await list_accepted_names(operator, secrets) == []
+        await operator.confirm_credentials(["kept"])
+    assert await list_accepted_names(operator, secrets) == ["kept"]
+
+
+async def test_copy_of_another_cluster_is_ignored(operator, files, tmp_path):
+    await operator.revoke_devices(OLD_DEVICES)
+    async with open_operator(LocalCluster.create(tmp_path / "other").config) as other:
+        await other.revoke_devices(NEW_DEVICES)
+        secret = (await other.create_credential("tester", [Scope.METRICS])).secret
+        await other.get_access_records(other.stores).reconcile_copies()
+    other_directory = SecretFiles(other.config.secrets_directory).access_directory
+    shutil.copytree(other_directory, files.access_directory, dirs_exist_ok=True)
+    await operator.get_access_records(operator.stores).reconcile_copies()
+    assert await read_revoked_ids(operator) == revocations.compute_device_ids(OLD_DEVICES)
+    assert await list_accepted_names(operator, {"tester": secret}) == []
+
+
+async def test_records_of_format_1_are_migrated_and_their_earlier_revisions_revive_nothing(operator, files):
+    def encode_records(revision, credential_names, device_ids):
+        entries = {
+            name: {"credential": {"name": name, "scopes": ["metrics"]}, "digest": name.encode()}
+            for name in credential_names
+        }
+        contents = {
+            "credentials": msgspec.msgpack.encode(entries),
+            "devices-0": b"".join(struct.pack("<16sI?", each, 2**32 - 1, True) for each in device_ids),
+        }
+        contents["revisions"] = msgspec.msgpack.encode(dict.fromkeys(contents, revision))
+        return {name: msgspec.msgpack.encode([1, revision, content]) for name, content in contents.items()}
+
+    erased_id, reinstated_id = bytes([1] + 15 * [0]), bytes([2] + 15 * [0])
+    puts = {f"access/{name}": value for name, value in encode_records(20, ["kept"], [erased_id]).items()}
+    await operator.stores.control.commit(expected={}, puts=puts)
+    await operator.create_credential("new", [Scope.METRICS])
+    earlier_records = encode_records(10, ["kept", "leaked"], [erased_id, reinstated_id])
+    for name in ("credentials", "devices-0"):
+        (files.access_directory / name).write_bytes(encode_record(name, earlier_records[name]))
+    await (records := operator.get_access_records(operator.stores)).reconcile_copies()
+    assert [credential.name for credential in await operator.list_credentials()] == ["kept", "new"]
+    assert await read_revoked_ids(operator) == await revocations.list_erased_devices(records) == {erased_id}
+    assert await operator.stores.control.get_value("access/devices-0") == puts["access/devices-0"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_merge_with_earlier_states_in_any_order_gives_the_latest(tmp_path, seed):
+    rng, device_ids, states = Random(seed), [bytes([index] + 15 * [0]) for index in range(4)], []
+    async with SqliteStore(tmp_path / "store") as store:
+        records = AccessRecords(store, SecretFiles(tmp_path))
+        for _ in range(25):
+            if rng.random() < 0.4:
+                await revocations.reinstate_devices(records, rng.sample(device_ids, 2))
+            else:
+                await revocations.revoke_devices(
+                    records, rng.sample(device_ids, 2), rng.choice([1, 90, None])
+                )
+            states.append(await records.read_record("devices-0"))
+            merged = functools.reduce(
+                functools.partial(merge_records, "devices-0"), rng.sample(states, len(states))
+            )
+            assert (
+                decode_listed_devices(merged.content).tolist()
+                == decode_listed_devices(states[-1].content).tolist()
+            )
