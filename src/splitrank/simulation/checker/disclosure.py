@@ -29,7 +29,8 @@ _REQUEST_TYPES: dict[str, type[SyncRequest | UploadRequest]] = {
     UPLOADS_PATH: UploadRequest,
 }
 _REQUEST_HEAD = re.compile(
-    rf"POST (?:{SYNC_PATH}|{UPLOADS_PATH}) HTTP/1\.1\r\nHost: [\w.:\[\]-]+\r\n"
+    rf"POST (?:{SYNC_PATH}|{UPLOADS_PATH})(?:\?(?:datagrams=1|probe=1|datagrams=1&probe=1))?"
+    r" HTTP/1\.1\r\nHost: [\w.:\[\]-]+\r\n"
     rf"Content-Type: {CONTENT_TYPE}\r\nContent-Length: [0-9]+(?:\r\n\r\n)?".encode()
 )
 _RIDGE = 0.1
