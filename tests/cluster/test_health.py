@@ -71,9 +71,7 @@ async def test_suspended_process_is_reported_and_restarted(tmp_path, role, expec
         print(f"{role}: reported after {time.monotonic() - start_time:.1f} s")
 
         processes["supervisor"].resume()
-        if role in ("supervisor", "etcd"):
-            processes[role].resume()
-        else:
+        if role != "supervisor":
             start_time = time.monotonic()
             await wait_until(lambda: not psutil.pid_exists(processes[role].pid))
             print(f"{role}: killed after {time.monotonic() - start_time:.1f} s")

@@ -55,6 +55,8 @@ def root_command():
 @for_each_page
 def test_commands_and_their_options_exist(page, root_command):
     text = page.read_text().replace("\\\n", "")
+    if page.name == "CHANGELOG.md":  # Earlier releases had other commands.
+        text = text.split("\n## ")[1]
     for line in re.findall(r"(?:^|`|\$\(|bin/|until )splitrank ([a-z][^`\n#;|&)]*)", text, re.MULTILINE):
         command, words = root_command, line.split()
         while words and hasattr(command, "commands") and not words[0].startswith("-"):
