@@ -12,6 +12,7 @@ from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.datagram.endpoint import ADDRESS_VALIDITY_SECONDS, MAX_REPAIR_COUNT, DatagramEndpoint
 from splitrank.gateway.datagram.server import PacketQueue
 from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import pack_address
 from splitrank.gateway.service import Reply
 from splitrank.membership.ticket_seeds import (
     KEPT_SEED_COUNT,
@@ -24,6 +25,7 @@ from splitrank.protocol.datagrams import (
     REQUEST_HEADER,
     RequestKind,
     ResponseStatus,
+    Ticket,
     derive_ciphers,
     get_message_limit,
 )
@@ -41,9 +43,7 @@ class Gateway:
     def __init__(self, store, *, validates_port=False):
         self.messages, self._sent = [], []
         self.sealer = TicketSealer(store, TOKEN_KEYS, validates_port=validates_port)
-        self.endpoint = DatagramEndpoint(
-            self.handle_message, self.sealer, lambda parts, _: self._sent.extend(parts)
-        )
+        self.endpoint = DatagramEndpoint(self.handle_message, self.sealer, self._sent.extend)
 
     def handle_message(self, request_type, message, queue_delay, max_bytes):
         self.messages.append(message)
@@ -52,9 +52,9 @@ class Gateway:
         return Reply(Refusal(RefusalCode.INVALID_TOKEN, "token expired"), False)
 
     def deliver_datagram(self, datagram, source=HOME):
-        self._sent = []
-        self.endpoint.answer_packets([(datagram, [], 0, source)], 0.0)
-        return self._sent
+        self._sent.clear()
+        self.endpoint.answer_packets([(datagram, pack_address(source), None)], 0.0)
+        return [part for parts, _ in self._sent for part in parts]
 
     def send_request(self, ticket, message=b"10", *, source=HOME, age=0):
         exchange = create_exchange(ticket, message)
@@ -75,7 +75,7 @@ class Cluster:
 
     def issue_ticket(self):
         sealer = self.gateways[0].sealer
-        return sealer.issue_tickets(1, sealer.encode_address(HOME), int(self.time))[0]
+        return Ticket(*sealer.issue_tickets(1, sealer.reduce_address(pack_address(HOME)), int(self.time))[0])
 
 
 @pytest.fixture

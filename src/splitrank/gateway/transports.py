@@ -6,7 +6,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.datagram.server import DatagramServer
 from splitrank.gateway.datagram.tickets import TicketSealer
-from splitrank.gateway.datagram.udp import UdpSocket
+from splitrank.gateway.datagram.udp import open_udp_socket
 from splitrank.gateway.https.connection_table import ServerLimits
 from splitrank.gateway.https.routes import HttpRoutes
 from splitrank.gateway.https.server import HttpServer
@@ -37,7 +37,7 @@ async def run_transports(
         coalescing_seconds=period_seconds,
         idle_timeout_seconds=gateway.get_idle_timeout_seconds(),
     )
-    udp_socket = UdpSocket(host, port) if gateway.datagrams_enabled else None
+    udp_socket = open_udp_socket(host, port) if gateway.datagrams_enabled else None
     server = HttpServer(routes.handle_request, load_monitor, limits, tls)
     for tcp_port in (port, *config.address.alias_ports):
         server.listen(host, tcp_port)

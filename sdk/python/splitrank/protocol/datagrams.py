@@ -43,6 +43,7 @@ MIN_REQUEST_BYTES = REQUEST_HEADER.size + _REQUEST_FIELDS.size + _TAG_SIZE
 MAX_REQUEST_MESSAGE_BYTES = MAX_DATAGRAM_BYTES - MIN_REQUEST_BYTES
 _PART_BYTES = MAX_DATAGRAM_BYTES - _PART_HEADER.size - _TAG_SIZE
 
+TicketFields = tuple[bytes, bytes]  # A Ticket, or a plain tuple, which is faster to create.
 DrawBytes = Callable[[int], bytes]  # Like `os.urandom`.
 
 
@@ -98,7 +99,7 @@ def _split_tickets(encoded: bytes) -> list[Ticket]:
     return list(map(Ticket._make, struct.iter_unpack(f"{SECRET_SIZE}s{SEALED_TICKET_SIZE}s", encoded)))
 
 
-def format_tickets(tickets: Sequence[Ticket]) -> str:
+def format_tickets(tickets: Sequence[TicketFields]) -> str:
     """Return the value of TICKETS_HEADER."""
     return base64.urlsafe_b64encode(b"".join(map(b"".join, tickets))).decode()
 
@@ -197,11 +198,18 @@ def decrypt_request(cipher: AESGCM, nonce: bytes, datagram: bytes) -> tuple[int,
 
 
 def encrypt_response(
-    cipher: AESGCM, request_id: bytes, response_id: bytes, response: DatagramResponse, draw_bytes: DrawBytes
+    cipher: AESGCM,
+    request_id: bytes,
+    response_id: bytes,
+    response: tuple[int, Sequence[TicketFields], bytes],
+    draw_bytes: DrawBytes,
 ) -> list[bytes]:
     """Return the datagrams of `response`. All but the last have MAX_DATAGRAM_BYTES."""
     status, tickets, message = response
-    content = b"".join((bytes((status, len(tickets))), *map(b"".join, tickets), message))
+    content = b"%c%c" % (status, len(tickets))
+    for secret, sealed in tickets:
+        content += secret + sealed
+    content += message
     prefix, count, datagrams = _PART_PREFIX + request_id, -(-len(content) // _PART_BYTES), []
     for index in range(count):
         nonce, start = draw_bytes(NONCE_SIZE), index * _PART_BYTES

@@ -3,25 +3,26 @@
 import asyncio
 import functools
 from collections.abc import Callable, Iterable
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from splitrank.environment import get_monotonic_time, get_random, get_unix_time
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
-from splitrank.gateway.datagram.tickets import SocketAddress, TicketSealer
-from splitrank.gateway.service import MessageHandler, Reply
+from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import Packet, Transmission
+from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply
 from splitrank.protocol.datagrams import (
     AMPLIFICATION_FACTOR,
     DATAGRAM_VERSION,
     MAX_DATAGRAM_BYTES,
     MAX_PART_COUNT,
+    MAX_TICKET_COUNT,
     MIN_REQUEST_BYTES,
     REQUEST_HEADER,
     RESPONSE_ID_SIZE,
-    DatagramResponse,
     RequestKind,
     ResponseStatus,
     decrypt_request,
@@ -37,9 +38,11 @@ MAX_AGE_ERROR_SECONDS = 10
 ADDRESS_VALIDITY_SECONDS = 86400
 MAX_REPAIR_COUNT = 4
 _REPAIR_SECONDS = 2.0
+_REQUEST_TYPES: dict[int, type[DeviceRequest]] = {
+    kind.value: UploadRequest if kind is RequestKind.UPLOAD else SyncRequest for kind in RequestKind
+}
+_MESSAGE_LIMITS = [get_message_limit(MAX_PART_COUNT, count) for count in range(MAX_TICKET_COUNT + 1)]
 
-# As `socket.recvmsg` returns it: the datagram, ancillary data, flags and the source.
-Packet = tuple[bytes, Any, int, SocketAddress]
 _Answer = tuple[str, list[bytes]]  # The label for metrics.DATAGRAMS, and the datagrams to send.
 ValueT = TypeVar("ValueT")
 
@@ -68,7 +71,7 @@ class _Exchange(msgspec.Struct, gc=False):
     sealed_ticket: bytes
     response_cipher: AESGCM
     ticket_count: int
-    is_upload: bool
+    request_type: type[DeviceRequest]
     message: bytes
 
     def get_repair_key(self, response_id: bytes) -> bytes:
@@ -81,14 +84,14 @@ class DatagramEndpoint:
         self,
         handle_message: MessageHandler,
         sealer: TicketSealer,
-        send_datagrams: Callable[[list[bytes], Packet], None],
+        send_datagrams: Callable[[list[Transmission]], None],
     ) -> None:
-        """`send_datagrams` replies to a packet. All of its datagrams but the last have MAX_DATAGRAM_BYTES."""
         self.pending_count = 0  # Requests that await their reply.
         self._handle_message = handle_message
         self._sealer = sealer
         self._send_datagrams = send_datagrams
-        self._draw_bytes = get_random().randbytes
+        self._draw_bytes = sealer.draw_bytes
+        self._finished: list[tuple[_Exchange, asyncio.Future[Reply]]] = []
         self._counts = metrics.DATAGRAMS.counts
         # A datagram passes the check of its ticket's age during twice the allowed error.
         self._nonces = _ExpiringMap[None](2 * MAX_AGE_ERROR_SECONDS + 1, 1 << 19)
@@ -109,10 +112,10 @@ class DatagramEndpoint:
                 answers.append((opened, packet))
         replies = [
             self._handle_message(
-                UploadRequest if exchange.is_upload else SyncRequest,
+                exchange.request_type,
                 exchange.message,
                 queue_delay,
-                get_message_limit(MAX_PART_COUNT, exchange.ticket_count),
+                _MESSAGE_LIMITS[exchange.ticket_count],
             )
             for exchange in exchanges
         ]
@@ -122,14 +125,15 @@ class DatagramEndpoint:
             else:
                 self.pending_count += 1
                 reply.add_done_callback(functools.partial(self._finish_exchange, exchange))
-        for answer, packet in answers:
-            self._send_answer(answer, packet)
+        self._send_answers(answers)
 
-    def _send_answer(self, answer: _Answer, packet: Packet) -> None:
-        result, datagrams = answer
-        self._counts[result] += 1
-        if datagrams:
-            self._send_datagrams(datagrams, packet)
+    def _send_answers(self, answers: list[tuple[_Answer, Packet]]) -> None:
+        transmissions = []
+        for (result, datagrams), packet in answers:
+            self._counts[result] += 1
+            if datagrams:
+                transmissions.append((datagrams, packet))
+        self._send_datagrams(transmissions)
 
     def _open_packet(self, packet: Packet, unix_time: int) -> _Exchange | _Answer:
         """Return the packet's request if the service must handle it, and otherwise its answer."""
@@ -137,7 +141,7 @@ class DatagramEndpoint:
         if not MIN_REQUEST_BYTES <= len(datagram) <= MAX_DATAGRAM_BYTES:
             return "invalid", []
         version, kind, request_id, sealed, nonce = REQUEST_HEADER.unpack_from(datagram)
-        if version != DATAGRAM_VERSION or kind > RequestKind.FIRST_SLATE_SYNC:
+        if version != DATAGRAM_VERSION or kind not in _REQUEST_TYPES:
             return "invalid", []
         if nonce in self._nonces.current or nonce in self._nonces.previous:
             return "replayed", []
@@ -151,11 +155,10 @@ class DatagramEndpoint:
         except InvalidTag:
             return "invalid", []
         self._nonces.current[nonce] = None
-        address, true_age = self._sealer.encode_address(packet[3]), unix_time - issue_time
+        address, true_age = self._sealer.reduce_address(packet[1]), unix_time - issue_time
         is_validated = address == ticket_address and true_age < ADDRESS_VALIDITY_SECONDS
-        is_upload = kind == RequestKind.UPLOAD
         exchange = _Exchange(
-            packet, address, is_validated, request_id, sealed, cipher, count, is_upload, message
+            packet, address, is_validated, request_id, sealed, cipher, count, _REQUEST_TYPES[kind], message
         )
         if abs(true_age - age) > MAX_AGE_ERROR_SECONDS:
             return "wrong_age", self._encrypt_retry(exchange, unix_time)
@@ -172,21 +175,31 @@ class DatagramEndpoint:
         return missing if _may_send(exchange, missing) else []
 
     def _finish_exchange(self, exchange: _Exchange, reply: asyncio.Future[Reply]) -> None:
-        self.pending_count -= 1
-        if not reply.cancelled():
-            self._send_answer(
-                self._encrypt_reply(exchange, reply.result(), int(get_unix_time())), exchange.packet
-            )
+        """One commit finishes many uploads, so their acknowledgments form a batch too."""
+        if not self._finished:
+            reply.get_loop().call_soon(self._send_finished)
+        self._finished.append((exchange, reply))
+
+    def _send_finished(self) -> None:
+        finished, self._finished, unix_time = self._finished, [], int(get_unix_time())
+        self.pending_count -= len(finished)
+        self._send_answers(
+            [
+                (self._encrypt_reply(exchange, reply.result(), unix_time), exchange.packet)
+                for exchange, reply in finished
+                if not reply.cancelled()
+            ]
+        )
 
     def _encrypt_reply(self, exchange: _Exchange, reply: Reply, unix_time: int) -> _Answer:
         status, message, result = ResponseStatus.OK, reply.content, "answered"
         if isinstance(message, Refusal):
             status, message = ResponseStatus.REFUSED, msgspec.json.encode(message)
-        if len(message) > get_message_limit(MAX_PART_COUNT, exchange.ticket_count):
+        if len(message) > _MESSAGE_LIMITS[exchange.ticket_count]:
             status, message, result = ResponseStatus.USE_HTTPS, b"", "too_large"
         ticket_count = exchange.ticket_count if reply.is_authenticated else 0
         tickets = self._sealer.issue_tickets(ticket_count, exchange.address, unix_time)
-        response, response_id = DatagramResponse(status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
+        response, response_id = (status, tickets, message), self._draw_bytes(RESPONSE_ID_SIZE)
         parts = encrypt_response(
             exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
         )
@@ -199,7 +212,7 @@ class DatagramEndpoint:
     def _encrypt_retry(self, exchange: _Exchange, unix_time: int) -> list[bytes]:
         """It is within the amplification limit of the smallest request."""
         tickets = self._sealer.issue_tickets(1, exchange.address, unix_time, exchange.sealed_ticket)
-        response, response_id = DatagramResponse(ResponseStatus.RETRY, tickets), bytes(RESPONSE_ID_SIZE)
+        response, response_id = (ResponseStatus.RETRY, tickets, b""), bytes(RESPONSE_ID_SIZE)
         return encrypt_response(
             exchange.response_cipher, exchange.request_id, response_id, response, self._draw_bytes
         )

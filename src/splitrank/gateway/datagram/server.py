@@ -7,9 +7,9 @@ from collections import deque
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway import metrics
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
-from splitrank.gateway.datagram.endpoint import DatagramEndpoint, Packet
+from splitrank.gateway.datagram.endpoint import DatagramEndpoint
 from splitrank.gateway.datagram.tickets import TicketSealer
-from splitrank.gateway.datagram.udp import UdpSocket
+from splitrank.gateway.datagram.udp import Packet, UdpSocket
 from splitrank.gateway.rounds import RoundScheduler
 from splitrank.gateway.service import MessageHandler
 from splitrank.protocol.datagrams import RequestKind
@@ -104,7 +104,7 @@ class DatagramServer:
         self._queue.add_packets(self._socket.receive_packets(_RECEIVES_PER_ROUND), now)
         packets, queue_delay = self._queue.take_packets(_REQUESTS_PER_ROUND, now)
         if packets:
-            self._rounds.recent_sources.add(packets[0][3])
+            self._rounds.recent_sources.add(packets[0][1])
             self._endpoint.answer_packets(packets, queue_delay)
             metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
         has_backlog = bool(self._queue)

@@ -1,14 +1,14 @@
 """Sealing and opening tickets: `token key_id | seed_id | nonce | AES-GCM(secret, issue time, address)`."""
 
 import hmac
-import socket
+import io
 import struct
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from splitrank.environment import get_random, get_unix_time
 from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY, TicketSeed, decode_seeds, select_active_seed
-from splitrank.protocol.datagrams import NONCE_SIZE, SECRET_SIZE, Ticket
+from splitrank.protocol.datagrams import NONCE_SIZE, SECRET_SIZE, TicketFields
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.store.follower import KeyFollower
 from splitrank.store.interface import StoreReader
@@ -16,9 +16,7 @@ from splitrank.store.interface import StoreReader
 _KEY_ID = struct.Struct("<BH")
 _NONCE_END = _KEY_ID.size + NONCE_SIZE
 _CONTENT = struct.Struct(f"<{SECRET_SIZE}sI6s")
-_RANDOM_FIELDS = struct.Struct(f"{SECRET_SIZE}s{NONCE_SIZE}s")
-
-SocketAddress = tuple[str, int]
+_RANDOM_POOL_BYTES = 4096
 
 
 class TicketSealer(KeyFollower):
@@ -32,6 +30,13 @@ class TicketSealer(KeyFollower):
         self._seeds: tuple[TicketSeed, ...] = ()
         self._ciphers: dict[bytes, AESGCM] = {}
         self._validates_port = validates_port
+        self._random_pool = io.BytesIO()
+
+    def draw_bytes(self, count: int) -> bytes:
+        """Return a few random bytes, from a pool that saves most system calls."""
+        while len(drawn := self._random_pool.read(count)) < count:
+            self._random_pool = io.BytesIO(get_random().randbytes(_RANDOM_POOL_BYTES))
+        return drawn
 
     def set_token_keys(self, token_keys: TokenKeys) -> None:
         self._token_keys = token_keys
@@ -52,11 +57,14 @@ class TicketSealer(KeyFollower):
             seed = select_active_seed(self._seeds, get_unix_time())
             self.active_key_id = _KEY_ID.pack(self._token_keys.active_key_id, seed.seed_id)
 
-    def encode_address(self, address: SocketAddress) -> bytes:
-        return socket.inet_aton(address[0]) + (address[1].to_bytes(2) if self._validates_port else b"\0\0")
+    def reduce_address(self, source: bytes) -> bytes:
+        """Return what a ticket names of `source`, which is from `pack_address`."""
+        return source if self._validates_port else b"\0\0" + source[2:]
 
-    def issue_tickets(self, count: int, address: bytes, unix_time: int, parent: bytes = b"") -> list[Ticket]:
-        """Return tickets for a response to the encoded `address`.
+    def issue_tickets(
+        self, count: int, address: bytes, unix_time: int, parent: bytes = b""
+    ) -> list[TicketFields]:
+        """Return tickets for a response to the reduced `address`.
 
         With the sealed ticket `parent`, they are sealed under its key, and so do not outlive it.
         """
@@ -64,12 +72,13 @@ class TicketSealer(KeyFollower):
         if (cipher := self._ciphers.get(key_id)) is None:
             return []
         tickets = []
-        for secret, nonce in _RANDOM_FIELDS.iter_unpack(get_random().randbytes(count * _RANDOM_FIELDS.size)):
+        for _ in range(count):
+            secret, nonce = self.draw_bytes(SECRET_SIZE), self.draw_bytes(NONCE_SIZE)
             ciphertext = cipher.encrypt(nonce, _CONTENT.pack(secret, unix_time, address), None)
-            tickets.append(Ticket(secret, key_id + nonce + ciphertext))
+            tickets.append((secret, key_id + nonce + ciphertext))
         return tickets
 
     def open_ticket(self, sealed: bytes) -> tuple[bytes, int, bytes]:
-        """Return the secret, the time of issue and the encoded address. Raises KeyError or InvalidTag."""
+        """Return the secret, the time of issue and the reduced address. Raises KeyError or InvalidTag."""
         cipher = self._ciphers[sealed[: _KEY_ID.size]]
         return _CONTENT.unpack(cipher.decrypt(sealed[_KEY_ID.size : _NONCE_END], sealed[_NONCE_END:], None))

@@ -8,6 +8,7 @@ from http import HTTPStatus
 from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.datagram.tickets import TicketSealer
+from splitrank.gateway.datagram.udp import pack_address
 from splitrank.gateway.https.downloads import DownloadService
 from splitrank.gateway.https.messages import RequestHead, Response, format_head, format_refusal
 from splitrank.gateway.service import DeviceRequest, MessageHandler, Reply, convert_error
@@ -101,7 +102,7 @@ class HttpRoutes:
             return format_refusal(reply.content, is_authenticated=reply.is_authenticated)
         response_head = _FRAME_HEAD
         if TICKETS_QUERY in head.query:
-            address = self._sealer.encode_address((source_host, 0))
+            address = pack_address((source_host, 0))
             if tickets := self._sealer.issue_tickets(MAX_TICKET_COUNT, address, int(get_unix_time())):
                 response_head += f"{TICKETS_HEADER}: {format_tickets(tickets)}\r\n".encode()
         return Response(response_head, reply.content, reply.is_authenticated)
