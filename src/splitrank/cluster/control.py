@@ -24,6 +24,7 @@ from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
 from splitrank.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
+from splitrank.membership.ticket_seeds import rotate_ticket_seeds
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.runtime.files import write_atomically
 from splitrank.runtime.progress import record_progress
@@ -152,6 +153,7 @@ async def run_control(config: NodeConfig, stores: Stores) -> None:
                 run_publisher(config, stores),
                 run_recovery(operator),
                 mark_access_copy(),
+                _repeat_action(lambda: rotate_ticket_seeds(stores.control), _MAINTENANCE_INTERVAL_SECONDS),
                 _repeat_action(watch_quality, _MAINTENANCE_INTERVAL_SECONDS),
                 _repeat_action(reconcile_access_records, HEARTBEAT_INTERVAL_SECONDS),
                 _repeat_action(maintain_stores, _MAINTENANCE_INTERVAL_SECONDS),

@@ -1,0 +1,275 @@
+"""Datagrams on real nodes, networks and balancers."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import re
+import select
+import shutil
+import socket
+import ssl
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import pytest
+import pytest_asyncio
+
+from fixtures.cluster import run_cluster
+from fixtures.datagram_client import DatagramSocket, create_exchange
+from fixtures.http_client import HttpConnection
+from fixtures.waiting import wait_until
+from splitrank.admin.backup import create_backup
+from splitrank.cluster.key_rotation import activate_key, add_key, retire_keys, update_key_files
+from splitrank.cluster.ports import reserve_port_block
+from splitrank.membership.ticket_seeds import TICKET_SEEDS_KEY, decode_seeds
+from splitrank.protocol.datagrams import (
+    TICKETS_HEADER,
+    TICKETS_QUERY,
+    RequestKind,
+    ResponseStatus,
+    parse_tickets,
+)
+from splitrank.protocol.messages import (
+    SYNC_PATH,
+    UPLOADS_PATH,
+    OutcomeStatus,
+    SyncRequest,
+    SyncResponse,
+    UploadKind,
+    UploadRequest,
+    UploadResponse,
+)
+from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.wire import decode_response, encode_message
+
+pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
+
+REPOSITORY = Path(__file__).parents[2]
+REQUEST_LIMIT = 300
+
+
+class Phone:
+    def __init__(self, cluster, operator):
+        self.name = os.urandom(8).hex()
+        self.token = parse_token(operator.issue_token(self.name))
+        self.tls_context = ssl.create_default_context(cafile=cluster.secret_files.ca_certificate)
+
+    async def post_message(self, port, path, message):
+        with contextlib.closing(await HttpConnection.open(port, self.tls_context)) as connection:
+            return await connection.send_request(path, message)
+
+    async def fetch_ticket(self, port):
+        async def send_sync():
+            with contextlib.suppress(ConnectionRefusedError):
+                message = encode_message(SyncRequest(token=self.token))
+                response = await self.post_message(port, f"{SYNC_PATH}?{TICKETS_QUERY}", message)
+                return TICKETS_HEADER.lower() in response.headers and response
+
+        response = await wait_until(send_sync)
+        self.ticket, self.ticket_time = (
+            parse_tickets(response.headers[TICKETS_HEADER.lower()])[0],
+            time.time(),
+        )
+        self.cursor = decode_response(response.body, SyncResponse)
+
+    def encode_sync(self, **fields):
+        """Without a feature space, the response has the model and vectors, and needs over three parts."""
+        names = ("model_version", "library_id", "catalog_revision", "block_count")
+        fields |= {name: getattr(self.cursor, name) for name in names}
+        return encode_message(SyncRequest(token=self.token, **fields))
+
+    def encode_upload(self):
+        return encode_message(UploadRequest(self.token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
+
+    async def send_request(self, client, message, kind=RequestKind.REFRESH_SYNC):
+        for _ in range(2):
+            response = await client.send_request(self.ticket, message, kind, time.time() - self.ticket_time)
+            if response.tickets:
+                self.ticket, self.ticket_time = response.tickets[0], time.time()
+            if response.status is not ResponseStatus.RETRY:
+                break
+        return response
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def running(tmp_path_factory):
+    settings = {"gateway": {"tls_enabled": True, "device_request_limit": REQUEST_LIMIT}}
+    async with run_cluster(tmp_path_factory.mktemp("cluster"), node_count=3, settings=settings) as running:
+        for port in list_ports(running[0]):  # Each gateway has read the seeds.
+            await Phone(*running).fetch_ticket(port)
+        yield running
+
+
+def list_ports(cluster):
+    return [node.config.address.gateway_port for node in cluster.nodes]
+
+
+async def test_upload_that_is_repeated_and_replayed_at_every_node_counts_once_and_spends_no_limit(running):
+    (cluster, operator), phone, receipts = running, Phone(*running), set()
+    await phone.fetch_ticket(list_ports(cluster)[0])
+    upload = phone.encode_upload()
+    captured = create_exchange(phone.ticket, upload, RequestKind.UPLOAD).create_datagram(0)
+    for port in list_ports(cluster):
+        with DatagramSocket(port) as client:
+            for _ in range(3 * REQUEST_LIMIT // 50):
+                for _ in range(50):
+                    client.send(captured)
+                assert (await phone.send_request(client, phone.encode_sync())).status is ResponseStatus.OK
+            response = await phone.send_request(client, upload, RequestKind.UPLOAD)
+            receipts.add(decode_response(response.message, UploadResponse).receipt)
+    assert len(receipts) == 1
+    version = (await operator.publish()).model.version
+
+    async def get_final_outcome():
+        response = await phone.send_request(client, phone.encode_sync(receipts=tuple(receipts)))
+        [outcome] = decode_response(response.message, SyncResponse).outcomes
+        return outcome.status and (outcome.status, outcome.version)
+
+    with DatagramSocket(port) as client:
+        assert await wait_until(get_final_outcome) == (OutcomeStatus.COUNTED, version)
+
+
+async def test_changed_address_costs_one_round_trip(running):
+    phone, port = Phone(*running), list_ports(running[0])[0]
+    await phone.fetch_ticket(port)
+    with DatagramSocket(port, source_host="127.0.0.2") as client:
+        status, [ticket], _ = await client.send_request(phone.ticket, phone.encode_sync())
+        assert status is ResponseStatus.RETRY and len(client.received) == 1
+        assert (await client.send_request(ticket, phone.encode_sync())).status is ResponseStatus.OK
+        assert len(client.received) > 4 and max(map(len, client.received)) == 1200
+
+
+async def test_revoked_device_is_refused_and_gets_no_ticket(running):
+    phone, port = Phone(*running), list_ports(running[0])[0]
+    await phone.fetch_ticket(port)
+    command = ["device", "revoke", phone.name, "--config", running[0].nodes[0].config_path]
+    await asyncio.to_thread(subprocess.run, [sys.executable, "-m", "splitrank", *command], check=True)
+
+    async def get_refusal():
+        response = await phone.send_request(client, phone.encode_sync())
+        return response.status is ResponseStatus.REFUSED and response
+
+    with DatagramSocket(port) as client:
+        _, tickets, message = await wait_until(get_refusal)
+    assert not tickets and b"revoked" in message
+
+
+async def test_backup_holds_no_seed_of_a_ticket_key(running, tmp_path):
+    [seed] = decode_seeds(await running[1].stores.control.get_value(TICKET_SEEDS_KEY))
+    await create_backup(running[1], tmp_path / "backup", lambda *_: None)
+    assert seed.secret not in (tmp_path / "backup").read_bytes()
+
+
+async def test_only_the_main_port_is_announced_but_the_stored_ports_of_an_old_device_work(running):
+    phone, address = Phone(*running), running[0].config.address
+    await phone.fetch_ticket(address.base_port + 1)
+    assert {msgspec.structs.astuple(gateway)[1:] for gateway in phone.cursor.gateways} <= {(), (0, 0)}
+    for port in (address.base_port, address.base_port + 19):
+        assert (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status == 200
+
+
+@pytest.mark.skipif(not shutil.which("nginx"), reason="nginx is not on PATH; `make test` installs it")
+async def test_everything_works_through_one_port_of_a_layer_4_balancer(running, tmp_path):
+    phone, ports, (port, reservation) = Phone(*running), list_ports(running[0]), reserve_port_block()
+    directives = (
+        (REPOSITORY / "deploy/nginx.conf").read_text().replace("listen 443", f"listen 127.0.0.1:{port}")
+    )
+    directives = re.sub(
+        r"10\.0\.0\.(\d):7400", lambda match: f"127.0.0.1:{ports[int(match[1]) - 1]}", directives
+    )
+    modules = [
+        root / "usr/lib/nginx/modules/ngx_stream_module.so"
+        for root in (REPOSITORY / ".tools/nginx/debian", Path("/"))
+    ]
+    prelude = next((f"load_module {path};" for path in modules if path.exists()), "")
+    (tmp_path / "nginx.conf").write_text(
+        f"{prelude} daemon off; pid pid; events {{}} stream {{\n{directives}}}"
+    )
+    with (
+        reservation,
+        subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as nginx,
+    ):
+        try:
+            await phone.fetch_ticket(port)
+            for _ in ports:
+                with DatagramSocket(port, source_host="127.0.0.2") as client:
+                    assert len((await phone.send_request(client, phone.encode_sync())).message) > 3600
+                    response = await phone.send_request(client, phone.encode_upload(), RequestKind.UPLOAD)
+                    assert decode_response(response.message, UploadResponse).receipt
+            assert (await phone.post_message(port, UPLOADS_PATH, phone.encode_upload())).status == 200
+        finally:
+            nginx.terminate()
+
+
+async def test_tickets_survive_a_restart_and_a_rotation_of_token_keys_until_theirs_is_retired(tmp_path):
+    async with run_cluster(tmp_path, settings={"gateway": {"tls_enabled": True}}) as (cluster, operator):
+        phone, [port], [node] = Phone(cluster, operator), list_ports(cluster), cluster.nodes
+        await phone.fetch_ticket(port)
+        old_ticket = phone.ticket
+        await node.stop()
+        update_key_files(tmp_path, lambda keys: activate_key(add_key(keys)))
+        await node.start()
+        await Phone(cluster, operator).fetch_ticket(port)
+
+        async def is_unknown(ticket):
+            return (await client.send_request(ticket, b"")).status is ResponseStatus.UNKNOWN_TICKET
+
+        with DatagramSocket(port) as client:
+            assert (await phone.send_request(client, phone.encode_sync())).status is ResponseStatus.OK
+            update_key_files(tmp_path, retire_keys)
+            await wait_until(functools.partial(is_unknown, old_ticket))
+            assert not await is_unknown(phone.ticket)
+
+
+async def check_forged_source_and_small_mtu(directory):
+    """Runs in a network namespace whose only interface is loopback."""
+    settings = {"listen_host": "0.0.0.0", "gateway": {"tls_enabled": True}}
+    async with run_cluster(directory, settings=settings) as (cluster, operator):
+        phone, [port] = Phone(cluster, operator), list_ports(cluster)
+        await phone.fetch_ticket(port)
+        with (
+            DatagramSocket(port, host="127.0.0.5") as client,  # It accepts replies only from that address.
+            DatagramSocket(port, source_host="127.0.0.9") as victim,
+            socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as forger,
+        ):
+            exchange = create_exchange(phone.ticket, phone.encode_sync())
+            hosts = socket.inet_aton("127.0.0.9") + socket.inet_aton("127.0.0.1")
+            for source_port in (0, victim.getsockname()[1]):  # The kernel refuses a reply to port 0.
+                datagram = exchange.create_datagram(0)
+                headers = struct.pack(
+                    "!B7xBB2x8sHHH2x",
+                    0x45,
+                    64,
+                    socket.IPPROTO_UDP,
+                    hosts,
+                    source_port,
+                    port,
+                    8 + len(datagram),
+                )
+                forger.sendto(headers + datagram, ("127.0.0.1", 0))
+            assert (await victim.receive_response(exchange)).status is ResponseStatus.RETRY
+            assert len((await phone.send_request(client, phone.encode_sync())).message) > 3 * len(datagram)
+            assert (
+                sum(map(len, victim.received)) < len(datagram) and not select.select([victim], [], [], 0)[0]
+            )
+    names, values = map(str.split, Path("/proc/net/snmp").read_text().splitlines()[:2])
+    assert values[names.index("FragCreates")] == "0"
+
+
+async def test_forged_source_is_not_amplified_and_an_mtu_of_1280_fragments_nothing(tmp_path):
+    unshare = ["unshare", "--net", "--map-root-user"]
+    if not shutil.which("unshare") or subprocess.run([*unshare, "ip", "link"]).returncode:
+        pytest.skip("this host cannot create a network namespace")
+    script = 'ip link set lo up mtu 1280 && PYTHONPATH=. exec "$@"'
+    subprocess.run(
+        [*unshare, "sh", "-c", script, "sh", sys.executable, __file__, tmp_path], cwd=REPOSITORY, check=True
+    )
+
+
+if __name__ == "__main__":
+    asyncio.run(check_forged_source_and_small_mtu(Path(sys.argv[1])))
