@@ -32,6 +32,7 @@ from splitrank.versions.lineage import (
     read_parent,
 )
 from splitrank.versions.manifests import require_manifest
+from splitrank.versions.precedence import defer_publishers
 
 
 async def publish_initial_version(
@@ -51,12 +52,13 @@ async def publish_initial_version(
 
 async def publish_now(config: NodeConfig, stores: Stores) -> Manifest:
     """Fold every upload that an available shard has acknowledged, even if there is none."""
-    while True:
-        parent = await read_parent(config.aggregation, stores.control)
-        heads = await read_heads(stores, parent.record)
-        draft = await fold_logs(config.aggregation, stores, parent, heads)
-        if published := await commit_version(config.aggregation, stores.control, draft, parent.record):
-            return published
+    async with defer_publishers(stores.control):
+        while True:
+            parent = await read_parent(config.aggregation, stores.control)
+            heads = await read_heads(stores, parent.record)
+            draft = await fold_logs(config.aggregation, stores, parent, heads)
+            if published := await commit_version(config.aggregation, stores.control, draft, parent.record):
+                return published
 
 
 async def _publish_successor(
@@ -66,11 +68,14 @@ async def _publish_successor(
     read_space_condition: SpaceConditionReader | None = None,
 ) -> Manifest:
     settings = config.aggregation
-    while True:
-        parent, record = await read_parent(settings, stores.control)
-        draft = Draft(create_successor(parent), record.upload_counts)
-        if published := await commit_version(settings, stores.control, draft, record, read_space_condition):
-            return published
+    async with defer_publishers(stores.control):
+        while True:
+            parent, record = await read_parent(settings, stores.control)
+            draft = Draft(create_successor(parent), record.upload_counts)
+            if published := await commit_version(
+                settings, stores.control, draft, record, read_space_condition
+            ):
+                return published
 
 
 async def publish_feature_space(
