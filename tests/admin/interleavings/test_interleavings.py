@@ -69,6 +69,7 @@ def set_limits(monkeypatch):
     """No timer may fire, so that an operation makes the same calls in every run."""
     for name, value in {
         "store.leases.LEASE_TIMEOUT_SECONDS": 3600,
+        "versions.precedence._LEASE_DELAY_SECONDS": 3600,
         "catalog.blobs._MAX_INLINE_BYTES": 0,
         "aggregation.shard.REPLY_DEADLINE_SECONDS": 120,
         "aggregation.shard._LOADING_DEADLINE_SECONDS": 120,
