@@ -73,6 +73,9 @@ async def test_errors_keep_their_type_and_a_lost_relay_is_an_unavailable_store(r
     assert await client.get_value("absent") is None
     with pytest.raises(CorruptRecordError, match="bad checksum"):
         await client.get_value("corrupt")
+    assert await client.get_usage_fraction() == await store.get_usage_fraction()
+    with pytest.raises(SplitRankError, match="may only put"):
+        await client.commit(expected={}, puts={}, deleted_ranges=[("a", "z")])
     store.socket_path.unlink()
     with pytest.raises(StoreUnavailableError):
         await client.get_value("key")

@@ -65,11 +65,6 @@ class _WaitForChange(_Call, frozen=True, tag="wait_for_change"):
         return await store.wait_for_change(self.key, self.known_value, self.timeout)
 
 
-class _GetUsageFraction(_Call, frozen=True, tag="get_usage_fraction"):
-    async def run(self, store: Store, node_name: str) -> object:
-        return await store.get_usage_fraction()
-
-
 def _check_node_record(value: bytes, record_type: type[Heartbeat | NodeReport], node_name: str) -> None:
     """Every node decodes these records and computes with their numbers."""
     if len(value) > _MAX_VALUE_BYTES:
@@ -106,7 +101,7 @@ class _Commit(_Call, frozen=True, tag="commit"):
         return await store.commit(expected={}, puts=self.puts, deleted_ranges=self.deleted_ranges)
 
 
-_CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _GetUsageFraction | _Commit)
+_CALL_DECODER = msgspec.msgpack.Decoder(_GetValue | _GetRange | _WaitForChange | _Commit)
 
 
 def create_store_proxy_route(store: Store, authenticator: GatewayAuthenticator) -> web.RouteDef:

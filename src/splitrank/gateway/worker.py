@@ -98,7 +98,9 @@ class GatewayWorker:
         )
         self._revocations = RevocationFollower(stores.control)
         self._settings = SettingsFollower(stores.control)
-        self._staleness = StalenessDetector((self._versions, self._catalog), get_heartbeat_time)
+        self._staleness = StalenessDetector(
+            (self._versions, self._catalog, self._settings, self._revocations), get_heartbeat_time
+        )
         # At a high `time_scale`, scheduled syncs alone would exceed the limit.
         scheduled_sync_count = RATE_WINDOW_SECONDS * config.time_scale / config.gateway.sync_interval_seconds
         self._rate_limiter = DeviceRateLimiter(

@@ -2,7 +2,6 @@
 
 import asyncio
 import zlib
-from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from typing import Any
 
@@ -15,7 +14,8 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.topology import get_topology
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.runtime.tls import create_mutual_tls_context
-from splitrank.store.interface import CorruptRecordError, Store, StoreUnavailableError
+from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
+from splitrank.store.remote import RemoteStore
 
 STORE_PROXY_PATH = "/v1/gateways/store"
 MAX_WAIT_SECONDS = 2.5  # Of one request, because a silent store node is noticed only after it.
@@ -28,8 +28,8 @@ _ERROR_BY_STATUS: dict[int, type[SplitRankError]] = {
 }
 
 
-class ProxiedStore(Store):
-    """The proxy decides which calls are permitted. All of those are idempotent, so a late one is hedged."""
+class ProxiedStore(RemoteStore):
+    """Every call that the proxy permits is idempotent, so a late one is hedged."""
 
     def __init__(self, config: NodeConfig) -> None:
         files = SecretFiles(config.secrets_directory)
@@ -57,8 +57,9 @@ class ProxiedStore(Store):
         except (aiohttp.ClientError, OSError) as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
 
-    async def _call_proxy(self, *call: object, wait_seconds: float = 0.0) -> Any:
-        request, idle_nodes, cause = msgspec.msgpack.encode(call), self._list_nodes(), "no answer"
+    async def _forward_call(self, method_name: str, *arguments: object, wait_seconds: float = 0.0) -> Any:
+        request = msgspec.msgpack.encode((method_name, *arguments))
+        idle_nodes, cause = self._list_nodes(), "no answer"
         first_node, deadline = idle_nodes[0], get_monotonic_time() + wait_seconds + _TIMEOUT_SECONDS
         attempts: dict[asyncio.Task[tuple[int, bytes]], NodeAddress] = {}
         try:
@@ -83,37 +84,15 @@ class ProxiedStore(Store):
                 attempt.cancel()
         raise StoreUnavailableError(f"no store node served this gateway node ({cause})")
 
-    async def get_value(self, key: str) -> bytes | None:
-        value: bytes | None = await self._call_proxy("get_value", key)
-        return value
-
-    async def get_range(self, start_key: str, end_key: str, limit: int) -> list[tuple[str, bytes]]:
-        return [(key, value) for key, value in await self._call_proxy("get_range", start_key, end_key, limit)]
-
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         deadline = get_monotonic_time() + timeout
         while True:
             seconds = min(max(deadline - get_monotonic_time(), 0), MAX_WAIT_SECONDS)
-            value: bytes | None = await self._call_proxy(
+            value: bytes | None = await self._forward_call(
                 "wait_for_change", key, known_value, seconds, wait_seconds=seconds
             )
             if value != known_value or get_monotonic_time() >= deadline:
                 return value
-
-    async def commit(
-        self,
-        *,
-        expected: Mapping[str, bytes | None],
-        puts: Mapping[str, bytes],
-        deleted_ranges: Sequence[tuple[str, str]] = (),
-    ) -> bool:
-        return bool(await self._call_proxy("commit", expected, puts, deleted_ranges))
-
-    async def get_usage_fraction(self) -> float:
-        return float(await self._call_proxy("get_usage_fraction"))
-
-    async def reclaim_space(self) -> None:
-        """The store nodes do this."""
 
     async def close(self) -> None:
         await self._session.close()
