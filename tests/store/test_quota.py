@@ -1,6 +1,5 @@
 """Bulk writers cannot exhaust the quota, and space returns without an operator."""
 
-import asyncio
 import contextlib
 import itertools
 import os
@@ -50,7 +49,7 @@ async def delete_and_wait_for_shrinking(store):
         return await store.get_file_size_fraction() < 0.5
 
     assert await store.commit(expected={}, puts={}, deleted_ranges=[get_prefix_range("bulk/")])
-    await wait_until(has_shrunk, timeout=40)
+    await wait_until(has_shrunk)
 
 
 async def test_each_class_of_writer_leaves_space_for_the_next(store, monkeypatch):
@@ -63,8 +62,9 @@ async def test_each_class_of_writer_leaves_space_for_the_next(store, monkeypatch
     await delete_and_wait_for_shrinking(store)
 
 
-async def test_write_that_can_never_fit_is_refused_without_a_wait(tmp_path):
-    async with SqliteStore(tmp_path / "store.sqlite3", QUOTA_BYTES) as store, asyncio.timeout(30):
+async def test_write_that_can_never_fit_is_refused_without_a_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(quota, "SPACE_TIMEOUT_SECONDS", float("inf"))
+    async with SqliteStore(tmp_path / "store.sqlite3", QUOTA_BYTES) as store:
         with pytest.raises(StoreFullError):
             await wait_for_space(store, QUOTA_BYTES)
 

@@ -15,7 +15,6 @@ from splitrank.membership.connections import create_group_client, open_stores
 from splitrank.membership.topology import get_topology
 from splitrank.store.etcd_client import MemberConnection
 from splitrank.store.fencing import (
-    FencedError,
     fence_log_groups,
     fence_store,
     is_recovery_pending,
@@ -127,16 +126,17 @@ async def recover_groups(config: NodeConfig, timeout: float, command_age_seconds
     try:
         async with asyncio.timeout(timeout), await open_stores(config) as stores:
             has_majority = await override_waiting_members(config, command_age_seconds)
-            await fence_log_groups(stores)
-            if not has_majority:
-                return False
-            with contextlib.suppress(FencedError):
-                control = await fence_store(stores.control)
-                if await _has_lost_log(stores):
-                    await require_recovery(control)
-            while await is_recovery_pending(stores):
+            while True:
+                with contextlib.suppress(StoreUnavailableError):
+                    await fence_log_groups(stores)
+                    if not has_majority:
+                        return False
+                    if not await is_recovery_pending(stores):
+                        control = await fence_store(stores.control)  # Raises if no version has survived.
+                        if not await _has_lost_log(stores):
+                            return True
+                        await require_recovery(control)
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            return True
     except TimeoutError:
         raise SplitRankError(
             f"not recovered after {timeout:g} s; `splitrank store status` shows the cause"
