@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+from fixtures.admin import fetch_status_code
+from fixtures.waiting import wait_until
 from splitrank.membership.connections import create_group_client
 from splitrank.membership.placement import get_supervised_groups
 from tests.procedures.machines import run_command
@@ -86,6 +88,17 @@ async def stop_up_to_date_node(node):
     await node.kill()
 
 
+async def confirm_credentials(machines):
+    async with machines.open_operator() as operator:
+        await operator.confirm_credentials(["admin"])
+    secret = (machines.store_nodes[0].config.secrets_directory / "admin-credential").read_text()
+
+    async def is_accepted():
+        return await fetch_status_code(machines.store_nodes[-1], "/v1/status", secret) == 200
+
+    await wait_until(is_accepted)
+
+
 async def recover_from_lost_majority(machines, traffic):
     """The only node left is in every group, but lacks the last writes."""
     *lost_nodes, survivor = sorted(
@@ -101,6 +114,7 @@ async def recover_from_lost_majority(machines, traffic):
         await install_new_node(machines, node)
     await machines.wait_until_ready()
     save_topology(machines)
+    await confirm_credentials(machines)
 
 
 async def restore_backup(machines, traffic, loses_machines=False):
@@ -118,6 +132,7 @@ async def restore_backup(machines, traffic, loses_machines=False):
             await node.start()
         await (machines.install_saved_nodes() if loses_machines else machines.wait_for_store())
     await machines.run_command("store", "restore", backup_path, "--version-floor", version_floor)
+    await confirm_credentials(machines)
     backup_path.unlink()
 
 

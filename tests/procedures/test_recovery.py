@@ -115,6 +115,7 @@ async def test_log_group_that_outlives_its_base_versions_is_fenced_and_restorabl
                 await machines.run_command(*RECOVER)
             with pytest.raises(FencedError):
                 await log_writer.commit(expected={}, puts={"key": b""})
+        await machines.run_command("store", "backup", tmp_path / "last-copy.backup")
         await asyncio.gather(*(node.start() for node in lost_nodes))
         await machines.wait_until_ready()
         await procedures.restore_backup(machines, traffic)

@@ -81,7 +81,8 @@ async def create_backup(operator: Operator, path: Path, report_progress: Progres
     exists_error = SplitRankError(f"{path} exists; choose another name for the backup")
     if path.exists():
         raise exists_error
-    fenced_stores = [await fence_store(store) for store in stores.groups]
+    # A recovery that waits for nodes has one copy left. An unfinished restore has no version.
+    fenced_stores = [await fence_store(store, allows_restore=True) for store in stores.groups]
     await read_parent(config.aggregation, stores.control)  # Raises if nothing is published.
     usages = [await store.get_usage_fraction() for store in stores.groups]
     expected_bytes = sum(usages) * config.store.quota_bytes

@@ -160,6 +160,11 @@ def back_up_store(
     return console.print(f"Wrote {file}: {summary.byte_count / 1e6:.1f} MB, up to version {summary.version}.")
 
 
+def _list_suspended_credentials(config: Path) -> str:
+    credentials = run_operator(config, lambda operator: operator.list_credentials())
+    return ", ".join(each.name for each in credentials if each.is_suspended)
+
+
 @store_app.command("restore")
 def restore_store(
     file: Annotated[Path, typer.Argument(help="A file from `splitrank store backup`.")],
@@ -183,8 +188,7 @@ def restore_store(
         manifest = run_operator(
             config, lambda operator: restore_backup(operator, file, version_floor, report_progress)
         )
-    credentials = run_operator(config, lambda operator: operator.list_credentials())
-    print_restore_advice(", ".join(each.name for each in credentials if each.is_suspended))
+    print_restore_advice(_list_suspended_credentials(config))
     if as_json:
         return print_json(summarize_version(manifest))
     return console.print(f"Restored version {manifest.parent_version} as version {manifest.model.version}.")
@@ -214,9 +218,11 @@ def recover_store(
         accepts_writes = asyncio.run(
             recover_groups(load_node_config(config), _RECOVERY_TIMEOUT_SECONDS, get_process_age())
         )
-    console.print(
-        "The store accepts writes."
-        if accepts_writes
-        else "Now replace every lost machine. A new epoch starts once a majority of the nodes has joined."
-    )
-    print_restore_advice("all of them, if the control group was recovered")
+    if not accepts_writes:
+        return console.print(
+            "Now replace every lost machine. A new epoch starts once a majority of the nodes has joined. "
+            "Then check `splitrank credential list` for suspended credentials, and repeat the lost changes."
+        )
+    if suspended_credentials := _list_suspended_credentials(config):
+        print_restore_advice(suspended_credentials)
+    return console.print("The store accepts writes.")
