@@ -105,7 +105,7 @@ class AccessRecords:
     def _get_copy_path(self, name: str) -> Path:
         return self.files.access_directory / name
 
-    def _save_copy(self, name: str, record: AccessRecord) -> None:
+    def save_copy(self, name: str, record: AccessRecord) -> None:
         """`record` includes the copy as it was read. A later revision is another process's, and stays."""
         if record.revision > load_copy(self.files, name).revision:
             self.files.access_directory.mkdir(0o700, exist_ok=True)
@@ -131,7 +131,7 @@ class AccessRecords:
                 REVISIONS_KEY: msgspec.msgpack.encode(AccessRecord(content=revisions)),
             }
             if await self.store.commit(expected={REVISIONS_KEY: revisions_value}, puts=puts):
-                return await asyncio.to_thread(self._save_copy, name, record)
+                return await asyncio.to_thread(self.save_copy, name, record)
 
     async def merge_record(self, name: str, *records: AccessRecord) -> None:
         await self.update_record(name, lambda content, _: content, *records)
@@ -146,7 +146,7 @@ class AccessRecords:
                 continue
             copy, stored = load_copy(self.files, name), await read_stored_record(self.store, name)
             if merge_records(name, stored, copy) == merge_records(name, stored):
-                await asyncio.to_thread(self._save_copy, name, stored)
+                await asyncio.to_thread(self.save_copy, name, stored)
             else:
                 await self.merge_record(name)
 
