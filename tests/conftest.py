@@ -1,3 +1,4 @@
+import asyncio
 import os
 
 from hypothesis import HealthCheck, settings
@@ -8,3 +9,11 @@ settings.register_profile(
     "seeded", derandomize=True, database=None, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+
+
+def pytest_asyncio_loop_factories(config, item):
+    from splitrank.environment.virtual.runner import MainProcess
+
+    real, virtual = {"real": asyncio.new_event_loop}, {"virtual": MainProcess}
+    marker = item.get_closest_marker("virtual_time")
+    return real if marker is None else real | virtual if marker.kwargs.get("also_real") else virtual

@@ -2,7 +2,6 @@
 
 import asyncio
 
-import psutil
 import pytest
 
 from fixtures.aggregation import (
@@ -14,12 +13,13 @@ from fixtures.aggregation import (
     start_scripted_aggregator,
 )
 from fixtures.waiting import wait_until
-from splitrank.aggregation import routing
 from splitrank.aggregation.transport import REPLY_DEADLINE_SECONDS
 from splitrank.membership.heartbeats import MAX_MISSED_HEARTBEATS, send_heartbeat
 from splitrank.protocol.refusals import RefusalError
 from splitrank.store.fencing import INCARNATION_KEY
 from splitrank.store.interface import StoreUnavailableError, get_prefix_range
+
+pytestmark = pytest.mark.virtual_time
 
 
 async def start_silent_aggregator(harness, index):
@@ -34,18 +34,12 @@ async def start_silent_aggregator(harness, index):
     return upload_counts
 
 
-async def wait_until_listening(harness, index):
-    port = harness.configs[index].address.aggregator_port
-    await wait_until(lambda: any(each.laddr.port == port for each in psutil.Process().net_connections("tcp")))
-
-
 async def stop_heartbeats(harness, index):
     await send_heartbeat(harness.stores.control, harness.configs[index].name, is_ready=True)
     for _ in range(MAX_MISSED_HEARTBEATS):
         await harness.membership.poll_store()
 
 
-@pytest.mark.slow
 async def test_store_error_sends_no_upload_to_a_silent_standby(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     upload_counts = await start_silent_aggregator(harness, 1)
@@ -56,7 +50,7 @@ async def test_store_error_sends_no_upload_to_a_silent_standby(start_harness):
         return await call()
 
     harness.start_aggregator(0, intercept_stores(harness.stores, fail_until_standby_is_asked))
-    await wait_until_listening(harness, 0)
+    await asyncio.sleep(1)
     position = await harness.submit(create_upload())
     assert set(upload_counts) == {0}
     await harness.assert_counted_once([position])
@@ -72,7 +66,7 @@ async def test_lasting_store_error_moves_uploads_to_a_ready_standby(start_harnes
 
     harness.start_aggregator(0, intercept_stores(harness.stores, fail_append))
     harness.start_aggregator(1)
-    await wait_until_listening(harness, 0)
+    await asyncio.sleep(1)
     await harness.assert_counted_once([await harness.submit(create_upload())])
 
 
@@ -88,9 +82,7 @@ async def start_heartbeats(harness):
     await wait_until(lambda: harness.membership.has_polled)
 
 
-@pytest.mark.slow
-async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_harness, monkeypatch):
-    monkeypatch.setattr(routing, "MAX_LIVE_SILENCE_SECONDS", 600)
+async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     store_is_fast = asyncio.Event()
 
@@ -101,7 +93,7 @@ async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_
 
     harness.start_aggregator(0, intercept_stores(harness.stores, delay_append))
     await start_heartbeats(harness)
-    await wait_until_listening(harness, 0)
+    await asyncio.sleep(1)
     store_is_fast.set()
     position = await harness.submit(create_upload(), first_client := harness.create_client())
     await first_client.close()
@@ -115,9 +107,7 @@ async def test_busy_aggregator_sheds_uploads_and_its_standby_is_not_asked(start_
     await harness.assert_counted_once([position, await harness.submit(upload)])
 
 
-@pytest.mark.slow
-async def test_late_aggregator_of_a_live_node_is_waited_for(start_harness, monkeypatch):
-    monkeypatch.setattr(routing, "MAX_LIVE_SILENCE_SECONDS", 600)
+async def test_late_aggregator_of_a_live_node_is_waited_for(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
 
     async def reply_late(request):
@@ -135,13 +125,12 @@ async def test_node_whose_heartbeats_stopped_gets_no_upload(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     upload_counts = await start_silent_aggregator(harness, 0)
     harness.start_aggregator(1)
-    await wait_until_listening(harness, 1)
+    await asyncio.sleep(1)
     await stop_heartbeats(harness, 0)
     await harness.assert_counted_once([await harness.submit(create_upload())])
     assert not any(upload_counts)
 
 
-@pytest.mark.slow
 async def test_loss_is_recent_for_a_limited_time(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, time_scale=20)
     assert not harness.membership.has_recent_loss()
@@ -168,7 +157,6 @@ async def test_loss_of_few_nodes_of_many_does_not_change_batching(start_harness)
     assert harness.membership.has_recent_loss()
 
 
-@pytest.mark.slow
 async def test_timeouts_on_live_nodes_load_the_shard_on_no_other_node(start_harness):
     harness = await start_harness(with_aggregator=False, node_count=3, shard_count=1)
     upload_counts = [await start_silent_aggregator(harness, index) for index in range(3)]

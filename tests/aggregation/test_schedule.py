@@ -1,5 +1,4 @@
 import asyncio
-import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +9,7 @@ from splitrank.aggregation.schedule import SendSchedule
 from splitrank.aggregation.transport import WARM_AGGREGATOR_COUNT, list_aggregators
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.config.store import StoreConfig
+from splitrank.environment import get_monotonic_time, get_unix_time
 
 
 def create_config(node_count=3, time_scale=1):
@@ -30,24 +30,18 @@ def test_gateways_share_send_times_and_the_wait_is_bounded(arrival_time, offset,
     )
 
 
+@pytest.mark.virtual_time
 @pytest.mark.parametrize(
-    ("has_recent_loss", "is_busy", "expected_sleep_count"),
+    ("has_recent_loss", "is_busy", "expected_interval_count"),
     [(False, False, 4), (True, False, 1), (True, True, 4)],
 )
-async def test_small_batch_is_not_held_after_a_loss(
-    monkeypatch, has_recent_loss, is_busy, expected_sleep_count
-):
-    delays = []
-
-    async def record_sleep(seconds):
-        delays.append(seconds)
-
-    monkeypatch.setattr(asyncio, "sleep", record_sleep)
-    queued_at = 600.05 - (time.time() - time.monotonic())  # Just after a send time of small batches.
+async def test_small_batch_is_not_held_after_a_loss(has_recent_loss, is_busy, expected_interval_count):
+    await asyncio.sleep(600.05 - get_unix_time() % 600)  # Just after a send time of small batches.
+    queued_at = get_monotonic_time()
     await SendSchedule(create_config(), 0, lambda: is_busy).wait_until_due(
         queued_at, [None], lambda: has_recent_loss
     )
-    assert len(delays) == expected_sleep_count
+    assert get_monotonic_time() - queued_at == pytest.approx(0.15 * expected_interval_count - 0.05, abs=0.005)
 
 
 @pytest.mark.parametrize("node_count", [8, 11, 16])

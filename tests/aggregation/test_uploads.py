@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 import os
 import ssl
-import time
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fixtures.aggregation import DAY_SECONDS, create_table, create_upload
-from fixtures.clocks import override_clock
 from fixtures.waiting import wait_until
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.transport import AppendReply, AppendRequest, read_message, write_message
@@ -159,23 +157,18 @@ async def test_full_store_refuses_new_uploads_but_answers_retries_and_publishes(
     await wait_until(is_accepted)
 
 
-@pytest.mark.slow
+@pytest.mark.virtual_time
 async def test_queue_is_bounded_and_every_upload_is_answered_without_an_aggregator(start_harness):
     harness = await start_harness(with_aggregator=False, shard_count=1)
-    receipts, frozen_time = [], time.monotonic()
-    with (
-        # All uploads then expire together.
-        override_clock(get_monotonic_time=lambda: frozen_time or time.monotonic()),
-        pytest.raises(RefusalError, match="queue is full"),
-    ):
+    receipts = []
+    with pytest.raises(RefusalError, match="queue is full"):
         for _ in range(10_000):
             receipts.append(harness.client.submit_upload(*create_upload()))
-    frozen_time = None
     errors = await asyncio.gather(*receipts, return_exceptions=True)
     assert {error.refusal.code for error in errors} == {RefusalCode.UNAVAILABLE, RefusalCode.OVERLOADED}
 
 
-@pytest.mark.slow
+@pytest.mark.virtual_time
 async def test_long_outage_refuses_at_once_with_a_longer_delay_until_a_probe_succeeds(start_harness):
     harness = await start_harness(with_aggregator=False, shard_count=1)
     receipts = []

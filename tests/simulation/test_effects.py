@@ -38,7 +38,7 @@ from splitrank.simulation.harness.timeline import Timeline
 from splitrank.simulation.shop import shoppers
 from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.versions.manifests import require_manifest
-from tests.simulation import test_server_faults, test_simulate, test_workload
+from tests.simulation import test_server_faults, test_simulate, test_virtual_faults, test_workload
 from tests.simulation.virtual_fleet import InProcessWorker, run_virtual_fleet
 
 BASE_WORKLOAD = """
@@ -314,7 +314,10 @@ def test_every_parameter_kind_target_and_trigger_has_a_test():
         }
     marks = [
         mark
-        for namespace in (globals(), *map(vars, (test_server_faults, test_simulate, test_workload)))
+        for namespace in (
+            globals(),
+            *map(vars, (test_server_faults, test_simulate, test_virtual_faults, test_workload)),
+        )
         for name, function in namespace.items()
         if name.startswith("test_") and callable(function)
         for mark in getattr(function, "pytestmark", ())
@@ -335,7 +338,7 @@ def test_fleet_parameter_changes_the_history(setting, measure, common_settings):
 @pytest.mark.parametrize(("setting", "measure"), mark_cases(SHOP_CASES))
 @pytest.mark.slow
 def test_shop_parameter_changes_the_shoppers(setting, measure, monkeypatch):
-    monkeypatch.setattr(shoppers, "_CALIBRATION_SESSION_COUNT", 10)
+    monkeypatch.setattr(shoppers.PreferenceModel, "calibration_session_count", 10)
 
     def sample_shoppers(workload):
         model = shoppers.create_preferences(create_catalog(workload).inventory, workload)

@@ -13,7 +13,7 @@ import pytest
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
-from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting
+from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.simulation.server_faults import injector
 from splitrank.simulation.server_faults.injector import (
     SERVER_FAULT_KINDS,
@@ -198,28 +198,6 @@ async def test_overlapping_faults_end_only_with_the_last(tmp_path):
         assert not machine.node.is_running
         assert not [path for path in machine.node.config.data_directory.rglob("*") if path.is_file()]
         assert [record.end_time is None for record in faults.records] == [False, False, True]
-
-
-async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(tmp_path):
-    settings = {"store": {"absent_member_timeout_seconds": 3600}}
-    async with ServerFaults(tmp_path, node_count=3, kinds={"process_kill"}, settings=settings) as faults:
-        async with open_operator(faults.cluster.config) as operator:
-            await operator.import_catalog([CatalogItem("item")])
-            await operator.set_controls(is_training_enabled=False)
-        for machine in faults.machines:
-            while not await is_node_voting(machine.node.config):
-                await asyncio.sleep(0.2)
-        await faults.inject(TimelineEvent(0, "machine_loss"))
-        with pytest.raises(FaultNotExercisedError, match="majority of 3 store members"):
-            await faults.inject(TimelineEvent(0, "machine_loss"))
-        await faults.recover_waiting_store()
-        await faults.inject(TimelineEvent(0, "process_kill", duration_s=0, fraction=1))
-        assert [len(record.node_names) for record in faults.records] == [1, 2]
-
-        await faults.recover_waiting_store()
-        assert faults.records[-1].kind == "store_override"
-        async with open_operator(faults.cluster.config) as operator:
-            assert not (await operator.set_controls()).is_training_enabled
 
 
 @pytest.mark.covers("gateway_join", "store_node_addition", "store_node_replacement")

@@ -24,7 +24,6 @@ from splitrank.simulation.fleet.sockets import HarnessConnection
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.report import Report, build_report
 from splitrank.simulation.harness.timeline import Timeline
-from splitrank.simulation.shop import shoppers
 
 GATEWAYS = tuple(GatewayAddress(f"http://{name}.test", 81, 82) for name in "ab")
 ITEMS = [
@@ -182,12 +181,12 @@ def run_virtual_fleet(workload, is_overloaded=lambda offset_seconds: False):
             part_count=1,
             shop_items=ITEMS,
             holdout_session_count=0,
+            calibration_session_count=5,
             history_directory=Path(directory),
         )
         with (
             override_clock(get_unix_time=lambda: run.clock.now, get_monotonic_time=lambda: run.clock.now),
             mock.patch.multiple(time, time=lambda: run.clock.now, monotonic=lambda: run.clock.now),
-            mock.patch.object(shoppers, "_CALIBRATION_SESSION_COUNT", 5),
             asyncio.Runner(loop_factory=lambda: _VirtualLoop(run)) as runner,
         ):
             try:

@@ -1,4 +1,4 @@
-"""The same tests, on every store implementation."""
+"""The same tests, on every store implementation. In virtual time, etcd is the simulated one."""
 
 import asyncio
 import random
@@ -8,11 +8,14 @@ import pytest_asyncio
 
 from fixtures.etcd import EtcdCluster
 from fixtures.waiting import wait_until
+from splitrank.environment import get_environment
+from splitrank.environment.virtual.runner import get_current_process
 from splitrank.membership.connections import open_stores
+from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.store.interface import MAX_COMMIT_BYTES, MAX_COMMIT_OPERATIONS, get_prefix_range
 from splitrank.store.sqlite import SqliteStore
 
-pytestmark = pytest.mark.asyncio(loop_scope="module")
+pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.virtual_time(also_real=True)]
 ALL_KEYS = ("", "\U0010ffff")
 
 
@@ -23,6 +26,13 @@ async def shared_clients(request, tmp_path_factory):
         clients = [SqliteStore(directory / "store.sqlite3") for _ in range(2)]
         yield clients
         await asyncio.gather(*(client.close() for client in clients))
+    elif get_environment().is_virtual:
+        async with VirtualFaults(directory, node_count=3, kinds=()) as faults:
+            await faults.procedures.wait_for_store()
+            for process in get_current_process().table.processes[1:]:
+                if not process.name.endswith("etcd"):  # The others would write to the store.
+                    process.suspend()
+            yield [(await open_stores(node.config)).control for node in faults.cluster.nodes]
     else:
         async with EtcdCluster(directory) as cluster:
             other_stores = await open_stores(cluster.configs[1])

@@ -28,9 +28,10 @@ from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
-from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS, issue_token
+from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.runtime.tokens import issue_token
 from splitrank.store.fencing import FencedStore, fence_store
 from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores

@@ -19,7 +19,7 @@ from splitrank.admin.status import read_recent_manifests
 from splitrank.admin.store_format import check_store_format
 from splitrank.catalog.maintenance import run_catalog_maintenance
 from splitrank.cluster.announcer import NodeAnnouncer
-from splitrank.cluster.children import get_heartbeat_progress_path
+from splitrank.cluster.children import get_heartbeat_progress_path, get_metrics_directory
 from splitrank.cluster.etcd.reports import ReportClient
 from splitrank.cluster.health import NodeInspector
 from splitrank.config.node import NodeConfig
@@ -70,7 +70,7 @@ async def _repeat_action(action: Callable[[], Awaitable[None]], interval_seconds
 
 async def run_control(config: NodeConfig, stores: Stores) -> None:
     registry = CollectorRegistry()
-    MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
+    MultiProcessCollector(registry, get_metrics_directory(config))  # type: ignore[no-untyped-call]
     report_client = ReportClient(config)
     inspector = NodeInspector(config, report_client)
     report_builder = ReportBuilder()

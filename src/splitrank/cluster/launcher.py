@@ -131,12 +131,16 @@ class LocalNode:
 class LocalCluster:
     """As a context manager, starts every node on entry and leaves no process behind on exit."""
 
+    node_type = LocalNode
+
     def __init__(self, directory: Path, reservations: Sequence[socket.socket] = ()) -> None:
         """Open the store nodes in `directory`. `nodes` lists them first, and then any added gateway nodes."""
         self._directory = directory.resolve()
         configs = map(load_node_config, self._directory.glob(f"*/{CONFIG_FILE_NAME}"))
         topology = max(map(get_topology, configs), key=lambda topology: topology.revision)
-        self.nodes = [LocalNode(self._directory / node.name / CONFIG_FILE_NAME) for node in topology.nodes]
+        self.nodes = [
+            self.node_type(self._directory / node.name / CONFIG_FILE_NAME) for node in topology.nodes
+        ]
         self._removed_nodes: list[LocalNode] = []
         self._pending_addresses: dict[str, NodeAddress] = {}  # By host.
         self._reservations = list(reservations)
@@ -222,7 +226,7 @@ class LocalCluster:
             core_count=core_count or len(self.nodes[0].cores or get_available_cores()),
             settings={"gateway": {"worker_count": self.config.gateway.worker_count}},
         )
-        self.nodes.append(node := LocalNode(config_path))
+        self.nodes.append(node := self.node_type(config_path))
         return node
 
     async def add_store_node(
@@ -242,7 +246,7 @@ class LocalCluster:
             replaced_name=replaced_node.config.name if replaced_node else None,
         )
         del self._pending_addresses[host]
-        self.nodes.insert(len(self.store_nodes), node := LocalNode(config_path))
+        self.nodes.insert(len(self.store_nodes), node := self.node_type(config_path))
         return node
 
     async def remove_node(self, node: LocalNode) -> None:

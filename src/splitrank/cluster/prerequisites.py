@@ -1,6 +1,5 @@
 """What a node needs from its machine, checked before anything starts."""
 
-import fcntl
 import os
 import socket
 from typing import IO
@@ -17,7 +16,7 @@ def lock_data_directory(config: NodeConfig) -> IO[str]:
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     lock_file = (config.data_directory / "lock").open("w")
     try:
-        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        get_environment().lock_file(lock_file)
     except BlockingIOError:
         lock_file.close()
         raise SplitRankError(f"a running node uses {config.data_directory}; stop it first") from None

@@ -69,6 +69,17 @@ ServerFaultKind = Literal[
     # Adds a store node, and removes the target after `duration_s`. The first node is never the target.
     "store_node_addition",
     "store_node_replacement",  # Replaces the target, and starts the new node after `duration_s`.
+    # In the next three, the harness follows docs/operator/recovery.md.
+    "machine_replacement",  # Loses the target for good, and replaces it after `duration_s`.
+    # Cuts a minority off for `duration_s`, then loses the others. Runs `store recover`, and replaces them.
+    "majority_loss",
+    # Makes a backup, and restores it after `duration_s` on erased disks. In half of the cases, the nodes also
+    # lose every change to their secrets.
+    "cluster_loss",
+    # The next three need `--virtual`.
+    "child_kill",  # Sends SIGKILL to one of the processes that the node supervises.
+    "child_pause",  # Suspends some of the node's processes, each at a random await.
+    "packet_loss",  # Loses the fraction `factor` of all packets.
 ]
 # Every store node has each role, so the three roles draw a node at random without replacement, like `random`.
 # `late_cohort` selects devices, and `hottest` and `coldest` select items or categories.
@@ -94,7 +105,7 @@ _NON_RELEASE_KINDS = {*get_args(DeviceEventKind), *get_args(ServerFaultKind), *_
 _KINDS_BY_FIELD = {
     "duration_s": _NON_RELEASE_KINDS - {"preference_drift", "consent_withdrawal"},
     "fraction": _NON_RELEASE_KINDS - _BURST_KINDS,
-    "factor": {*_BURST_KINDS, "disk_slow", "server_clock_step"},
+    "factor": {*_BURST_KINDS, "disk_slow", "server_clock_step", "packet_loss"},
     "period_s": {"flapping"},
 }
 _DEVICE_SELECTING_KINDS = {"session_end", "consent_withdrawal", "offline", "flapping"}
@@ -280,7 +291,7 @@ class TimelineEvent(Section, frozen=True):
     # Default: 0.01 for items, 1 for `late_cohort`, one machine for servers, and otherwise 0.3. It may exceed
     # 1 only for `item_insertion`.
     fraction: NonNegativeFloat | None = None
-    # Default: 3 for bursts, 50 for `disk_slow`, and 3,600 for `server_clock_step`.
+    # Default: 3 for bursts, 50 for `disk_slow`, 0.2 for `packet_loss`, and 3,600 for `server_clock_step`.
     factor: Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)] | None = None
     period_s: PositiveFloat | None = None  # Default: 5.
     trigger: Trigger | None = None

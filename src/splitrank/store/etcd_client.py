@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import grpc
 from aetcd import rpc
 
-from splitrank.environment import get_monotonic_time
+from splitrank.environment import get_environment, get_monotonic_time
 from splitrank.runtime.files import get_file_stamp
 from splitrank.runtime.secrets import SecretFiles, read_secret
 from splitrank.store.interface import CorruptRecordError, StoreUnavailableError
@@ -57,7 +57,9 @@ class MemberConnection:
 
     def __init__(self, url: str, secret_files: SecretFiles) -> None:
         self.url = url
-        if url.startswith("https://"):
+        if open_virtual_channel := get_environment().open_virtual_channel:
+            self.channel = open_virtual_channel(url)
+        elif url.startswith("https://"):
             credentials = grpc.ssl_channel_credentials(
                 read_secret(secret_files.ca_certificate),
                 read_secret(secret_files.node_key),

@@ -91,7 +91,7 @@ class _ConnectionThread:
             return None
 
     async def run_query(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
-        return await asyncio.wrap_future(self._executor.submit(self._run_in_thread, query))
+        return await asyncio.get_running_loop().run_in_executor(self._executor, self._run_in_thread, query)
 
     def _run_in_thread(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
         try:
@@ -107,7 +107,7 @@ class _ConnectionThread:
             raise StoreUnavailableError(f"the store {self._path} is unavailable: {error}") from error
 
     async def close(self) -> None:
-        await asyncio.wrap_future(self._executor.submit(self._close_in_thread))
+        await asyncio.get_running_loop().run_in_executor(self._executor, self._close_in_thread)
         self._executor.shutdown()
 
     async def close_until(self, resumption: threading.Event) -> None:

@@ -5,7 +5,7 @@ import os
 import re
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -63,6 +63,8 @@ def issue_token(
     experiment_unit: str = "",
     arm: str = "",
     lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
+    get_unix_time: Callable[[], float] = time.time,
+    draw_bytes: Callable[[int], bytes] = os.urandom,
 ) -> str:
     """Return a token for the app installation that the shop knows as `device`.
 
@@ -70,7 +72,7 @@ def issue_token(
     fewer with `segment`, `experiment_unit` or `arm`. Devices with one `experiment_unit` share their arms.
     """
     encoded_region = region.strip().upper().encode()
-    expires_at = time.time() + lifetime_seconds
+    expires_at = get_unix_time() + lifetime_seconds
     if not device:
         raise SplitRankError("device must not be empty")
     if len(encoded_region) > MAX_REGION_BYTES:
@@ -92,7 +94,7 @@ def issue_token(
         int(expires_at), encoded_region, flags | len(order_keys), b"".join(order_keys) + codes
     )
     header = bytes([TOKEN_FORMAT, token_keys.active_key_id]) + compute_digest(device.encode())
-    nonce = os.urandom(_NONCE_END - DEVICE_ID_END)
+    nonce = draw_bytes(_NONCE_END - DEVICE_ID_END)
     ciphertext = AESGCM(token_keys.keys[token_keys.active_key_id]).encrypt(nonce, claims, header)
     return base64.urlsafe_b64encode(header + nonce + ciphertext).decode()
 

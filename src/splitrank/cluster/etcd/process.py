@@ -26,9 +26,10 @@ from splitrank.cluster.etcd.raft_log import (
     read_raft_log,
 )
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_environment
 from splitrank.errors import SplitRankError
 from splitrank.membership.placement import get_client_url, get_peer_url
-from splitrank.runtime.files import sync_directory, write_atomically
+from splitrank.runtime.files import get_file_stamp, sync_directory, write_atomically
 from splitrank.runtime.processes import stop_process
 from splitrank.runtime.progress import wait_for_stall
 from splitrank.runtime.resources import get_available_cores
@@ -78,6 +79,8 @@ def _read_etcd_version(path: str, modification_time: int) -> str:
 
 def find_etcd() -> str:
     """Return the path of an etcd whose log format raft_log.py is known to read and write."""
+    if get_environment().is_virtual:
+        return "etcd"
     path = shutil.which("etcd")
     if path is None:
         raise SplitRankError(
@@ -138,7 +141,7 @@ class EtcdProcess:
 
     async def read_log(self) -> RaftLog | None:
         """The scan can take seconds, so it outlives a caller's timeout and its result is cached."""
-        stamp = [(path, path.stat().st_ctime_ns) for path in list_segments(self.directory)]
+        stamp = [(path, get_file_stamp(path)) for path in list_segments(self.directory)]
         if self._log_task is None or self._log_task[0] != stamp:
             self._log_task = stamp, asyncio.ensure_future(asyncio.to_thread(read_raft_log, self.directory))
         return await asyncio.shield(self._log_task[1])

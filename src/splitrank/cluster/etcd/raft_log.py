@@ -7,6 +7,7 @@ The format is that of etcd's `wal` package: length-prefixed protobuf records wit
 import os
 import struct
 from collections.abc import Iterator
+from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,14 @@ from google.protobuf.message import DecodeError
 VERIFIED_ETCD_SERIES = ("3.4", "3.5")  # Add one only when `make test-store` passes with it.
 _RESEED_TERM_STEP = 1 << 20
 _FRAME_HEADER = struct.Struct("<Q")  # The low 56 bits are the length; the next 3 are the padding.
-_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = range(1, 6)
+
+
+class RecordType(IntEnum):
+    METADATA = 1
+    ENTRY = 2
+    STATE = 3
+    CRC = 4
+    SNAPSHOT = 5
 
 
 def _define_message(name: str, *field_names: str) -> Any:
@@ -35,9 +43,9 @@ def _define_message(name: str, *field_names: str) -> Any:
 
 
 _Record = _define_message("Record", "type", "crc", "data")
-_Metadata = _define_message("Metadata", "member_id", "cluster_id")
-_Entry = _define_message("Entry", "type", "term", "index")
-_HardState = _define_message("HardState", "term", "vote", "commit")
+Metadata = _define_message("Metadata", "member_id", "cluster_id")
+Entry = _define_message("Entry", "type", "term", "index", "data")
+HardState = _define_message("HardState", "term", "vote", "commit")
 _Snapshot = _define_message("Snapshot", "index", "term")
 
 
@@ -51,7 +59,7 @@ def list_segments(member_directory: Path) -> list[Path]:
     return sorted((member_directory / "member" / "wal").glob("*.wal"))
 
 
-def _read_records(segment: Path) -> Iterator[tuple[Any, int]]:
+def read_records(segment: Path) -> Iterator[tuple[Any, int]]:
     """Yield each record and its end offset, up to the preallocated zeros or the first torn record."""
     offset, checksum = 0, 0
     with segment.open("rb") as file:
@@ -64,29 +72,41 @@ def _read_records(segment: Path) -> Iterator[tuple[Any, int]]:
             except DecodeError:
                 return
             offset += _FRAME_HEADER.size + length + len(file.read(padding_bits & 7))
-            checksum = record.crc if record.type == _CRC_TYPE else google_crc32c.extend(checksum, record.data)
+            checksum = (
+                record.crc if record.type == RecordType.CRC else google_crc32c.extend(checksum, record.data)
+            )
             if record.crc != checksum:
                 return
             yield record, offset
+
+
+def encode_record(record_type: RecordType, message: Any, checksum: int) -> tuple[bytes, int]:
+    """Return the framed record, and the running checksum after it."""
+    data = message.SerializeToString()
+    checksum = google_crc32c.extend(checksum, data)
+    frame = _Record(type=record_type, crc=checksum, data=data).SerializeToString()
+    padding = -len(frame) % 8
+    padding_bits = 0x80 | padding if padding else 0
+    return _FRAME_HEADER.pack(padding_bits << 56 | len(frame)) + frame + bytes(padding), checksum
 
 
 def read_raft_log(member_directory: Path) -> RaftLog | None:
     """Return None if the directory holds no readable log."""
     metadata, entry, snapshot_position = None, None, (0, 0)
     for segment in reversed(list_segments(member_directory)):
-        for record, _ in _read_records(segment):
-            if record.type == _ENTRY_TYPE:
+        for record, _ in read_records(segment):
+            if record.type == RecordType.ENTRY:
                 entry = record.data  # A later entry replaces every earlier one from its index on.
-            elif record.type == _METADATA_TYPE:
-                metadata = _Metadata.FromString(record.data)
-            elif record.type == _SNAPSHOT_TYPE:
+            elif record.type == RecordType.METADATA:
+                metadata = Metadata.FromString(record.data)
+            elif record.type == RecordType.SNAPSHOT:
                 snapshot = _Snapshot.FromString(record.data)
                 snapshot_position = max(snapshot_position, (snapshot.term, snapshot.index))
         if entry is not None:
             break
     if metadata is None:
         return None
-    last_entry = _Entry.FromString(entry or b"")
+    last_entry = Entry.FromString(entry or b"")
     position = max((last_entry.term, last_entry.index), snapshot_position)
     return RaftLog(metadata.cluster_id, metadata.member_id, position)
 
@@ -99,19 +119,15 @@ def commit_whole_log(member_directory: Path, last_index: int) -> None:
     left behind has a more recent log than the new group's.
     """
     segment = list_segments(member_directory)[-1]
-    state, checksum, end_offset = _HardState(), 0, 0
-    for record, offset in _read_records(segment):
+    state, checksum, end_offset = HardState(), 0, 0
+    for record, offset in read_records(segment):
         checksum, end_offset = record.crc, offset
-        if record.type == _STATE_TYPE:
-            state = _HardState.FromString(record.data)
+        if record.type == RecordType.STATE:
+            state = HardState.FromString(record.data)
     state.commit = last_index
     state.term += _RESEED_TERM_STEP
-    data = state.SerializeToString()
-    frame = _Record(type=_STATE_TYPE, crc=google_crc32c.extend(checksum, data), data=data).SerializeToString()
-    padding = -len(frame) % 8
-    padding_bits = 0x80 | padding if padding else 0
     with segment.open("r+b") as file:
         file.truncate(file.seek(end_offset))
-        file.write(_FRAME_HEADER.pack(padding_bits << 56 | len(frame)) + frame + bytes(padding))
+        file.write(encode_record(RecordType.STATE, state, checksum)[0])
         file.flush()
         os.fsync(file.fileno())

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.environment import get_unix_time
-from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
+from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.catalog_view import CatalogView
@@ -39,6 +39,7 @@ class PartContext:
         self.time_scale = workload.run.time_scale
         self.rng = create_random(workload.run.seed, "part", part_index)
         self.preferences = create_preferences(plan.create_inventory(), workload)
+        self.preferences.calibration_session_count = plan.calibration_session_count
         _ = self.preferences.calibration  # Slow, so it is computed before the run.
         self.catalog = CatalogView(self.preferences.inventory)
         self.tls_context = create_fleet_tls_context(plan.ca_certificate_path)

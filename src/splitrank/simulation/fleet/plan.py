@@ -13,6 +13,7 @@ from splitrank.config.node import NodeConfig
 from splitrank.gateway.directory import GatewayDirectory
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.simulation.shop.inventory import Inventory, create_inventory
+from splitrank.simulation.shop.shoppers import CALIBRATION_SESSION_COUNT
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import Workload
 
@@ -37,6 +38,7 @@ class FleetPlan:
     shop_items: list[CatalogItem] | None = None  # Replaces the synthetic catalog.
     is_pooled: bool = False  # Devices share plaintext connections, as behind a load balancer.
     holdout_session_count: int = 100
+    calibration_session_count: int = CALIBRATION_SESSION_COUNT
     history_directory: Path | None = None
 
     @cached_property

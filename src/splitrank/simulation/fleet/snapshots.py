@@ -7,7 +7,6 @@ to at most 10% of the catalog. A light client that becomes a full one gets the c
 
 import asyncio
 import contextlib
-import time
 import uuid
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -22,10 +21,11 @@ from splitrank.device.exchange import Request, Response
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import MemoryStorage
 from splitrank.device.transport import Transport, create_tls_context
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import MAX_BLOCK_COUNT
-from splitrank.protocol.tokens import issue_token
 from splitrank.runtime.secrets import load_token_keys
+from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.records import LibrarySnapshot
 from splitrank.simulation.fleet.plan import FleetPlan, compute_mean_absence_seconds, compute_sync_interval
 from splitrank.simulation.shop.vocabulary import REGIONS
@@ -118,7 +118,7 @@ class _SnapshotSeries:
         responses, downloader.installed_responses = tuple(downloader.installed_responses), []
         self._records.append(LibrarySnapshot(self._latest_id, parent_id, downloader.region, responses))
         return Snapshot(
-            self._latest_id, time.time() - age_seconds, downloader.cache, downloader.storage.load()
+            self._latest_id, get_unix_time() - age_seconds, downloader.cache, downloader.storage.load()
         )
 
     def add_partial_snapshot(self) -> None:
@@ -130,7 +130,7 @@ class _SnapshotSeries:
         snapshots = self.full_snapshots
         snapshots.append(self._take_snapshot(age_seconds))
         if len(snapshots) > _MAX_SNAPSHOT_COUNT:
-            ages = [time.time() - each.time for each in snapshots]
+            ages = [get_unix_time() - each.time for each in snapshots]
             del snapshots[max(range(1, len(ages) - 1), key=lambda index: ages[index + 1] / ages[index - 1])]
 
 
@@ -182,7 +182,7 @@ class LibrarySnapshots:
 
     def draw_full_snapshot(self, region: str, rng: Random) -> Snapshot:
         age_seconds = compute_mean_absence_seconds(self._plan.workload) * rng.expovariate(1)
-        return self.find_snapshot(region, time.time() - age_seconds)
+        return self.find_snapshot(region, get_unix_time() - age_seconds)
 
     def list_partial_snapshots(self, region: str) -> list[Snapshot]:
         return self._series[region].partial_snapshots

@@ -7,7 +7,7 @@ import itertools
 import math
 import tempfile
 from collections.abc import AsyncIterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -16,19 +16,29 @@ import psutil
 
 from splitrank.admin.operator import ProgressCallback
 from splitrank.catalog.item import CatalogItem
-from splitrank.environment import get_unix_time
+from splitrank.cluster.deployment import merge_settings
+from splitrank.environment import get_environment, get_unix_time
+from splitrank.simulation.checker.records import RunSettings
 from splitrank.simulation.fleet.part import FleetPart
 from splitrank.simulation.fleet.plan import FleetPlan, list_initial_library_ages
 from splitrank.simulation.harness import phases
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.report import Report, apply_bounds, build_report
-from splitrank.simulation.harness.resources import assign_cores, choose_process_count, measure_servers
+from splitrank.simulation.harness.resources import (
+    ServerUsage,
+    assign_cores,
+    choose_process_count,
+    measure_servers,
+)
 from splitrank.simulation.harness.timeline import Timeline
-from splitrank.simulation.harness.workers import Worker, WorkerError, open_task_group
+from splitrank.simulation.harness.workers import Worker, WorkerError, get_worker_type, open_task_group
 from splitrank.simulation.server_faults.injector import ServerFaults
+from splitrank.simulation.shop.shoppers import CALIBRATION_SESSION_COUNT
+from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.simulation.workload import MisbehaviourConfig, Workload, WorkloadError
 
 _START_MARGIN_SECONDS = 0.5
+_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,6 +52,8 @@ class LocalOptions:
     holdout_session_count: int | None = None
     max_sessions_per_held_out_user: int = 1
     curve_point_count: int = 2
+    calibration_session_count: int = CALIBRATION_SESSION_COUNT
+    server_settings: dict[str, Any] = field(default_factory=dict)  # Tables of the nodes' configuration.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,6 +75,14 @@ class LocalSimulation:
                 size += path.stat().st_size
         return size
 
+    async def _measure_servers(self, settings: RunSettings) -> ServerUsage | None:
+        if get_environment().is_virtual:
+            return None
+        batch_process = psutil.Process(self.operations.process.pid)
+        return await measure_servers(
+            settings, self._list_node_processes, self._measure_disk_bytes, batch_process
+        )
+
     async def _show_progress(self, start_time: float, report_progress: ProgressCallback) -> None:
         run = self.plan.workload.run
         for stage, first_offset, seconds in (
@@ -81,12 +101,9 @@ class LocalSimulation:
             workload, get_unix_time() + _START_MARGIN_SECONDS + plan.lead_seconds
         )
         timeline = Timeline(workload, settings, parts, self.operations, self.faults)
-        batch_process = psutil.Process(self.operations.process.pid)
         async with open_task_group() as tasks:
             progress = tasks.create_task(self._show_progress(settings.start_time, report_progress))
-            usage = tasks.create_task(
-                measure_servers(settings, self._list_node_processes, self._measure_disk_bytes, batch_process)
-            )
+            usage = tasks.create_task(self._measure_servers(settings))
             traffic = [tasks.create_task(part.call(FleetPart.run_traffic, settings)) for part in parts]
             await timeline.run()
             await asyncio.wait(traffic)
@@ -140,34 +157,40 @@ async def open_simulation(
     workload: Workload, options: LocalOptions, report_progress: ProgressCallback
 ) -> AsyncIterator[LocalSimulation]:
     """Yield a cluster that serves the catalog and a fleet that is ready. No process outlives the context."""
-    server, limitations = workload.server, {}
+    server, limitations, is_virtual = workload.server, {}, get_environment().is_virtual
     node_count = 3 if server.machine_count == 2 else server.machine_count
-    cores = assign_cores(workload, node_count, is_pinned=options.is_pinned)
+    cores = assign_cores(workload, node_count, is_pinned=options.is_pinned and not is_virtual)
     if node_count != server.machine_count:
         limitations["server.machine_count"] = "a quorum needs 3 nodes, so 3 shared the cores of 2 machines"
-    if not cores.simulator_cores:
+    if is_virtual:
+        limitations["server.cores_per_machine"] = "in virtual time, computing takes no time"
+    elif not cores.simulator_cores:
         limitations["server.cores_per_machine"] = "the host has too few cores, so no process was pinned"
     elif server.cores_per_machine % 1:
         limitations["server.cores_per_machine"] = "rounded up to whole cores"
-    if options.is_pooled and workload.connectivity.tls_enabled:
-        limitations["connectivity.tls_enabled"] = "with --pooled, connections are plaintext"
-    process_count = options.process_count or choose_process_count(workload, cores.simulator_core_count)
+    if (options.is_pooled or is_virtual) and workload.connectivity.tls_enabled:
+        limitations["connectivity.tls_enabled"] = "with --pooled or --virtual, connections are plaintext"
+    process_count = 1 if is_virtual else options.process_count
+    process_count = process_count or choose_process_count(workload, cores.simulator_core_count)
+    # A virtual run gains nothing from waiting for a disk.
+    parent_directory = _MEMORY_DIRECTORY if is_virtual and _MEMORY_DIRECTORY.is_dir() else None
     async with contextlib.AsyncExitStack() as stack:
         directory = options.directory or Path(
-            stack.enter_context(tempfile.TemporaryDirectory(prefix="splitrank-"))
+            stack.enter_context(tempfile.TemporaryDirectory(prefix="splitrank-", dir=parent_directory))
         )
         try:
             async with asyncio.timeout(workload.run.setup_timeout_s):
                 report_progress("Starting the servers", 0.0)
+                settings = _create_server_settings(
+                    workload, is_pooled=options.is_pooled, is_pinned=bool(cores.simulator_cores)
+                )
                 faults = await stack.enter_async_context(
-                    ServerFaults(
+                    (VirtualFaults if is_virtual else ServerFaults)(
                         directory,
                         node_count=node_count,
                         kinds={event.kind for event in workload.timeline},
                         seed=workload.run.seed,
-                        settings=_create_server_settings(
-                            workload, is_pooled=options.is_pooled, is_pinned=bool(cores.simulator_cores)
-                        ),
+                        settings=merge_settings(settings, options.server_settings),
                         cores=cores.node_cores,
                     )
                 )
@@ -180,12 +203,15 @@ async def open_simulation(
                     is_pooled=options.is_pooled,
                     history_directory=history_directory,
                 )
-                holdout_session_count = options.holdout_session_count or plan.holdout_session_count
+                if options.holdout_session_count is not None:
+                    plan = replace(plan, holdout_session_count=options.holdout_session_count)
                 plan = replace(
-                    plan, shop_items=options.shop_items, holdout_session_count=holdout_session_count
+                    plan,
+                    shop_items=options.shop_items,
+                    calibration_session_count=options.calibration_session_count,
                 )
                 operations = await stack.enter_async_context(
-                    Worker(
+                    get_worker_type()(
                         cores.server_cores,
                         Operations.create,
                         config,
@@ -194,7 +220,8 @@ async def open_simulation(
                         command_prefix=faults.get_store_command_prefix(),
                     )
                 )
-                faults.release_store_files = functools.partial(_release_store_files, operations)
+                if not is_virtual:
+                    faults.release_store_files = functools.partial(_release_store_files, operations)
                 parts = await stack.enter_async_context(
                     phases.open_parts(plan, range(process_count), cores.simulator_cores)
                 )

@@ -9,9 +9,10 @@ from typing import Self, TypeVar
 from msgspec.structs import replace
 
 from splitrank.admin.operator import Operator
+from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
-from splitrank.environment import get_monotonic_time, get_unix_time
+from splitrank.environment import get_unix_time
 from splitrank.membership.connections import open_stores
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import create_initial_weights
@@ -19,17 +20,16 @@ from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.records import OfferState
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
 from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
+from splitrank.simulation.server_faults.procedures import retry_while_unavailable
 from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.simulation.workload import Target, Workload
-from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
 from splitrank.versions.lineage import read_parent
 
 ResultT = TypeVar("ResultT")
 
-_RETRY_SECONDS = 0.5
 _MIN_RETRY_TIMEOUT_SECONDS = 60.0
-_POLL_SECONDS = 0.02
+_WATCH_SECONDS = 10.0
 
 
 class Operations:
@@ -65,14 +65,7 @@ class Operations:
 
     async def _retry(self, action: Callable[[], Awaitable[ResultT]]) -> ResultT:
         """Repeat `action` while the store is unavailable, as an operator would."""
-        deadline = get_monotonic_time() + self._retry_timeout_seconds
-        while True:
-            try:
-                return await action()
-            except StoreUnavailableError:
-                if get_monotonic_time() > deadline:
-                    raise
-                await asyncio.sleep(_RETRY_SECONDS)
+        return await retry_while_unavailable(action, self._retry_timeout_seconds)
 
     async def import_catalog(self, shop_items: list[CatalogItem] | None) -> None:
         await self.get_latest_version()  # Waits for the store.
@@ -83,9 +76,10 @@ class Operations:
         return await self._retry(self._operator.get_latest_version)
 
     async def wait_for_publication(self) -> None:
-        version = await self.get_latest_version()
-        while await self.get_latest_version() == version:
-            await asyncio.sleep(_POLL_SECONDS)
+        store = self._operator.stores.control
+        value = await self._retry(lambda: store.get_value(LATEST_KEY))
+        while await self._retry(lambda: store.wait_for_change(LATEST_KEY, value, _WATCH_SECONDS)) == value:
+            pass
 
     async def publish(self) -> int:
         return (await self._retry(self._operator.publish)).model.version

@@ -98,7 +98,6 @@ class Timeline:
             await asyncio.sleep(self._settings.end_time - get_unix_time())
             if self._faults is not None:
                 await self._faults.repair_all()
-                await self._faults.recover_waiting_store()
 
     def _get_handler(self, event: TimelineEvent) -> _Handler | None:
         if event.is_device_event:

@@ -2,20 +2,20 @@
 
 import asyncio
 import contextlib
+import logging
 import random
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self, TypeVar, get_args
+from typing import Any, Self, get_args
 
 import psutil
+from msgspec.structs import replace
 
-from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
-from splitrank.cluster.etcd.recovery import recover_groups
-from splitrank.cluster.etcd.status import fetch_member_statuses, is_node_voting
+from splitrank.cluster.etcd.decision_table import get_quorum_size
+from splitrank.cluster.etcd.status import is_node_voting
 from splitrank.cluster.launcher import LocalCluster, LocalNode
+from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.membership.placement import get_group_count, get_group_nodes
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.runtime.events import wait_for_event
@@ -23,33 +23,25 @@ from splitrank.simulation.server_faults.disks import MachineDisks
 from splitrank.simulation.server_faults.machine import Machine
 from splitrank.simulation.server_faults.namespaces import FaultNotExercisedError, Namespace
 from splitrank.simulation.server_faults.network import PrivateNetwork
+from splitrank.simulation.server_faults.procedures import FaultRecord, Procedures, retry_while_unavailable
 from splitrank.simulation.workload import ServerFaultKind, TimelineEvent
-from splitrank.store.interface import StoreUnavailableError
-
-ResultT = TypeVar("ResultT")
 
 __all__ = ["SERVER_FAULT_KINDS", "FaultNotExercisedError", "FaultRecord", "ServerFaults"]
 
 SERVER_FAULT_KINDS = frozenset(get_args(ServerFaultKind))
-_NETWORK_KINDS = {"partition", "partition_one_way", "power_loss"}
+_NETWORK_KINDS = {"partition", "partition_one_way", "power_loss", "majority_loss"}
 _DISK_KINDS = {"power_loss", "disk_full", "disk_slow"}
 _DISK_LOSS_KINDS = {"empty_disk", "old_disk"}
 _STORE_CHANGE_KINDS = {"store_node_addition", "store_node_replacement"}
-_NODE_CHANGE_KINDS = {"gateway_join", *_STORE_CHANGE_KINDS}
+_DISASTER_KINDS = {"machine_replacement", "majority_loss", "cluster_loss"}
+_NODE_CHANGE_KINDS = {"gateway_join", *_STORE_CHANGE_KINDS, *_DISASTER_KINDS}
 _REPLICA_KINDS = {"partition", "partition_one_way", *_DISK_LOSS_KINDS, *_NODE_CHANGE_KINDS}
 _MAX_ADDED_MACHINE_COUNT = 32
 _NOMINAL_WRITE_SECONDS = 0.001  # `disk_slow` multiplies this latency.
-_DEFAULT_FACTORS = {"disk_slow": 50.0, "server_clock_step": 3600.0}
+_DEFAULT_FACTORS = {"disk_slow": 50.0, "server_clock_step": 3600.0, "packet_loss": 0.2}
 _REJOIN_TIMEOUT_SECONDS = 60.0
-_NODE_CHANGE_TIMEOUT_SECONDS = 300.0
 
-
-@dataclass(slots=True)
-class FaultRecord:
-    kind: str
-    node_names: list[str]
-    start_time: float  # Unix time.
-    end_time: float | None = None  # None until the repair, so forever for a lost machine.
+logger = logging.getLogger(__name__)
 
 
 def _measure_cpu_seconds(machine: Machine) -> float:
@@ -58,17 +50,14 @@ def _measure_cpu_seconds(machine: Machine) -> float:
     return 0.0
 
 
-async def _retry_while_unavailable(action: Callable[[], Awaitable[ResultT]]) -> ResultT:
-    deadline = time.monotonic() + _NODE_CHANGE_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        with contextlib.suppress(StoreUnavailableError):
-            return await action()
-        await asyncio.sleep(0.5)
-    return await action()
-
-
 class ServerFaults:
     """A context manager that owns `cluster`. It isolates networks and disks only as far as `kinds` need."""
+
+    machine_type = Machine
+    unsupported_kinds: tuple[Sequence[str], str] = (
+        ("child_kill", "child_pause", "packet_loss"),
+        "it needs --virtual",
+    )
 
     def __init__(
         self,
@@ -93,6 +82,7 @@ class ServerFaults:
         self._unsupported_reasons = dict.fromkeys(
             _REPLICA_KINDS if node_count == 1 else (), "the cluster has one node"
         )
+        self._unsupported_reasons |= dict.fromkeys(*self.unsupported_kinds)
         self._is_draining = asyncio.Event()
         self._fault_tasks: set[asyncio.Task[object]] = set()
         self._disk_loss_lock, self._store_change_lock = asyncio.Lock(), asyncio.Lock()
@@ -103,25 +93,28 @@ class ServerFaults:
 
     async def __aenter__(self) -> Self:
         async with contextlib.AsyncExitStack() as stack:
-            if self._kinds & {*_NETWORK_KINDS, "machine_loss"}:
-                await self._create_network(stack)
-            hosts = (
-                [self._network.get_host(index) for index in range(self._node_count)] if self._network else []
-            )
-            self.cluster = LocalCluster.create(
-                self._directory, node_count=self._node_count, hosts=hosts, settings=self._settings
-            )
+            self.cluster = await self._create_cluster(stack)
+            self.procedures = Procedures(self.cluster, self.machines, self._create_machine)
             await stack.enter_async_context(self._disk_stack)
             for index, node in enumerate(self.cluster.nodes):
                 node.cores = self._cores[index] if self._cores else ()
                 await self._add_machine(index, node)
             await stack.enter_async_context(self.cluster)
+            stack.callback(asyncio.create_task(self.procedures.recover_when_asked(self.records)).cancel)
             stack.push_async_callback(self.repair_all)
             self._stack = stack.pop_all()
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._stack.aclose()
+
+    async def _create_cluster(self, stack: contextlib.AsyncExitStack) -> LocalCluster:
+        if self._kinds & {*_NETWORK_KINDS, "machine_loss"}:
+            await self._create_network(stack)
+        hosts = list(map(self._network.get_host, range(self._node_count))) if self._network else []
+        return LocalCluster.create(
+            self._directory, node_count=self._node_count, hosts=hosts, settings=self._settings
+        )
 
     async def _create_network(self, stack: contextlib.AsyncExitStack) -> None:
         network = PrivateNetwork(self._node_count + _MAX_ADDED_MACHINE_COUNT)
@@ -137,7 +130,7 @@ class ServerFaults:
             self._settings |= {"listen_host": "0.0.0.0", "admin_listen_host": "0.0.0.0"}
 
     async def _add_machine(self, index: int, node: LocalNode) -> Machine:
-        machine = Machine(index, node, self._network)
+        machine = self.machine_type(index, node, self._network)
         if self._kinds & _DISK_KINDS:
             await self._create_disks(machine)
         if "server_clock_step" in self._kinds:
@@ -165,9 +158,10 @@ class ServerFaults:
     def _select_machines(self, event: TimelineEvent) -> list[Machine]:
         """Every node receives uploads, aggregates and can publish, so those targets are random too."""
         machines = [machine for machine in self.machines if not machine.is_lost]
-        if event.kind in _DISK_LOSS_KINDS | _STORE_CHANGE_KINDS:
+        if event.kind in _DISK_LOSS_KINDS | _STORE_CHANGE_KINDS | _DISASTER_KINDS:
             machines = [machine for machine in machines if not machine.node.config.is_gateway_node]
-        if event.kind in _STORE_CHANGE_KINDS:  # The operator and new installations rely on the first node.
+        if event.kind in _STORE_CHANGE_KINDS | _DISASTER_KINDS:
+            # The operator and new installations rely on the first node.
             machines = [machine for machine in machines if machine.index]
         if not machines:
             raise FaultNotExercisedError("every machine is lost")
@@ -191,7 +185,9 @@ class ServerFaults:
         is_repaired_loss = event.kind == "machine_loss" and event.duration_s is not None
         is_disk_loss = is_repaired_loss or event.kind in _DISK_LOSS_KINDS
         run_fault = self._run_disk_loss if is_disk_loss else self._run_fault
-        if event.kind in _NODE_CHANGE_KINDS:
+        if event.kind in _DISASTER_KINDS:
+            run_fault = self._run_disaster
+        elif event.kind in _NODE_CHANGE_KINDS:
             run_fault = self._run_gateway_join if event.kind == "gateway_join" else self._run_store_change
         task = asyncio.create_task(run_fault(event))
         self._fault_tasks.add(task)
@@ -204,26 +200,12 @@ class ServerFaults:
             await asyncio.wait(self._fault_tasks)
         self._is_draining.clear()
 
-    async def recover_waiting_store(self) -> None:
-        """Run the operator's override if the store waits for a lost machine. Call it after `repair_all`.
-
-        That takes a second fault soon after the loss. The checker still detects any write that it loses.
-        """
-        names = [machine.node.config.name for machine in self.machines if not machine.is_lost]
-        if not 0 < len(names) < len(self.machines):
-            return
-        config, deadline = self.cluster.config, time.monotonic() + _REJOIN_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            statuses = [each for each in await fetch_member_statuses(config) if each.node_name in names]
-            if any(status.state == "leader" for status in statuses):
-                return
-            is_waiting = any(OVERRIDE_COMMAND in status.state for status in statuses)
-            if is_waiting and all(status.state != "unreachable" for status in statuses):
-                self.records.append(record := FaultRecord("store_override", names, time.time()))
-                await recover_groups(config, _REJOIN_TIMEOUT_SECONDS)
-                record.end_time = time.time()
-                return
-            await asyncio.sleep(0.5)
+    def _add_record(self, kind: str, machines: Sequence[Machine]) -> FaultRecord:
+        self.records.append(
+            record := FaultRecord(kind, [each.node.config.name for each in machines], get_unix_time())
+        )
+        logger.info("%s of %s", kind, ", ".join(record.node_names))
+        return record
 
     async def _sleep_until_repair(self, duration_seconds: float | None) -> None:
         await wait_for_event(self._is_draining, duration_seconds)
@@ -243,20 +225,15 @@ class ServerFaults:
         if (index := next(self._machine_indexes, None)) is None:
             raise FaultNotExercisedError(f"a run adds at most {_MAX_ADDED_MACHINE_COUNT} machines")
         host = self._network.get_host(index) if self._network else "127.0.0.1"
-        return await self._add_machine(index, await _retry_while_unavailable(lambda: add_node(host)))
-
-    async def _remove_machine(self, machine: Machine) -> None:
-        machine.is_lost |= machine.node.config.is_gateway_node  # So that no fault restarts it in its drain.
-        await _retry_while_unavailable(lambda: self.cluster.remove_node(machine.node))
-        machine.is_lost = True
+        return await self._add_machine(index, await retry_while_unavailable(lambda: add_node(host)))
 
     async def _run_gateway_join(self, event: TimelineEvent) -> None:
         machine = await self._create_machine(lambda host: self.cluster.add_gateway_node(host=host))
-        self.records.append(record := FaultRecord(event.kind, [machine.node.config.name], time.time()))
+        record = self._add_record(event.kind, [machine])
         await machine.start_if_due()
         await self._sleep_until_repair(event.duration_s)
-        await self._remove_machine(machine)
-        record.end_time = time.time()
+        await self.procedures.remove_machine(machine)
+        record.end_time = get_unix_time()
 
     async def _run_store_change(self, event: TimelineEvent) -> None:
         """Change one store node at a time. Any other fault may overlap the change."""
@@ -264,19 +241,60 @@ class ServerFaults:
             if self._is_draining.is_set():
                 raise FaultNotExercisedError("an earlier change of store nodes did not end before the drain")
             old_machine = self._select_machines(event)[0]
-            replaced_node = old_machine.node if event.kind == "store_node_replacement" else None
-            new_machine = await self._create_machine(
-                lambda host: self.cluster.add_store_node(host=host, replaced_node=replaced_node)
-            )
-            new_machine.node.cores = old_machine.node.cores
-            names = [machine.node.config.name for machine in (old_machine, new_machine)]
-            self.records.append(record := FaultRecord(event.kind, names, time.time()))
-            if replaced_node is None:
+            is_replacement = event.kind == "store_node_replacement"
+            new_machine = await self.procedures.add_store_machine(old_machine, is_replacement=is_replacement)
+            record = self._add_record(event.kind, [old_machine, new_machine])
+            if not is_replacement:
                 await new_machine.start_if_due()
             await self._sleep_until_repair(event.duration_s)
             await new_machine.start_if_due()
-            await self._remove_machine(old_machine)
-            record.end_time = time.time()
+            await self.procedures.remove_machine(old_machine)
+            record.end_time = get_unix_time()
+
+    async def _run_disaster(self, event: TimelineEvent) -> None:
+        """Begin with a healthy store. Faults that lose no disk may overlap the procedure."""
+        procedures = self.procedures
+        async with self._disk_loss_lock, self._store_change_lock:
+            await procedures.wait_for_store()
+            target = "random" if event.kind == "machine_replacement" else "all"
+            machines = self._select_machines(replace(event, target=target, fraction=None))
+            if event.kind == "majority_loss":
+                machines = self._rng.sample(machines, get_quorum_size(len(machines) + 1))
+            record = self._add_record(event.kind, machines)
+            if event.kind == "cluster_loss":
+                restore_backup = await procedures.back_up_store()
+                await self._sleep_until_repair(event.duration_s)
+                record.kind = self._rng.choice(("cluster_loss", "secrets_loss"))
+                await procedures.erase_cluster(loses_secrets=record.kind == "secrets_loss")
+                await procedures.wait_for_store()
+                await restore_backup()
+            elif event.kind == "majority_loss":
+                async with self._block_links(machines, is_symmetric=True):
+                    await self._sleep_until_repair(event.duration_s)
+                    for machine in machines:
+                        await machine.destroy()
+                await procedures.recover_store()
+                await procedures.replace_machines(machines)
+            else:
+                await machines[0].destroy()
+                await self._sleep_until_repair(event.duration_s)
+                await procedures.replace_machines(machines)
+            await procedures.wait_for_store()
+            record.end_time = get_unix_time()
+
+    @contextlib.asynccontextmanager
+    async def _block_links(self, sources: Sequence[Machine], *, is_symmetric: bool) -> AsyncIterator[None]:
+        """Drop the packets from `sources` to the other machines."""
+        assert self._network
+        links = [
+            (each.index, other.index) for each in sources for other in self.machines if other not in sources
+        ]
+        links += [link[::-1] for link in links if is_symmetric]
+        await self._network.change_blocks(links, 1)
+        try:
+            yield
+        finally:
+            await self._network.change_blocks(links, -1)
 
     def _reserve_permanent_loss(self, names: Sequence[str]) -> None:
         """Without a majority the store never commits again, so the run could neither drain nor be checked."""
@@ -289,16 +307,16 @@ class ServerFaults:
 
     async def _run_fault(self, event: TimelineEvent) -> list[Machine]:
         machines = self._select_machines(event)
-        record = FaultRecord(event.kind, [machine.node.config.name for machine in machines], time.time())
         if is_permanent := event.kind == "machine_loss" and event.duration_s is None:
-            self._reserve_permanent_loss(record.node_names)
-        self.records.append(record)
+            self._reserve_permanent_loss([machine.node.config.name for machine in machines])
+        record = self._add_record(event.kind, machines)
 
         async def run_on_machine(machine: Machine) -> None:
             machine.fault_count += 1
             async with self._apply_fault(event, machine):
                 await self._sleep_until_repair(0 if machine.is_lost else event.duration_s)
             machine.fault_count -= 1
+            logger.info("%s of %s is repaired", event.kind, machine.node.config.name)
             await machine.start_if_due()
 
         if event.kind == "rolling_restart":
@@ -309,20 +327,24 @@ class ServerFaults:
         else:
             await asyncio.gather(*map(run_on_machine, machines))
         if not is_permanent:
-            record.end_time = time.time()
+            record.end_time = get_unix_time()
         return machines
 
     async def _restart_gracefully(self, machine: Machine) -> None:
         async with machine.keep_stopped(is_graceful=True):
-            deadline, config = time.monotonic() + _REJOIN_TIMEOUT_SECONDS, machine.node.config
-        while not self._is_draining.is_set() and time.monotonic() < deadline:
+            deadline, config = get_monotonic_time() + _REJOIN_TIMEOUT_SECONDS, machine.node.config
+        while not self._is_draining.is_set() and get_monotonic_time() < deadline:
             if await is_gateway_ready(config) and await is_node_voting(config):
                 return
             await asyncio.sleep(0.2)
 
+    @staticmethod
+    def _get_factor(event: TimelineEvent) -> float:
+        return _DEFAULT_FACTORS.get(event.kind, 0.0) if event.factor is None else event.factor
+
     @contextlib.asynccontextmanager
     async def _apply_fault(self, event: TimelineEvent, machine: Machine) -> AsyncIterator[None]:
-        factor = _DEFAULT_FACTORS.get(event.kind, 0.0) if event.factor is None else event.factor
+        factor = self._get_factor(event)
         async with contextlib.AsyncExitStack() as stack:
             match event.kind:
                 case "process_kill":
@@ -342,11 +364,10 @@ class ServerFaults:
                     machine.is_lost |= event.kind == "machine_loss" and event.duration_s is None
                 case "old_disk":
                     await stack.enter_async_context(machine.roll_back_disk())
-                case "partition" | "partition_one_way" if self._network:
-                    links = [(machine.index, other.index) for other in self.machines if other is not machine]
-                    links += [link[::-1] for link in links if event.kind == "partition"]
-                    await self._network.change_blocks(links, 1)
-                    stack.push_async_callback(self._network.change_blocks, links, -1)
+                case "partition" | "partition_one_way":
+                    await stack.enter_async_context(
+                        self._block_links([machine], is_symmetric=event.kind == "partition")
+                    )
                 case "disk_full" if machine.disks:
                     await stack.enter_async_context(machine.keep_disks_full())
                 case "disk_slow" if machine.disks:

@@ -6,14 +6,18 @@ import os
 import shutil
 import signal
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import TypeVar
 
 from splitrank.cluster.launcher import LocalNode
 from splitrank.runtime.events import wait_for_event
+from splitrank.runtime.secrets import SecretFiles
 from splitrank.simulation.server_faults.disks import MachineDisks
 from splitrank.simulation.server_faults.namespaces import run_command
 from splitrank.simulation.server_faults.network import PrivateNetwork
+
+ResultT = TypeVar("ResultT")
 
 
 class Machine:
@@ -28,6 +32,12 @@ class Machine:
         self._stop_count = self._pause_count = 0
         self._clock_offset_seconds = 0.0
         self._clock_path = node.config_path.with_name("clock-offset")
+        topology_path = SecretFiles(node.config.secrets_directory).topology
+        self.saved_topology = topology_path.read_bytes() if topology_path.exists() else b""
+
+    async def run_command(self, command: Callable[[], Awaitable[ResultT]]) -> ResultT:
+        """Run an operator's command. In virtual time, the faults of this machine affect it."""
+        return await command()
 
     def update_command_prefix(self) -> None:
         self.node.command_prefix = (
@@ -87,6 +97,10 @@ class Machine:
             self._stop_count -= 1
             await self.start_if_due()
 
+    async def destroy(self) -> None:
+        async with self.keep_stopped(is_silent=True):
+            self.is_lost = True
+
     @contextlib.asynccontextmanager
     async def keep_paused(self) -> AsyncIterator[None]:
         self._pause_count += 1
@@ -116,32 +130,35 @@ class Machine:
             is_repaired.set()
             await task
 
+    def _add_clock_offset(self, seconds: float) -> None:
+        self._clock_offset_seconds += seconds
+        with self._clock_path.open("r+b") as file:  # In place, because the processes have it mapped.
+            file.write(struct.pack("d", self._clock_offset_seconds))
+
     @contextlib.asynccontextmanager
     async def offset_clock(self, seconds: float) -> AsyncIterator[None]:
-        def add_offset(change_seconds: float) -> None:
-            self._clock_offset_seconds += change_seconds
-            with self._clock_path.open("r+b") as file:  # In place, because the processes have it mapped.
-                file.write(struct.pack("d", self._clock_offset_seconds))
-
-        add_offset(seconds)
+        self._add_clock_offset(seconds)
         try:
             yield
         finally:
-            add_offset(-seconds)
+            self._add_clock_offset(-seconds)
+
+    async def _copy_directory(self, source: Path, destination: Path) -> None:
+        destination.mkdir(parents=True, exist_ok=True)
+        await run_command("cp", "-a", "--sparse=always", f"{source}/.", destination)
+        # Otherwise a later power loss would turn an old disk into a damaged one.
+        await run_command("find", destination, "-exec", "sync", "{}", "+")
 
     @contextlib.asynccontextmanager
     async def roll_back_disk(self) -> AsyncIterator[None]:
         """Copy the store on entry. On exit, restart the node from that copy."""
         copy = self.node.config_path.with_name(f"old-store-{id(asyncio.current_task())}")
         async with self.keep_paused(), self._lock:
-            await run_command("cp", "-a", "--sparse=always", f"{self._get_store_directory()}/.", copy)
+            await self._copy_directory(self._get_store_directory(), copy)
         try:
             yield
         finally:
             async with self.keep_stopped(is_silent=True):
                 self.erase_disk()
-                self._get_store_directory().mkdir(parents=True, exist_ok=True)
-                await run_command("cp", "-a", f"{copy}/.", self._get_store_directory())
-                # Otherwise a later power loss would turn the old disk into a damaged one.
-                await run_command("find", self._get_store_directory(), "-exec", "sync", "{}", "+")
+                await self._copy_directory(copy, self._get_store_directory())
             shutil.rmtree(copy)

@@ -29,7 +29,7 @@ LONG_DWELL_FACTOR = 2.5  # A dwell of this many medians is long; one below the m
 _DWELL_SENSITIVITY = 0.5  # Log dwell per unit of utility.
 _DWELL_SIGMA = 0.5
 _MAX_FATIGUE_COUNT = 8
-_CALIBRATION_SESSION_COUNT = 200
+CALIBRATION_SESSION_COUNT = 200
 _CALIBRATION_TILE_COUNT = 120
 
 
@@ -130,12 +130,14 @@ class PreferenceModel:
         positions = np.arange(first_position, first_position + count)
         return self.inventory.popularity_order.take(positions, mode="wrap")
 
+    calibration_session_count = CALIBRATION_SESSION_COUNT
+
     @cached_property
     def calibration(self) -> tuple[float, float]:
         """Return the bias that yields `tap_probability` under popularity order, and the median utility."""
         demand_shifts, self.demand_shifts = self.demand_shifts, []
         viewports = []
-        for session_index in range(_CALIBRATION_SESSION_COUNT):
+        for session_index in range(self.calibration_session_count):
             session = ShopperSession(self, -1 - session_index, session_index=0)
             for position in range(0, _CALIBRATION_TILE_COUNT, VIEWPORT_TILE_COUNT):
                 tiles = self.get_popular_tiles(position, VIEWPORT_TILE_COUNT)

@@ -1,0 +1,1 @@
+"""Processes, clocks and a network in virtual time, which one seed determines."""

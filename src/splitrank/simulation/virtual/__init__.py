@@ -1,0 +1,1 @@
+"""Runs a cluster and its fleet in one process, in virtual time."""

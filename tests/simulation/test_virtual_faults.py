@@ -1,0 +1,90 @@
+"""Faults and the operator's procedures on whole nodes, in virtual time."""
+
+import asyncio
+
+import pytest
+
+from fixtures.waiting import wait_until
+from splitrank.admin.operator import open_operator
+from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.membership.probes import is_gateway_ready
+from splitrank.simulation.server_faults.injector import FaultNotExercisedError
+from splitrank.simulation.server_faults.procedures import retry_while_unavailable
+from splitrank.simulation.virtual.machines import VirtualFaults, list_node_processes
+from splitrank.simulation.workload import TimelineEvent
+
+pytestmark = [pytest.mark.slow, pytest.mark.virtual_time]
+
+
+@pytest.fixture
+async def faults(tmp_path):
+    settings = {"gateway": {"worker_count": 1}, "store": {"absent_member_timeout_seconds": 3600}}
+    async with VirtualFaults(tmp_path, node_count=3, kinds=(), settings=settings) as faults:
+        yield faults
+
+
+@pytest.fixture
+async def operator(faults):
+    async with open_operator(faults.cluster.config) as operator:
+        await operator.import_catalog([CatalogItem("item")])
+        await operator.set_controls(is_training_enabled=False)
+        await faults.procedures.wait_for_store()
+        await faults.cluster.wait_until_ready()
+        yield operator
+
+
+async def is_training_enabled(operator):
+    return (await retry_while_unavailable(operator.set_controls)).is_training_enabled
+
+
+@pytest.mark.covers("machine_replacement", "majority_loss", "cluster_loss")
+@pytest.mark.parametrize(
+    ("kind", "new_node_count", "has_new_epoch"),
+    [("machine_replacement", 1, False), ("majority_loss", 2, True), ("cluster_loss", 0, True)],
+)
+async def test_procedure_repairs_the_store(faults, operator, kind, new_node_count, has_new_epoch):
+    await faults.inject(TimelineEvent(0, kind, duration_s=1))
+    voter_names = {each.node_name for each in await fetch_member_statuses(operator.config) if each.is_voting}
+    assert (len(voter_names), len(voter_names - {"node-1", "node-2", "node-3"})) == (3, new_node_count)
+    assert (await operator.get_latest_version() > 1000) == has_new_epoch
+    assert not await is_training_enabled(operator)
+
+
+async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(faults, operator):
+    await faults.machines[2].destroy()
+    await faults.inject(TimelineEvent(0, "process_kill", duration_s=0, fraction=1))
+    await wait_until(lambda: faults.records[-1].kind == "store_override" and faults.records[-1].end_time)
+    assert [len(record.node_names) for record in faults.records] == [2, 2]
+    assert not await is_training_enabled(operator)
+
+
+async def test_permanent_loss_of_a_minority_needs_no_override_and_that_of_a_majority_is_refused(
+    faults, operator
+):
+    await faults.inject(TimelineEvent(0, "machine_loss"))
+    with pytest.raises(FaultNotExercisedError, match="majority of 3 store members"):
+        await faults.inject(TimelineEvent(0, "machine_loss"))
+    await asyncio.sleep(60)
+    assert [record.kind for record in faults.records] == ["machine_loss"]
+
+
+@pytest.mark.covers("child_kill", "child_pause", "packet_loss")
+async def test_faults_of_single_processes_and_packets(faults, operator):
+    def list_processes():
+        return [process for node in faults.cluster.nodes for process in list_node_processes(node)]
+
+    processes = list_processes()
+    await faults.inject(TimelineEvent(0, "child_kill", duration_s=2))
+    assert len(set(processes) - set(list_processes())) == 1 and len(list_processes()) == len(processes)
+
+    pause = asyncio.create_task(faults.inject(TimelineEvent(0, "child_pause", duration_s=5, target="all")))
+    await wait_until(lambda: any(process.suspension_count for process in list_processes()))
+    await pause
+    await wait_until(lambda: not any(process.suspension_count for process in list_processes()))
+
+    loss = asyncio.create_task(faults.inject(TimelineEvent(0, "packet_loss", duration_s=5, factor=1)))
+    await asyncio.sleep(1)
+    assert not await is_gateway_ready(operator.config)
+    await loss
+    await faults.cluster.wait_until_ready()
