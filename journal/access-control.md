@@ -63,6 +63,17 @@ need to be refused, and the aggregators already did so. So erased devices have t
 never read. An aggregator holds 24 bytes for each device of its shard. It refuses with `rate_limited`, because `stale` would
 be untrue, and a retry of a counted upload still gets its receipt.
 
+`python -m benchmarks.erasures`, with 1,010,000 erased devices on one etcd member. It ran once on a shared machine with a load
+of 50 to 100 on 32 cores, so only CPU times and sizes are given:
+
+| Cost | Gateway worker | Aggregator of one of four shards | The command |
+|---|--:|--:|--:|
+| Memory | below 0.01 MB | 6.2 MB | |
+| CPU time for one more erasure | 3 to 5 ms | 15 to 26 ms | 41 to 53 ms |
+
+A request for 10,000 devices rewrites every bucket, and takes 3.6 s of the command's CPU time. With keys that were unrelated
+to their bucket, the aggregator sorted all of them for each erasure, and needed 42 to 62 ms.
+
 An erasure replaced a segment only if the log's head had not moved, so a slow command never won against appends. Now a
 sealed segment is replaced whatever the head is, and an aggregator seals its batches when it sees an erasure's barrier.
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from splitrank.access.formats import ERASED_PREFIX, REVOKED_PREFIX, decode_listed_devices
 from splitrank.access.records import AccessFollower, AccessRecord
 from splitrank.aggregation.log import ShardLog
-from splitrank.aggregation.uploads import UploadTable, compute_device_keys
+from splitrank.aggregation.uploads import UploadTable
 from splitrank.environment import get_unix_time
 
 
@@ -25,10 +25,11 @@ class RevokedDevices:
 
     def _load_bucket(self, name: str, record: AccessRecord) -> None:
         rows = decode_listed_devices(record.content)
-        words = np.frombuffer(rows["device_id"].tobytes(), [("device_id", "<u8", 2)])
-        shards = words["device_id"][:, 0].astype(np.uint32) % self._shard_count  # As in `compute_shard`.
-        is_own = shards == self._log.shard
-        self._buckets[name] = compute_device_keys(words)[is_own], rows["expires_at"][is_own]
+        words = np.frombuffer(rows["device_id"].tobytes(), "<u8").reshape(-1, 2)
+        shards = words[:, 0].astype(np.uint32) % self._shard_count  # As in `compute_shard`.
+        indices = np.flatnonzero(shards == self._log.shard)
+        indices = indices[words[indices, 1].argsort()]
+        self._buckets[name] = words[indices, 1], rows["expires_at"][indices]
         self._sorted_columns = None
 
     async def follow_barrier(self) -> bool:
@@ -50,10 +51,12 @@ class RevokedDevices:
         if not self._buckets:
             return []
         if self._sorted_columns is None:
-            keys, expiry_times = map(np.concatenate, zip(*self._buckets.values(), strict=True))
-            order = keys.argsort()
+            # A key's highest byte selects its bucket, so in this order most keys are already sorted.
+            buckets = sorted(self._buckets.values(), key=lambda bucket: bucket[0][:1].tolist())
+            keys, expiry_times = map(np.concatenate, zip(*buckets, strict=True))
+            order = keys.argsort(kind="stable")
             self._sorted_columns = keys[order], expiry_times[order]
-        (keys, expiry_times), upload_keys = self._sorted_columns, compute_device_keys(uploads.rows)
+        (keys, expiry_times), upload_keys = self._sorted_columns, uploads.rows["device_id"][:, 1]
         starts, ends = keys.searchsorted(upload_keys), keys.searchsorted(upload_keys, side="right")
         return [
             index
