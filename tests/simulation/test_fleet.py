@@ -4,7 +4,7 @@ from fixtures.scripted_gateway import GATEWAYS, VirtualPhone, create_token
 from splitrank.device import DeviceOptions
 from splitrank.device.client import ProtocolClient
 from splitrank.simulation.fleet.app import SimulatedStorage
-from splitrank.simulation.fleet.catalog_view import CatalogNotice, CatalogView
+from splitrank.simulation.fleet.catalog_view import CatalogGroundTruth, CatalogNotice
 from splitrank.simulation.fleet.snapshots import create_light_state
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
@@ -25,7 +25,7 @@ def test_storage_of_a_light_client_keeps_the_cursor_the_model_and_the_queue():
 
 
 def test_popularity_baseline_skips_removed_items_and_wraps():
-    view = CatalogView(SyntheticCatalog(CatalogConfig(item_count=5, category_count=1), 1, 0).inventory)
+    view = CatalogGroundTruth(SyntheticCatalog(CatalogConfig(item_count=5, category_count=1), 1, 0).inventory)
     order = view.inventory.popularity_order.tolist()
     view.apply_notice(CatalogNotice(0.0, 2, 0, order[:2]))
     assert view.list_popular_items(0, 2) == (order[2:4], 4)

@@ -24,7 +24,7 @@ class CatalogNotice(NamedTuple):
     offers: tuple[OfferState, ...] = ()
 
 
-class CatalogView:
+class CatalogGroundTruth:
     def __init__(self, inventory: Inventory) -> None:
         self.inventory = inventory
         self.removal_times: dict[int, float] = {}

@@ -15,7 +15,7 @@ from splitrank.runtime.secrets import load_token_keys
 from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.part import PartChecker
 from splitrank.simulation.checker.records import RunSettings
-from splitrank.simulation.fleet.catalog_view import CatalogView
+from splitrank.simulation.fleet.catalog_view import CatalogGroundTruth
 from splitrank.simulation.fleet.plan import FleetPlan
 from splitrank.simulation.fleet.snapshots import LibrarySnapshots
 from splitrank.simulation.fleet.sockets import create_fleet_tls_context
@@ -41,7 +41,7 @@ class PartContext:
         self.preferences = create_preferences(plan.create_inventory(), workload)
         self.preferences.calibration_session_count = plan.calibration_session_count
         _ = self.preferences.calibration  # Slow, so it is computed before the run.
-        self.catalog = CatalogView(self.preferences.inventory)
+        self.catalog = CatalogGroundTruth(self.preferences.inventory)
         self.tls_context = create_fleet_tls_context(plan.ca_certificate_path)
         self.statistics = FleetStatistics()
         self.usage_counts: Counter[str] = Counter()  # How often each parameter took effect.

@@ -14,7 +14,7 @@ from splitrank.model.history import History, join_events
 from splitrank.model.ranking import DisplayState, RankedPool, rank_pool, score_candidates
 from splitrank.model.shapes import decode_manifest_weights
 from splitrank.protocol.versions import Manifest
-from splitrank.simulation.fleet.catalog_view import CatalogView
+from splitrank.simulation.fleet.catalog_view import CatalogGroundTruth
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.reaction import create_reaction_event
 from splitrank.simulation.fleet.snapshots import LibraryDownloader
@@ -27,7 +27,7 @@ _MIN_SITUATION_STRIDE = 5
 
 
 def _scroll_session(
-    shopper: ShopperSession, manifest: Manifest, candidates: CandidateSet, catalog: CatalogView
+    shopper: ShopperSession, manifest: Manifest, candidates: CandidateSet, catalog: CatalogGroundTruth
 ) -> Iterator[tuple[float, History, RankedPool]]:
     """Yield each viewport's summed tap probability, and the history and the ranking after it."""
     pool, history = candidates.pool, History()
