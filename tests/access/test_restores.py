@@ -17,9 +17,11 @@ from splitrank.access.formats import decode_listed_devices
 from splitrank.access.records import AccessRecords, merge_records
 from splitrank.access.restores import mark_copy_as_served
 from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.runtime.secrets import SecretFiles
+from splitrank.store import fencing
 from splitrank.store.records import encode_record
 from splitrank.store.sqlite import SqliteStore
 
@@ -99,6 +101,18 @@ async def test_credentials_await_confirmation_unless_the_copy_survived(operator,
         assert await list_accepted_names(operator, secrets) == []
         await operator.confirm_credentials(["kept"])
     assert await list_accepted_names(operator, secrets) == ["kept"]
+
+
+async def test_recovery_that_may_have_lost_a_revocation_suspends_the_credentials(operator, files):
+    mark_copy_as_served(files)
+    secrets = {"admin": files.admin_credential.read_text()}
+    await operator.stores.control.commit(
+        expected={}, puts={fencing.RESTORING_KEY: fencing._RECOVERY_REQUIRED}
+    )
+    await finish_recovery(operator)
+    assert await list_accepted_names(operator, secrets) == []
+    await operator.confirm_credentials(["admin"])
+    assert await list_accepted_names(operator, secrets) == ["admin"]
 
 
 async def test_copy_of_another_cluster_is_ignored(operator, files, tmp_path):
