@@ -1,4 +1,5 @@
 import select
+import sys
 
 import pytest
 
@@ -28,3 +29,14 @@ def test_each_source_gets_its_own_datagrams_in_batches_beyond_one_vector(impleme
             assert [client.recv(1 << 16) for _ in range(index + 1)] == [bytes([index]) * 1200] * index + [
                 b"last"
             ]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="socket filters need Linux")
+def test_filter_drops_only_uploads_and_delayed_syncs():
+    with udp.open_udp_socket("127.0.0.1", 0) as server, DatagramSocket(server.getsockname()[1]) as client:
+        server.settimeout(60)
+        for is_enabled, expected_kinds in [(True, [2, 3, 4]), (False, [0, 1, 2, 3, 4])]:
+            server.set_background_filter(is_enabled)
+            for kind in range(5):
+                client.send(bytes([1, kind]))
+            assert sorted(server.recv(2)[1] for _ in expected_kinds) == expected_kinds

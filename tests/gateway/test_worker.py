@@ -14,6 +14,10 @@ from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.certificates import generate_cluster_secrets, write_node_secrets
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.gateway.admission import ShedLevel
+from splitrank.gateway.https.messages import RequestHead
+from splitrank.gateway.worker import GatewayWorker
+from splitrank.protocol.datagrams import PROBE_QUERY
 from splitrank.protocol.framing import decode_frame
 from splitrank.protocol.messages import (
     MODELS_PATH,
@@ -230,6 +234,26 @@ async def test_one_token_cannot_pull_unlimited_bytes(gateway):
     assert sum(len(response.body) for response in responses) < 1.5 * BYTE_LIMIT
     assert {each.refusal.code for each in responses if each.status != 200} == {RefusalCode.RATE_LIMITED}
     await gateway.sync()
+
+
+async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway):
+    """Only connections without a token are served last, so a carrier's NAT is not punished for shedding."""
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    worker.load_monitor.shed_level = ShedLevel.UPLOADS
+    for token, expected in [(gateway.issue_token(), (b"503", True)), (bytes(126), (b"401", False))]:
+        body = encode_message(UploadRequest(token, os.urandom(16), 1, UploadKind.DELTA, b"\1"))
+        response = worker.routes.handle_request(RequestHead("POST", UPLOADS_PATH, len(body), True), body)
+        assert (response.head.split()[1], response.is_authenticated) == expected
+
+
+async def test_probe_is_refused_only_while_datagrams_were_recently_dropped(gateway):
+    worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
+    head, statuses = RequestHead("POST", SYNC_PATH, 0, True, query=(PROBE_QUERY,)), []
+    worker.load_monitor.record_dropped_syncs()
+    for _ in range(41):
+        statuses.append(worker.routes.handle_request(head, b"").head.split()[1])
+        worker.load_monitor.end_window()
+    assert statuses == [b"503"] * 40 + [b"400"]
 
 
 async def test_retry_parameters_reach_devices(gateway):

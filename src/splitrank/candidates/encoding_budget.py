@@ -25,16 +25,16 @@ class EncodingBudget:
 
     def __init__(self) -> None:
         self.executor: ThreadPoolExecutor | None = None  # None while the budget is not enforced.
-        self._repaid_at = 0.0
+        self._refill_time = 0.0
 
     def start_enforcing(self) -> None:
-        self.executor, self._repaid_at = ThreadPoolExecutor(1, "overlays"), 0.0
+        self.executor, self._refill_time = ThreadPoolExecutor(1, "overlays"), 0.0
 
     @property
     def is_exhausted(self) -> bool:
         return (
             self.executor is not None
-            and self._repaid_at - get_monotonic_time() > _BURST_SECONDS / _TIME_FRACTION
+            and self._refill_time - get_monotonic_time() > _BURST_SECONDS / _TIME_FRACTION
         )
 
     def yield_to_event_loop(self) -> None:
@@ -44,7 +44,7 @@ class EncodingBudget:
     def run_encoding(self, encode: Callable[[], _Result]) -> _Result:
         start_time = get_cpu_time()
         result = encode()
-        self._repaid_at = (
-            max(self._repaid_at, get_monotonic_time()) + (get_cpu_time() - start_time) / _TIME_FRACTION
+        self._refill_time = (
+            max(self._refill_time, get_monotonic_time()) + (get_cpu_time() - start_time) / _TIME_FRACTION
         )
         return result

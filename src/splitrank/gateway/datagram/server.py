@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 
 from splitrank.environment import get_monotonic_time
@@ -16,6 +17,7 @@ from splitrank.protocol.datagrams import RequestKind
 
 _RECEIVES_PER_ROUND = 4096
 _REQUESTS_PER_ROUND = 192
+_MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _EXPIRY_SECONDS = 0.5
 _DRAIN_TIMEOUT_SECONDS = 5.0
@@ -36,6 +38,9 @@ class PacketQueue:
 
     def __bool__(self) -> bool:
         return any(self._batches.values())
+
+    def count_packets(self, kind: RequestKind) -> int:
+        return sum(len(batch) for _, batch in self._batches[bytes([kind])])
 
     def add_packets(self, packets: list[Packet], now: float) -> None:
         by_kind: dict[bytes, list[Packet]] = {kind: [] for kind in self._batches}
@@ -81,6 +86,8 @@ class DatagramServer:
         self._socket = udp_socket
         self._endpoint = DatagramEndpoint(handle_message, sealer, udp_socket.send_datagrams)
         self._queue = PacketQueue(load_monitor)
+        self._is_filtering = False
+        self._backlog_start_time = math.inf
         self._load_monitor = load_monitor
         self._rounds = RoundScheduler(
             udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds
@@ -109,4 +116,17 @@ class DatagramServer:
             metrics.REQUEST_SECONDS.observe(queue_delay + get_monotonic_time() - now)
         has_backlog = bool(self._queue)
         self._load_monitor.has_drained |= not has_backlog
+        self._backlog_start_time = min(self._backlog_start_time, now) if has_backlog else math.inf
+        if has_backlog or self._is_filtering:
+            self._update_filter(now)
         return has_backlog
+
+    def _update_filter(self, now: float) -> None:
+        should_filter = self._queue.count_packets(RequestKind.DELAYED_SYNC) > _MAX_DELAYED_COUNT
+        if should_filter != self._is_filtering:
+            self._is_filtering = should_filter
+            self._socket.set_background_filter(should_filter)
+        if (
+            should_filter and now - self._backlog_start_time > _EXPIRY_SECONDS
+        ):  # Anyone can cause a short burst.
+            self._load_monitor.record_dropped_syncs()

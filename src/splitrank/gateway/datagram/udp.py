@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import logging
 import mmap
 import socket
 import struct
@@ -11,7 +12,7 @@ from typing import Any
 
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
-from splitrank.protocol.datagrams import MAX_DATAGRAM_BYTES, MAX_PART_COUNT
+from splitrank.protocol.datagrams import MAX_DATAGRAM_BYTES, MAX_PART_COUNT, RequestKind
 
 # A datagram, its source as `pack_address` returns it, and what the socket needs to reply.
 Packet = tuple[bytes, bytes, Any]
@@ -26,12 +27,21 @@ _VECTOR_LENGTH = 256
 _IP_PKTINFO = 8
 _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE = 10, 3
 _UDP_SEGMENT = 103
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
 _PKTINFO_HEADER = struct.pack("@Nii", 28, socket.IPPROTO_IP, _IP_PKTINFO)  # cmsghdr
 _MESSAGE_HEADER = struct.Struct("@PIPNPNi4xI4x")  # mmsghdr
 _NAME_BYTES, _CONTROL_BYTES = 16, 32  # sockaddr_in; cmsghdr and in_pktinfo
 # Without `ipi_ifindex`, so that a reply keeps the local address and routing selects the interface.
 _RECEIVED_SLOT = struct.Struct("2x6s28x4s24x")
 _SENT_SLOT = struct.Struct("@H6s8x16s4x4s8xPN")  # The name, the control message and an iovec.
+_BACKGROUND_FILTER = (  # Classic BPF: opcode, jump if true, jump if false, operand.
+    (0x30, 0, 0, 8 + 1),  # Load `kind`, which follows the UDP header and the version.
+    (0x25, 0, 1, RequestKind.DELAYED_SYNC),  # If it is greater,
+    (0x06, 0, 0, 0xFFFF),  # accept the datagram,
+    (0x06, 0, 0, 0),  # and otherwise drop it.
+)
+
+logger = logging.getLogger(__name__)
 
 
 def pack_address(address: tuple[str, int]) -> bytes:
@@ -58,6 +68,9 @@ class UdpSocket(socket.socket):
                     metrics.BYTES.counts["sent"] += self.sendto(datagram, packet[2])
             except OSError:
                 metrics.DATAGRAMS.counts["send_failed"] += 1
+
+    def set_background_filter(self, is_enabled: bool) -> None:
+        """Make the kernel drop uploads and delayed syncs, if it can. They then fill no buffer."""
 
 
 class _MessageVector:
@@ -108,6 +121,16 @@ class LinuxUdpSocket(UdpSocket):
         # Never fragment, and ignore ICMP's reports of the path MTU, which anyone can forge.
         self.setsockopt(socket.IPPROTO_IP, _IP_MTU_DISCOVER, _IP_PMTUDISC_PROBE)
         self._set_segment_size(MAX_DATAGRAM_BYTES)
+
+    def set_background_filter(self, is_enabled: bool) -> None:
+        code = ctypes.create_string_buffer(
+            b"".join(struct.pack("@HBBI", *each) for each in _BACKGROUND_FILTER)
+        )
+        program = struct.pack("@HP", len(_BACKGROUND_FILTER), ctypes.addressof(code))
+        with contextlib.suppress(OSError):
+            self.setsockopt(
+                socket.SOL_SOCKET, _SO_ATTACH_FILTER if is_enabled else _SO_DETACH_FILTER, program
+            )
 
     def _set_segment_size(self, size: int) -> None:
         self._has_segmentation = False
@@ -162,4 +185,8 @@ def open_udp_socket(host: str, port: int) -> UdpSocket:
     except OSError as error:
         udp_socket.close()
         raise SplitRankError(f"cannot listen on UDP {host}:{port}: {error.strerror}") from error
+    if udp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < _BUFFER_BYTES and host != "127.0.0.1":
+        logger.warning(
+            "bursts of datagrams may be lost; set net.core.rmem_max and wmem_max to %d", _BUFFER_BYTES
+        )
     return udp_socket
