@@ -1,5 +1,7 @@
 # Finding a silent gateway without feeding an overload
 
+This design and its benchmark are at commit 8a5399e. [request-scheduler.md](request-scheduler.md) replaced both.
+
 ## The problem
 
 A device learns the live gateways only from a response, so after a machine goes silent its devices each send one more request to it,

@@ -1,6 +1,6 @@
 """An open-loop load generator of protocol-only devices, which checks every response.
 
-A device runs the SDK's RetryPolicy and Transport, but keeps no items and does not rank or train.
+A device runs the SDK's Scheduler over HTTPS, but keeps no items and does not rank or train.
 `splitrank simulate` runs whole devices and measures the feed as well.
 """
 
@@ -26,11 +26,26 @@ from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.device.clock import Clock
 from splitrank.device.connection import Connection, HttpResponse
 from splitrank.device.exchange import Request, Response
-from splitrank.device.retry import RetryPolicy
-from splitrank.device.schedule import SYNC_JITTER_FRACTION
+from splitrank.device.gateways import GatewayList
+from splitrank.device.networks import NetworkHistory, NetworksRecord
+from splitrank.device.scheduler import (
+    QUIET_PERIOD_SECONDS,
+    SYNC_JITTER_FRACTION,
+    Attempt,
+    RequestType,
+    Scheduler,
+)
 from splitrank.device.transport import Transport, TransportError
 from splitrank.gateway.directory import GatewayDirectory
-from splitrank.protocol.messages import UPLOAD_ID_SIZE, OutcomeStatus, UploadKind, UploadRequest
+from splitrank.protocol.messages import (
+    SYNC_PATH,
+    UPLOAD_ID_SIZE,
+    UPLOADS_PATH,
+    OutcomeStatus,
+    RetryParameters,
+    UploadKind,
+    UploadRequest,
+)
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
 from splitrank.protocol.token_format import get_device_id
 from splitrank.runtime.resources import raise_open_file_limit
@@ -105,6 +120,7 @@ class Fleet(Clock):
         self.directory = GatewayDirectory(plan.config)
         self.directory.set_live_nodes(plan.nodes or plan.config.nodes)
         self.model_version = plan.history.fill_cursors[-1].model_version
+        self.networks_record = NetworksRecord()
         self.connection_type = _create_connection_type(self)
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -190,9 +206,13 @@ class _Device:
         self._upload: UploadRequest | None = None
         self._transport = Transport(fleet.tls_context, create_connection=fleet.connection_type)
         gateways = list(map(plan.protocol.adapt_address, fleet.directory.list_gateways(get_device_id(token))))
-        self._policy = RetryPolicy(gateways, fleet, fleet.rng)
+        self._gateways = GatewayList(gateways, fleet.rng)
         if self._cursor.feature_space:
-            self._policy.gateways.set_listed(gateways)
+            self._gateways.set_listed(gateways)
+        # A returning device has stored a round trip, for which the fleet's latest one stands.
+        self._networks = NetworkHistory(fleet, fleet.networks_record if self._cursor.feature_space else None)
+        self._syncs = Scheduler(fleet, fleet.rng, self._networks)
+        self._syncs.start_session()
         self._reconnects = fleet.rng.random() < plan.reconnect_fraction
         self._ignores_backoff = fleet.rng.random() < plan.ignore_backoff_fraction
         self._pending_times: dict[str, float] = {}  # When each unanswered kind of request was first due.
@@ -211,49 +231,34 @@ class _Device:
             await self.run_session(due_time, due_time)
 
     async def upload_in_background(self, due_time: float) -> None:
-        await self._fleet.sleep_until(due_time)
         self.has_upload = True
-        self._policy.open_upload_window(has_upload=True)
         with contextlib.closing(self):
-            await self._upload_until(math.inf)
+            await self._send_upload(due_time)
 
     async def run_session(self, due_time: float, end_time: float) -> None:
         """Sync from `due_time` to `end_time`. A sync that has become due is retried until it is answered."""
-        fleet, policy = self._fleet, self._policy
-        if not policy.is_in_session:
-            policy.start_session()
+        fleet = self._fleet
         while True:
             if fleet.get_monotonic_time() < fleet.plan.sync_all_at and due_time > fleet.plan.ramp_end:
                 due_time = min(due_time, fleet.plan.sync_all_at)
-            is_retry = not self._pending_times.keys() <= {"upload"}
-            if due_time > end_time and not is_retry:
+            if due_time > end_time:
                 return
             await fleet.sleep_until(due_time)
-            if due_time >= fleet.end and not is_retry:
+            if due_time >= fleet.end:
                 return
-            is_answered = await self._send_sync(due_time)
-            due_time = policy.get_sync_due_time()
-            if not is_answered and self._ignores_backoff:
-                due_time = fleet.get_monotonic_time() + _IGNORED_BACKOFF_SECONDS
+            await self._send_sync(due_time)
+            due_time = self._syncs.get_due_time()
             if self.has_upload and (self._upload_task is None or self._upload_task.done()):
-                self._upload_task = fleet.start_task(self._upload_until(min(due_time, end_time + 1)))
+                upload_time = self.last_response_time + QUIET_PERIOD_SECONDS
+                self._upload_task = fleet.start_task(self._send_upload(upload_time))
 
-    async def _upload_until(self, end_time: float) -> None:
-        while (due_time := self._policy.get_upload_due_time()) < min(end_time, self._fleet.end):
-            await self._fleet.sleep_until(due_time)
-            await self._send_upload(due_time)
-
-    async def _send_sync(self, due_time: float) -> bool:
+    async def _send_sync(self, due_time: float) -> None:
         fleet, cursor, protocol = self._fleet, self._cursor, self._fleet.plan.protocol
-        request = self._policy.start_sync(
-            protocol.encode_request(cursor), is_first_slate=not cursor.feature_space
-        )
         was_scrolling = self.last_response_time > -math.inf
-        reply = await self._send_request(
-            "first_sync" if request.is_first_slate else "sync", request, due_time
+        kind = "sync" if cursor.feature_space else "first_sync"
+        attempt, reply = await self._send_request(
+            self._syncs, kind, protocol.encode_request(cursor), due_time
         )
-        if reply is None:
-            return False
         checks_slate = fleet.rng.random() < _SLATE_CHECK_FRACTION
         response = protocol.read_sync_response(cursor, reply.body, checks_slate=checks_slate)
         is_degraded = response.next_sync_ms > 1000 * fleet.plan.config.gateway.sync_interval_seconds
@@ -271,29 +276,30 @@ class _Device:
                 fleet.count_event(f"outcome_{OutcomeStatus(outcome.status).name.lower()}")
                 self._cursor = replace(self._cursor, receipts=())
         fleet.model_version = max(fleet.model_version, response.model_version)
-        self._policy.record_sync_success(
-            reply.gateway,
-            listed_gateways=protocol.order_gateways(response.gateways, self._policy.gateways.listed),
-            interval_seconds=response.next_sync_ms / 1000,
-            arrival_time=self.last_response_time,
-            has_upload=self.has_upload,
-            retry_parameters=response.retry,
+        self._gateways.set_listed(
+            protocol.order_gateways(response.gateways, self._gateways.listed), reply.gateway
         )
-        return True
+        self._syncs.record_sync_success(
+            attempt,
+            arrival_time=self.last_response_time,
+            interval_seconds=response.next_sync_ms / 1000,
+            parameters=response.retry or RetryParameters(),
+        )
+        fleet.networks_record = self._networks.record
 
     async def _send_upload(self, due_time: float) -> None:
         """Send a valid codeword index. The server's work does not depend on which one."""
         fleet, protocol = self._fleet, self._fleet.plan.protocol
+        await fleet.sleep_until(due_time)
         if self._upload is None:
             upload_id, payload = fleet.rng.randbytes(UPLOAD_ID_SIZE), bytes([fleet.rng.randrange(8)])
             self._upload = UploadRequest(
                 self._cursor.token, upload_id, fleet.model_version, UploadKind.DELTA, payload
             )
-        request = self._policy.start_upload(protocol.encode_request(self._upload))
-        if (reply := await self._send_request("upload", request, due_time)) is None:
+        scheduler, body = Scheduler(fleet, fleet.rng, self._networks), protocol.encode_request(self._upload)
+        if (result := await self._send_request(scheduler, "upload", body, due_time)) is None:
             return
-        self.has_upload = False
-        self._policy.record_upload_completion(has_upload=False)
+        self.has_upload, reply = False, result[1]
         if reply.status == 200:
             acknowledgment = protocol.read_acknowledgment(reply.body)
             if acknowledgment.upload_id != self._upload.upload_id:
@@ -301,30 +307,63 @@ class _Device:
             fleet.count_event("upload")
             self._cursor = replace(self._cursor, receipts=(acknowledgment.receipt,))
 
-    async def _send_request(self, kind: str, request: Request, due_time: float) -> Response | None:
-        """Return the final answer, or None after the policy has scheduled a retry."""
-        fleet = self._fleet
+    async def _send_request(
+        self, scheduler: Scheduler, kind: str, body: bytes, due_time: float
+    ) -> tuple[Attempt, Response] | None:
+        """Return the final answer, or None once `scheduler` gives up."""
+        fleet, tasks = self._fleet, {}
         self._pending_times.setdefault(kind, due_time)
-        fleet.count_event(f"{kind}_attempt")
+        scheduler.request(RequestType.UPLOAD if kind == "upload" else RequestType.SYNC)
         try:
-            reply = await self._transport.send(request)
-        except TransportError as error:
-            fleet.count_event("connection_failure")
-            self._policy.record_failure(request, is_overload=error.is_overload)
-            return None
-        if self._reconnects:
-            self._transport.close_idle_connection()
-        if reply.status != 200:
-            refusal = reply.parse_refusal()
-            fleet.count_event(f"refusal_{refusal.code if refusal else reply.status}")
-            if not refusal or refusal.code not in PERMANENT_UPLOAD_REFUSALS:
-                self._policy.record_refusal(request, reply.gateway, refusal)
-                return None
-            if refusal.code is not RefusalCode.STALE:  # A stale upload has crossed a feature space change.
-                raise WrongAnswerError(f"a valid {kind} was refused as {refusal.code}")
-        self.last_response_time = fleet.get_monotonic_time()
-        self._record_latency(kind, self.last_response_time)
-        return reply
+            while True:
+                while attempt := scheduler.poll(has_ticket=False, has_slate=kind != "first_sync"):
+                    tasks[asyncio.create_task(self._run_attempt(scheduler, attempt, kind, body))] = attempt
+                for task in [task for task, attempt in tasks.items() if not scheduler.is_open(attempt)]:
+                    del tasks[task]
+                    task.cancel()
+                if (timeout := scheduler.get_due_time() - fleet.get_monotonic_time()) == math.inf:
+                    return None
+                done, _ = await asyncio.wait(
+                    tasks or [asyncio.Future()], timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    if reply := task.result():
+                        self.last_response_time = fleet.get_monotonic_time()
+                        self._record_latency(kind, self.last_response_time)
+                        return tasks[task], reply
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _run_attempt(
+        self, scheduler: Scheduler, attempt: Attempt, kind: str, body: bytes
+    ) -> Response | None:
+        """Return a final answer, or report the failure to `scheduler`."""
+        fleet, path = self._fleet, UPLOADS_PATH if kind == "upload" else SYNC_PATH
+        request = Request(path=path, body=body, gateways=self._gateways.rotate(attempt.gateway_index))
+        while True:
+            fleet.count_event(f"{kind}_attempt")
+            retry_after_seconds = None
+            try:
+                reply = await self._transport.send(request, lambda: scheduler.record_progress(attempt))
+            except TransportError:
+                fleet.count_event("connection_failure")
+            else:
+                if self._reconnects:
+                    self._transport.close_idle_connection()
+                if reply.status == 200:
+                    return reply
+                refusal = reply.parse_refusal()
+                fleet.count_event(f"refusal_{refusal.code if refusal else reply.status}")
+                if refusal and refusal.code is RefusalCode.STALE:  # It has crossed a feature space change.
+                    return reply
+                if refusal and refusal.code in PERMANENT_UPLOAD_REFUSALS:
+                    raise WrongAnswerError(f"a valid {kind} was refused as {refusal.code}")
+                if not refusal or refusal.code is not RefusalCode.RETRY_ELSEWHERE:
+                    retry_after_seconds = refusal.retry_after_ms / 1000 if refusal else 0.0
+            if not self._ignores_backoff:
+                return scheduler.record_failure(attempt, retry_after_seconds)
+            await asyncio.sleep(_IGNORED_BACKOFF_SECONDS)
 
     def _record_latency(self, kind: str, answer_time: float) -> None:
         due_time = self._pending_times.pop(kind)

@@ -5,6 +5,8 @@ import zlib
 import numpy as np
 
 from fixtures.scripted_gateway import VirtualClock
+from sdk.conformance.datagrams import evaluate_exchange
+from sdk.conformance.schedules import evaluate_schedule
 from splitrank.device.behaviour import Behaviour
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import build_candidate_set
@@ -226,6 +228,8 @@ EVALUATORS = {
     "codewords": evaluate_codeword,
     "randomizers": evaluate_randomizer,
     "budgets": evaluate_budget,
+    "schedules": evaluate_schedule,
+    "datagrams": evaluate_exchange,
 }
 
 

@@ -16,6 +16,8 @@ from fixtures.scripted_gateway import (
     create_token,
     create_vectors,
 )
+from sdk.conformance.datagrams import create_exchanges
+from sdk.conformance.schedules import create_schedule
 from splitrank.catalog.display_encoder import encode_displays
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, encode_weights
 from splitrank.protocol.compression import deflate
@@ -321,6 +323,8 @@ def create_inputs():
             for base_version, row, dimension in [(1, 0, WEIGHT_COUNT), (70_000, 127, 2000)]
         ],
         "randomizers": [{"epsilon": epsilon} for epsilon in (0.1, 1.0, 2.5, 4.0, 8.0, 16.0)],
+        "schedules": [create_schedule(seed) for seed in range(24)],
+        "datagrams": create_exchanges(),
         "budgets": [
             {"device_and_server_times": times}
             for times in (

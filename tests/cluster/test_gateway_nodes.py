@@ -54,20 +54,20 @@ async def join(config, directory, *, name="gateway", credential=None, public_hos
 
 
 async def test_node_joins_from_the_environment_and_drains_without_a_failed_request(tmp_path, monkeypatch):
-    run_attempt, served_urls, failures = Transport.run_attempt, [], []
+    run_attempt, served_urls, failures = Transport.send, [], []
     last_url_by_transport = {}
 
-    async def record_attempt(transport, request, attempt, enter_stage):
-        last_url_by_transport[transport] = attempt.gateway.url
+    async def record_attempt(transport, request, on_progress):
+        last_url_by_transport[transport] = request.gateways[0].url
         try:
-            response = await run_attempt(transport, request, attempt, enter_stage)
+            response = await run_attempt(transport, request, on_progress)
         except Exception as error:
             failures.append(error)
             raise
-        served_urls.append(attempt.gateway.url)
+        served_urls.append(request.gateways[0].url)
         return response
 
-    monkeypatch.setattr(Transport, "run_attempt", record_attempt)
+    monkeypatch.setattr(Transport, "send", record_attempt)
     base_port, reservation = reserve_port_block()
     name, observer = f"gateway-127.0.0.1-{base_port}", RecordingObserver()
     async with (

@@ -221,7 +221,7 @@ def test_hidden_and_ordered_items_are_left_out_even_if_they_arrive_later(phone):
     phone.device.unhide_item("item-600")
     assert set(range(768)) - get_all_tiles(phone).keys() == {5, 6, 7}
     phone.device.reset()
-    assert set(range(768)) - get_all_tiles(phone).keys() == {7}
+    assert set(range(768)) - get_all_tiles(phone).keys() == set()
 
 
 def test_hidden_item_that_a_server_repeats_in_many_slots_is_ranked_at_most_twice(phone, monkeypatch):

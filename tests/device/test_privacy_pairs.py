@@ -1,8 +1,10 @@
 """Devices with equal presence and different behaviour send equal traffic outside the random fields."""
 
 import asyncio
-import threading
+import contextlib
+import math
 import time
+from concurrent.futures import Future
 from random import Random
 
 import msgspec
@@ -13,11 +15,12 @@ from splitrank.device import PrivacyLimits, trainers
 from splitrank.device.connection import format_request
 from splitrank.device.exchange import Response
 from splitrank.device.gateways import parse_endpoint
-from splitrank.device.retry import QUIET_PERIOD_SECONDS
 from splitrank.device.runner import ClientRunner
+from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
+from splitrank.protocol.datagrams import REQUEST_HEADER, ResponseStatus
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import Mechanism
@@ -56,12 +59,15 @@ def mask_random_fields(request):
     )
 
 
-def record_traffic(behave, seed, mechanism, training_seconds):
+def record_traffic(behave, seed, mechanism, training_seconds, uses_datagrams):
     presence, behaviour = Random(seed), Random(seed + 1000)
     phone = VirtualPhone(
-        seed=seed, privacy_limits=PrivacyLimits(daily_epsilon=24, mechanisms=(mechanism.name.lower(),))
+        seed=seed,
+        uses_datagrams=uses_datagrams,
+        privacy_limits=PrivacyLimits(daily_epsilon=24, mechanisms=(mechanism.name.lower(),)),
     )
     phone.gateway.group_count = 6
+    phone.datagram_server.transmit = lambda parts: [each for each in parts if presence.random() < 0.8]
     record_training = phone.observer.on_train
 
     def delay_training(*arguments):
@@ -96,19 +102,28 @@ def get_traffic(phone):
     traffic = []
     for send_time, request in phone.sent:
         url = request.get_url(request.gateways[0])
-        wire = format_request(parse_endpoint(url), request.path, mask_random_fields(request))
+        wire = format_request(parse_endpoint(url), request.path + request.query, mask_random_fields(request))
         traffic.append((round(send_time, 6), url, len(request.body), wire))
-    return traffic
+    # Of a datagram, an observer sees the size, the kind, and whether its ticket has appeared before.
+    headers = [REQUEST_HEADER.unpack_from(each) for each in phone.datagram_server.received]
+    tickets = [header[3] for header in headers]
+    datagrams = zip(map(len, phone.datagram_server.received), headers, strict=True)
+    return traffic + [(size, header[1], tickets.index(header[3]), b"") for size, header in datagrams]
 
 
 @pytest.mark.parametrize("mechanism", Mechanism)
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.slow
-def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism):
-    expected_traffic, expected_prefetch_lists, _ = record_traffic(record_no_events, seed, mechanism, 0.0)
+@pytest.mark.parametrize("uses_datagrams", [False, True])
+def test_traffic_is_identical_in_bytes_size_and_time(seed, mechanism, uses_datagrams):
+    expected_traffic, expected_prefetch_lists, _ = record_traffic(
+        record_no_events, seed, mechanism, 0.0, uses_datagrams
+    )
     assert sum(b"/v2/uploads" in wire for *_, wire in expected_traffic) >= 5
     for behave, training_seconds in [(exhaust_the_pool, 0.05), (record_random_events, 0.2)]:
-        traffic, prefetch_lists, trained = record_traffic(behave, seed, mechanism, training_seconds)
+        traffic, prefetch_lists, trained = record_traffic(
+            behave, seed, mechanism, training_seconds, uses_datagrams
+        )
         assert traffic == expected_traffic
         assert prefetch_lists == expected_prefetch_lists
     assert any(delta is not None and delta.any() for _, delta in trained)
@@ -147,11 +162,16 @@ async def test_connection_closes_after_the_quiet_period_not_when_training_ends()
 
 def record_hostile_run(behave, seed, quota_bytes):
     presence, behaviour = Random(seed), Random(seed + 1000)
-    phone = VirtualPhone(QuotaStorage(quota_bytes, is_compressed=seed % 2), seed=seed)
+    phone = VirtualPhone(
+        QuotaStorage(quota_bytes, is_compressed=seed % 2), seed=seed, uses_datagrams=seed >= 4
+    )
     phone.gateway.group_count = 4
 
     def answer(path, body):
         phone.gateway.response_overrides = presence.choice(HOSTILE_OVERRIDES)
+        phone.datagram_server.statuses = presence.choice(
+            [[], [], [], [ResponseStatus.RETRY], [ResponseStatus.USE_HTTPS]]
+        )
         status, response = phone.gateway.answer(path, body)
         corrupt = status, response[: presence.randrange(40)]
         refusal = create_refusal(presence.choice(list(RefusalCode)))
@@ -172,7 +192,7 @@ def record_hostile_run(behave, seed, quota_bytes):
     return get_traffic(phone), phone.storage.attempted_sizes, phone.device.get_prefetch_urls()
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 @pytest.mark.slow
 def test_hostile_responses_and_a_nearly_full_disk_reveal_nothing(seed):
     sizes = sorted(record_hostile_run(record_no_events, seed, 1 << 30)[1])
@@ -190,23 +210,27 @@ def test_failed_training_still_uploads(monkeypatch):
     assert len(phone.gateway.uploads) == 1
 
 
-@pytest.mark.parametrize("training_seconds", [0, 20])
+@pytest.mark.parametrize("training_seconds", [0, 0.1, 0.3, 20])
 async def test_network_thread_is_blocked_for_the_quiet_period_however_long_training_takes(
     monkeypatch, training_seconds
 ):
-    is_test_over, train_session = threading.Event(), trainers.train_session
+    """Both of the thread's waits advance the virtual clock, so the bound is exact on any machine."""
+    phone, get_result = VirtualPhone(), Future.result
 
-    def train_slowly(*arguments):
-        is_test_over.wait(training_seconds)
-        return train_session(*arguments)
+    def advance_clock(seconds):
+        phone.clock.now += seconds
 
-    monkeypatch.setattr(trainers, "train_session", train_slowly)
-    phone = VirtualPhone()
+    def wait_for_training(future, timeout=math.inf):
+        advance_clock(min(training_seconds, timeout))
+        if timeout < training_seconds:
+            raise TimeoutError
+        return get_result(future)
+
     phone.open_feed()
-    runner = ClientRunner(phone.device.client, Transport())
-    start_time = time.monotonic()
-    phone.device.end_session()
-    blocked_seconds = time.monotonic() - start_time
-    is_test_over.set()
-    runner.close()
-    assert QUIET_PERIOD_SECONDS <= blocked_seconds < 20 and len(phone.observer.trained) == 1
+    start_time = phone.clock.now
+    with contextlib.closing(ClientRunner(phone.device.client, Transport())), monkeypatch.context() as patch:
+        patch.setattr(Future, "result", wait_for_training)
+        patch.setattr(time, "sleep", advance_clock)
+        phone.device.end_session()
+    assert phone.clock.now - start_time == pytest.approx(QUIET_PERIOD_SECONDS)
+    assert len(phone.observer.trained) == 1

@@ -38,11 +38,52 @@ def test_reopening_the_feed_does_not_sync_before_the_timer():
     assert len(phone.get_requests(SYNC_PATH)) == 1
 
 
-def test_only_a_device_without_a_slate_uses_the_first_slate_port():
+def test_reopening_the_feed_after_the_phone_was_suspended_syncs_at_once():
+    phone = VirtualPhone()
+    phone.run_session()
+    phone.clock.unix_offset += 3600
+    phone.open_feed()
+    assert len(phone.get_requests(SYNC_PATH)) == 2
+
+
+def test_device_that_reaches_only_the_apps_address_syncs_and_uploads():
+    phone = VirtualPhone()
+    listed = tuple(GatewayAddress(f"https://internal-{index}.test", 444, 445) for index in range(5))
+    phone.gateway.response_overrides["gateways"] = listed
+
+    def answer(path, body):
+        request = phone.sent[-1][1]
+        is_reachable = request.get_url(request.gateways[0]) in {each.url for each in GATEWAYS}
+        return phone.gateway.answer(path, body) if is_reachable else None
+
+    phone.answer = answer
+    phone.run_session()
+    phone.run_for(100)
+    phone.run_session(1)
+    assert phone.device.client.cache.state.slate_counter == 2 and len(phone.gateway.uploads) == 1
+
+
+def test_next_sync_avoids_a_gateway_whose_catalog_is_old():
     phone = VirtualPhone()
     phone.open_feed()
-    phone.sync_again()
-    assert [request.is_first_slate for _, request in phone.sent] == [True, False]
+    phone.gateway.response_overrides["catalog_age_seconds"] = 31
+    phone.run_for(600)
+    targets = [request.gateways[0] for _, request in phone.sent[1:]]
+    assert min(get_gaps(phone)) >= 45 and all(
+        first != second for first, second in itertools.pairwise(targets)
+    )
+
+
+@pytest.mark.parametrize("is_new_identity", [False, True])
+def test_refused_tokens_cause_no_loop_and_the_first_replacement_is_tried_at_once(is_new_identity):
+    phone, numbers = VirtualPhone(), itertools.count(2)
+    phone.answer = lambda path, body: create_refusal(RefusalCode.INVALID_TOKEN)
+    phone.observer.on_token_refusal = lambda: phone.device.set_token(
+        create_token(next(numbers)) if is_new_identity else create_token(nonce_byte=next(numbers))
+    )
+    phone.open_feed()
+    phone.run_for(100)
+    assert len(phone.sent) == 3 and get_gaps(phone)[0] <= 1
 
 
 def test_failures_retry_once_at_once_then_back_off_across_gateways():
@@ -51,7 +92,7 @@ def test_failures_retry_once_at_once_then_back_off_across_gateways():
     phone.go_offline()
     phone.run_for(400)
     first_gap, *later_gaps = get_gaps(phone)[1:]
-    assert first_gap == 0 and 0.5 <= later_gaps[0] <= 1 and all(8 <= gap <= 16 for gap in later_gaps[4:])
+    assert first_gap == 0 and 1 / 3 <= later_gaps[0] <= 1 and all(10 <= gap <= 30 for gap in later_gaps[4:])
     assert {request.gateways[0] for _, request in phone.sent[1:4]} == set(GATEWAYS)
     phone.go_online()
     phone.device.notify_online()

@@ -13,7 +13,7 @@ pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 
 OPEN_DEVICE = """async ({ isNotified, ...options }) => {
   const { Device, IndexedDbStorage } = await import("/splitrank.js");
-  const storage = new IndexedDbStorage();
+  window.storage = new IndexedDbStorage();
   window.events = [];
   const onEvent = ({ type }) => events.push(type);
   window.device = await Device.open({ ...options, storage, minSessionMs: 0, onEvent });
@@ -95,6 +95,24 @@ async def test_hidden_items_reach_an_idle_tab_and_survive_every_sync(open_tab):
     await idle_tab.wait_for_function("events.includes('consent')")
     shown_ids = await idle_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
     assert len(shown_ids) == 390 and not set(shown_ids) & set(item_ids)
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+async def test_storage_is_erased_and_written_after_the_browser_closed_its_connection(open_tab, is_evicted):
+    tab = await open_tab()
+    item_ids = await tab.evaluate("device.getNextTiles(2).map((tile) => tile.itemId)")
+    await tab.evaluate("(id) => (device.hideItem(id), device.setConsent(true))", item_ids[0])
+    if is_evicted:
+        parameters = {"origin": await tab.evaluate("origin"), "storageTypes": "indexeddb"}
+        await (await tab.context.new_cdp_session(tab)).send("Storage.clearDataForOrigin", parameters)
+    else:
+        await tab.evaluate("storage.database.close()")
+    await tab.evaluate("device.reset()")
+    await tab.evaluate("(id) => (device.hideItem(id), device.close())", item_ids[1])
+    next_tab = await open_tab()
+    await next_tab.wait_for_function("events.includes('install')")
+    shown_ids = await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
+    assert [item_id in shown_ids for item_id in item_ids] == [True, False]
 
 
 async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):

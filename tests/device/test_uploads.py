@@ -49,27 +49,6 @@ def test_upload_waits_for_a_later_sync_and_its_outcome_survives_a_restart(phone)
     assert phone.device.client.uploader.queue.receipts == ()
 
 
-@pytest.mark.parametrize("cause", ["timer", "sync", "network"])
-def test_overloaded_sync_holds_back_uploads_until_the_overload_may_have_ended(phone, cause):
-    client = phone.device.client
-    phone.run_for(1)
-    client.request_sync()
-    sync_request = client.poll_request()
-    client.allow_background_upload()
-    assert client.poll_request() is None
-    client.handle_failure(sync_request, is_overload=True)
-    phone.answer = lambda path, body: None if path == SYNC_PATH else phone.gateway.answer(path, body)
-    phone.run_for(9)
-    assert phone.get_requests(UPLOADS_PATH) == []
-    if cause == "sync":
-        phone.go_online()
-        phone.sync_again()
-    elif cause == "network":
-        client.notify_online()
-    phone.run_for(600 if cause == "timer" else 2)
-    assert len(phone.gateway.uploads) == 1 and phone.get_requests(UPLOADS_PATH)[0].held_seconds >= 9
-
-
 def test_session_without_a_displayed_tile_uploads_too():
     phone = VirtualPhone()
     phone.open_feed()
@@ -86,7 +65,7 @@ def test_retries_carry_identical_bytes_across_restarts_and_releases(phone):
     phone.restart()
     phone.open_feed()
     requests = phone.get_requests(UPLOADS_PATH)
-    assert len(requests) == 7 and len({request.body for request in requests}) == 1
+    assert len(requests) == 8 and len({request.body for request in requests}) == 1
     assert [upload.base_version for upload in phone.gateway.uploads.values()] == [1]
 
 

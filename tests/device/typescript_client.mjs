@@ -1,19 +1,22 @@
 // Runs one session on the bundled SDK, and prints each event as a JSON line. The first acknowledgment is lost.
 const [bundleUrl, token, ...gateways] = process.argv.slice(2);
-const { Device, MemoryStorage } = await import(bundleUrl);
+const { Device, MemoryStorage, createNodePlatform } = await import(bundleUrl);
 
 const storage = new MemoryStorage();
 const seenTypes = new Set();
 let uploadAttemptCount = 0;
 
-async function fetchLosingFirstAcknowledgment(url, options) {
-  const response = await fetch(url, options);
-  if (url.endsWith("/uploads") && response.ok && ++uploadAttemptCount === 1) throw new TypeError("response lost");
-  return response;
+const platform = createNodePlatform();
+
+function openSocket(host, port, onDatagram, onError) {
+  let isLost = false;
+  const socket = platform.openSocket(host, port, (datagram) => isLost || onDatagram(datagram), onError);
+  const send = (datagram) => ((isLost = datagram[1] === 0 && ++uploadAttemptCount === 1), socket.send(datagram));
+  return { ...socket, send };
 }
 
 function onEvent(event) {
-  if (event.type !== "install" || event.modelVersion > 1) seenTypes.add(event.type); // Version 2 has the network.
+  seenTypes.add(event.type);
   console.log(JSON.stringify({ ...event, uploadId: undefined, uploadAttemptCount }));
 }
 
@@ -24,9 +27,11 @@ async function repeatUntil(eventType, action) {
   }
 }
 
-const options = { gateways, token, storage, hasConsent: true, fetch: fetchLosingFirstAcknowledgment, onEvent };
+const options = { gateways, token, storage, hasConsent: true, datagrams: { ...platform, openSocket }, onEvent };
 let device = await Device.open(options);
 await repeatUntil("install", () => (device.startSession(), device.requestSync()));
+seenTypes.clear();
+await repeatUntil("install", () => device.requestSync()); // The first datagram.
 const tiles = device.getNextTiles(8);
 tiles.forEach((tile, index) => (index === 3 ? device.recordDwell(tile, 6000) : device.recordSkip(tile)));
 onEvent({ type: "tiles", titles: tiles.filter((tile) => tile.isReranked).map((tile) => tile.title) });

@@ -11,7 +11,7 @@ import pytest_asyncio
 from benchmarks.serving.history import CursorHistory, record_history
 from benchmarks.serving.load import Fleet, LoadPlan
 from fixtures.cluster import run_cluster
-from splitrank.device.retry import RetryPolicy
+from splitrank.device.scheduler import Scheduler
 from splitrank.protocol.messages import SyncRequest
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
@@ -52,8 +52,8 @@ async def test_surges_add_syncs_and_acknowledged_uploads(run_plan):
     assert counts["slate"] > 5 and counts["upload"] > 5
 
 
-async def test_retry_policy_of_the_sdk_decides_when_a_device_sends(run_plan, monkeypatch):
-    monkeypatch.setattr(RetryPolicy, "get_sync_due_time", lambda _: 1000.0)
+async def test_scheduler_of_the_sdk_decides_when_a_device_sends(run_plan, monkeypatch):
+    monkeypatch.setattr(Scheduler, "get_due_time", lambda _: 1000.0)
     assert (await run_plan(device_count=8))["slate"] == 16  # The two that the generator plans for a device.
 
 

@@ -56,7 +56,7 @@ class _MemoryTransport(asyncio.Transport):
         if not separator or f"Content-Length: {len(body)}".encode() not in head.split(b"\r\n"):
             self._run.partial_write_count += 1
             return
-        status, response = self._run.answer_request(head.split()[1].decode(), body)
+        status, response = self._run.answer_request(head.split()[1].decode().partition("?")[0], body)
         self._run.received_count += isinstance(self._protocol, HarnessConnection)
         self._received = b""
         self._unread = b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(response), response)

@@ -4,7 +4,7 @@ import { AbortController } from "abort-controller/dist/abort-controller.mjs";
 Object.assign(globalThis, {
   AbortController,
   performance: { now: Date.now },
-  console: { error: print, log: print },
+  console: { assert() {}, error: print, log: print },
   // The timers of the Hermes command ignore their delay.
   setTimeout(callback, delayMs = 0) {
     const timer = { callback, dueTime: Date.now() + delayMs };

@@ -14,7 +14,9 @@ export {
   type Records,
   type SharedStorage,
 } from "./device/storage.js";
-export type { GatewayAddress } from "./device/transport.js";
+export type { GatewayAddress } from "./device/gateways.js";
+export { createNodePlatform } from "./device/node.js";
+export type { DatagramPlatform, DatagramSocket } from "./device/transport.js";
 export type { UploadBlocker } from "./device/uploader.js";
 export {
   ListTracker,

@@ -3,9 +3,9 @@
 import { expect, test, vi } from "vitest";
 import { MemoryStorage, type Tile } from "../src/index.js";
 import format1 from "./format-1.json" with { type: "json" };
-import { createSlate } from "./gateway.js";
-import { Phone, failNetwork, phone, runFor } from "./phone.js";
-import { OTHER_TOKEN, fromHex } from "./support.js";
+import { createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
+import { Phone, failNetwork, phone, refuse, runFor } from "./phone.js";
+import { OTHER_TOKEN, TOKEN, fromHex } from "./support.js";
 
 const openPhone = (storage = new MemoryStorage()) =>
   Object.assign(new Phone(), { storage, slate: createSlate() }).restart();
@@ -144,4 +144,49 @@ test("storage of format 1 keeps its pool, history, queue, receipts and budget", 
   await phone.runSession(200);
   const counts = (["queued", "acknowledged", "outcome"] as const).map((type) => phone.countEvents(type));
   expect(counts).toEqual([0, 1, 2]);
+});
+
+test.each([true, false])(
+  "the first screen waits for the session's sync, and visible tiles can be refreshed (online: %s)",
+  async (isOnline) => {
+    await phone.runSession(2, 0);
+    const shown = phone.device.getNextTiles(1000).filter(({ itemId }) => ["3", "4"].includes(itemId));
+    const overlay = {
+      ...selectSlots([3, 4]),
+      availabilities: encodePlanes([1, [0, 1]]),
+      prices: encodeLines(["1", "1.23"]),
+    };
+    phone.slate = createSlate({ keptBlockCount: 1, updates: [overlay] });
+    if (!isOnline) phone.answer = () => new Promise(() => {});
+    const { device } = await phone.restart();
+    device.startSession();
+    const waiting = device.waitForSlate(30_000).then(() => device.getNextTiles(1000));
+    await runFor(1.1);
+    const prices = (await waiting)
+      .filter(({ itemId }) => ["3", "4"].includes(itemId))
+      .map(({ price }) => price);
+    expect(prices).toEqual(isOnline ? ["1.23"] : ["20.00", "20.00"]);
+    expect(shown.flatMap((tile) => device.refreshTile(tile)?.price ?? [])).toEqual(prices);
+  },
+);
+
+test("an upload leaves in the background, where React Native on Android runs only timers without a delay", async () => {
+  phone.device.startSession();
+  await runFor(2);
+  const [waiting, setTimer] = [runFor(10), setTimeout];
+  const spy = vi.spyOn(globalThis, "setTimeout");
+  spy.mockImplementation((callback, delayMs) => setTimer(delayMs ? () => {} : callback, 1));
+  await phone.device.endSession();
+  phone.device.allowBackgroundUpload();
+  await waiting;
+  spy.mockRestore();
+  expect(phone.countEvents("acknowledged")).toBe(1);
+});
+
+test("refused tokens cause no loop, and the first replacement is tried at once", async () => {
+  phone.answer = () => refuse(401, "invalid_token");
+  const renewToken = () => phone.device.setToken(TOKEN.slice(0, -4) + (1000 + phone.sent.length));
+  await phone.restart(false, { onEvent: ({ type }) => type === "tokenRefused" && renewToken() });
+  await phone.runSession(100);
+  expect([phone.sent.length, phone.sent[1].time <= 1001]).toEqual([3, true]);
 });

@@ -22,7 +22,7 @@ test("an upload is retried with the same bytes across restarts, and its outcome 
   await phone.restart();
   phone.device.startSession();
   await runFor(100);
-  expect(phone.uploads).toHaveLength(7);
+  expect(phone.uploads).toHaveLength(8);
   expect(new Set(phone.uploads).size).toBe(1);
   expect(phone.events).toContainEqual(
     expect.objectContaining({ type: "outcome", status: "counted", version: 9 }),
@@ -56,40 +56,7 @@ test("an overload refusal is never retried before retry_after_ms", async () => {
   expect(phone.sent[1].time).toBeGreaterThanOrEqual(20_000);
 });
 
-test("retries follow the server's backoff within bounds, and use the main port now and then", async () => {
-  const retry = { initialBackoffMs: 2 ** 31, maxBackoffMs: 20_000, hedgeDelayMs: 0, hedgeBudgetPercent: 0 };
-  phone.slate = createSlate({
-    retry,
-    gateways: [{ url: "https://a.test", firstSlatePort: 0, backgroundPort: 3 }],
-  });
-  vi.spyOn(Math, "random").mockReturnValue(0.999);
-  await (await phone.restart(false)).runSession();
-  phone.answer = () => refuse(503, "overloaded");
-  await phone.runSession(215);
-  const ports = phone.sent.slice(1).map(({ url }) => new URL(url).port);
-  expect(ports).toEqual(["", "3", "3", "3", "3", "3", "", "3"]);
-  expect(phone.sent[2].time - phone.sent[1].time).toBeCloseTo(20_000, -2);
-});
-
-test.each([
-  ["come later once they have spent their budget", 1, [40, 40, 1540, 1540]],
-  ["that succeed first spend no budget", 0, [40, 40, 40, 40]],
-])("hedges %s", async (_, failedHedgeCount, expectedMs) => {
-  await (await phone.restart(false)).runSession();
-  const fail = () => new Promise<Response>((_, reject) => setTimeout(reject, 2000));
-  const delaysMs = [];
-  for (let round = 0; round < 4; round++) {
-    const index = phone.sent.length;
-    phone.answer = (...request) =>
-      phone.sent.length > index + 1 + failedHedgeCount ? phone.serve(...request) : fail();
-    phone.device.requestSync();
-    await runFor(10);
-    delaysMs.push(Math.round(phone.sent[index + 1].time - phone.sent[index].time));
-  }
-  expect(delaysMs).toEqual(expectedMs);
-});
-
-test("a proxy's refusal of a hedge does not cancel the admitted attempt", async () => {
+test("a proxy's refusal of an early retry does not cancel the admitted attempt", async () => {
   await (await phone.restart(false)).runSession();
   phone.answer = async (url, body, signal) => {
     if (url.includes("b.test")) return new Response("", { status: 502 });
@@ -99,29 +66,6 @@ test("a proxy's refusal of a hedge does not cancel the admitted attempt", async 
   phone.device.requestSync();
   await runFor(5);
   expect([phone.sent.length, phone.countEvents("install")]).toEqual([3, 2]);
-});
-
-test("a sync leaves a silent main port within seconds, and waits on the background port", async () => {
-  await (await phone.restart(false)).runSession();
-  phone.slate = createSlate({
-    gateways: ["https://a.test", "https://b.test"].map((url) => ({
-      url,
-      firstSlatePort: 2,
-      backgroundPort: 3,
-    })),
-  });
-  phone.device.requestSync();
-  await runFor(2);
-  phone.answer = (url, body, signal) =>
-    new Promise((resolve, reject) => {
-      signal.addEventListener("abort", reject);
-      if (url.includes(":3/")) setTimeout(() => resolve(phone.serve(url, body, signal)), 19_000);
-    });
-  phone.device.startSession();
-  phone.device.requestSync();
-  await runFor(22);
-  expect(phone.sent.slice(2).map(({ url }) => new URL(url).host)).toEqual(["a.test", "b.test", "b.test:3"]);
-  expect(phone.countEvents("install")).toBe(3);
 });
 
 test("a device moves to a gateway that becomes first in its list", async () => {
@@ -136,7 +80,7 @@ test("a device moves to a gateway that becomes first in its list", async () => {
   expect(phone.sent.slice(1, 3).map(({ url }) => new URL(url).host)).toEqual(["a.test", "new.test"]);
 });
 
-test("a silent gateway is hedged, once if every gateway is silent", async () => {
+test("a sync to a silent gateway is retried early, but only once if every gateway is silent", async () => {
   const stall: Answer = (_url, _body, signal) =>
     new Promise((_, reject) => signal.addEventListener("abort", reject));
   await (await phone.restart(false)).runSession();
@@ -154,14 +98,14 @@ test("a silent gateway is hedged, once if every gateway is silent", async () => 
   expect(phone.sent).toHaveLength(3 + 6 + 1);
 });
 
-test("an upload to a silent gateway is hedged after the time that batching may take", async () => {
+test("an upload to a silent gateway is retried after its timeout", async () => {
   await phone.runSession();
   phone.answer = (url, body, signal) =>
     url.includes("a.test") ? new Promise(() => {}) : phone.serve(url, body, signal);
   await phone.uploadInBackground();
   const [first, second] = phone.sent.filter(({ url }) => url.endsWith("/uploads"));
   expect(second.url).toBe("https://b.test/v2/uploads");
-  expect(second.time - first.time).toBeCloseTo(940, -1);
+  expect(second.time - first.time).toBeCloseTo(3040, -1);
 });
 
 test.each([

@@ -36,6 +36,7 @@ import { decodeSyncBody } from "../src/protocol/tables.js";
 import { runSteps } from "../src/device/timing.js";
 import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
+import { evaluateExchange, evaluateSchedule } from "./network-evaluators.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>
@@ -108,6 +109,8 @@ function evaluateSession(pool: Pool, input: any) {
 }
 
 export const evaluators: Record<string, (input: any) => object> = {
+  schedules: evaluateSchedule,
+  datagrams: evaluateExchange,
   digests: ({ content }) => ({
     digest: toHex(computeDigest(fromHex(content))),
     crc32: computeCrc32(fromHex(content)),

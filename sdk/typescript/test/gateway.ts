@@ -10,7 +10,7 @@ import {
   UploadResponse,
 } from "../src/protocol/messages.js";
 import { type Decoded, decodeMessage, encodeMessage } from "../src/protocol/wire.js";
-import { encodeText, readFrame, hashText } from "../src/protocol/framing.js";
+import { encodeText, readFrame, hashText, joinBytes } from "../src/protocol/framing.js";
 import { getResponse } from "./support.js";
 
 export type TableFields = Partial<Decoded<typeof ItemTable>>;
@@ -20,12 +20,6 @@ export const TAG = MODEL.featureSpace;
 
 export const createRange = (start: number, end: number) =>
   Array.from({ length: end - start }, (_, index) => start + index);
-
-function concatenate(parts: Uint8Array[]) {
-  const result = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-  parts.reduce((offset, part) => (result.set(part, offset), offset + part.length), 0);
-  return result;
-}
 
 /** Each field is its size in bytes, and its value in each row. */
 export const encodePlanes = (...fields: [number, number[]][]) =>
@@ -61,11 +55,11 @@ export function createItems(slots: number[], display?: Uint8Array): TableFields 
       [3, slots.map(() => 0)],
     ),
     displayLengths: encodePlanes([2, encoded.map((each) => each.length)]),
-    displays: concatenate(encoded),
+    displays: joinBytes(encoded),
     prices: encodeLines(slots.map(() => "20.00")),
     currencies: encodeLines(slots.map(() => "EUR")),
     featureSpace: TAG,
-    vectors: concatenate(
+    vectors: joinBytes(
       slots.map((slot) =>
         Uint8Array.from(createRange(0, 12), (axis) => hashText(`${slot * 977 + axis * axis}`)),
       ),
@@ -96,17 +90,17 @@ export function createSlate({ model: modelFields, updates, ...fields }: SlateOpt
     ...fields,
   });
   const group = { ...selectSlots(createRange(0, 100)), scores: encodePlanes([1, Array(100).fill(0)]) };
-  return concatenate([response, ...[...updates, group].map((table) => encodeMessage(ItemTable, table))]);
+  return joinBytes([response, ...[...updates, group].map((table) => encodeMessage(ItemTable, table))]);
 }
 
 /** Return the body of a successful response, with `slate` for a sync. */
 export function answerRequest(url: string, body: Uint8Array, slate: Uint8Array) {
-  if (url.endsWith("/uploads")) {
+  if (url.includes("/uploads")) {
     const { uploadId } = decodeMessage(UploadRequest, body);
     return encodeMessage(UploadResponse, { uploadId, receipt: uploadId });
   }
   const response = decodeMessage(SyncResponse, slate);
   response.outcomes = decodeMessage(SyncRequest, body).receipts.map(() => ({ status: 1, version: 9 }));
   response.serverTime = Math.floor(Date.now() / 1000);
-  return concatenate([encodeMessage(SyncResponse, response), readFrame(slate)[1]]);
+  return joinBytes([encodeMessage(SyncResponse, response), readFrame(slate)[1]]);
 }

@@ -1,6 +1,7 @@
 /** Two sessions and a restart in Hermes, which has no TextDecoder, TextEncoder, atob or crypto. */
 
 import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
+import { DatagramServer, TICKETS_HEADERS } from "./datagram-server.js";
 import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN } from "./support.js";
 
@@ -8,16 +9,21 @@ const errors: string[] = [];
 const resolvers: Record<string, (value: unknown) => void> = {};
 const waitForEvent = (type: DeviceEvent["type"]) => new Promise((resolve) => (resolvers[type] = resolve));
 
+const datagramKinds = new Set<number>();
+const server = new DatagramServer(() => createSlate({ keptBlockCount: 1, updates: [] }));
+server.onRequest = (datagram) => datagramKinds.add(datagram[1]);
+
 const options: DeviceOptions = {
   gateways: ["https://a.test"],
   token: TOKEN,
   storage: new MemoryStorage(),
   hasConsent: true,
+  datagrams: server.platform,
   onEvent: (event) =>
     event.type === "error" ? errors.push(String(event.error)) : resolvers[event.type]?.(event),
   fetch: async (url, request): Promise<any> => ({
     status: 200,
-    headers: new Map(),
+    headers: new Map(Object.entries(TICKETS_HEADERS)),
     arrayBuffer: async () => answerRequest(String(url), request!.body as Uint8Array, createSlate()).buffer,
   }),
 };
@@ -32,6 +38,7 @@ async function runSessions() {
     getRandomValues: (array) => array.map(() => 2 ** 32 * Math.random()),
   });
   device.startSession();
+  await waitForEvent("install");
   const tapped = device.getNextTiles(4)[3];
   device.recordTap(tapped);
   const [next] = device.getNextTiles(1);
@@ -39,7 +46,7 @@ async function runSessions() {
   device.allowBackgroundUpload();
   await waitForEvent("acknowledged");
   await device.close();
-  return { tapped, next, errors };
+  return { tapped, next, errors, datagramKinds: Array.from(datagramKinds) };
 }
 
 runSessions().then(

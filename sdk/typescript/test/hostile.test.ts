@@ -4,7 +4,17 @@ import { deflateRawSync } from "node:zlib";
 import { expect, test, vi } from "vitest";
 import { createFrame } from "../src/protocol/framing.js";
 import { createItems, createRange, createSlate, selectSlots } from "./gateway.js";
-import { type Answer, Phone, QuotaStorage, countBytes, failNetwork, phone, refuse, runFor } from "./phone.js";
+import {
+  type Answer,
+  Phone,
+  QuotaStorage,
+  countBytes,
+  failNetwork,
+  phone,
+  refuse,
+  restartClock,
+  runFor,
+} from "./phone.js";
 
 const BEHAVIOURS: ((phone: Phone) => void)[] = [
   () => {},
@@ -25,6 +35,7 @@ async function expectEqualTraffic(
   vi.spyOn(crypto, "getRandomValues").mockImplementation((array: any) => array.fill(2 ** 32 - 1));
   const traffics = [];
   for (const behave of BEHAVIOURS) {
+    restartClock();
     const phone = await Object.assign(new Phone(), {
       storage: new QuotaStorage(),
       slate: createSlate(),
@@ -72,6 +83,23 @@ test.each<[string, Answer]>([
   });
   expect(traffic.filter(({ url }) => url.endsWith("/uploads")).length).toBeGreaterThan(0);
 });
+
+test.each([0, 1, 9])(
+  "datagrams are independent of behaviour if %i parts of each response are lost",
+  { timeout: 60_000 },
+  async (lostCount) => {
+    const traffic = await expectEqualTraffic(async (phone, runSession) => {
+      phone.slate = createSlate({ updates: [createItems(createRange(0, 40))] });
+      await phone.enableDatagrams().restart();
+      await runSession();
+      phone.datagramServer!.transmit = (parts) => parts.slice(lostCount);
+      await runSession();
+      await phone.restart();
+      await runSession();
+    });
+    expect(traffic.filter(({ url }) => url.startsWith("udp:")).length).toBeGreaterThan(3);
+  },
+);
 
 test(
   "traffic is independent of behaviour at any distance from a full storage",

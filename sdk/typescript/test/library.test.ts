@@ -255,7 +255,7 @@ test("hidden and ordered items stay out across restarts, also if they arrive lat
     createRange(0, 1024).filter((number) => !tiles.has(number));
   expect(listMissing(await listTiles())).toEqual([1, 3, 4, 900]);
   await phone.device.reset();
-  expect(listMissing(await listTiles())).toEqual([4]);
+  expect(listMissing(await listTiles())).toEqual([]);
 });
 
 test.each([false, true])(
@@ -293,17 +293,17 @@ test("a dwell brings its category even if the previous session showed all of it,
   expect(new Set([...previous, ...tiles].map((tile) => tile.itemId)).size).toBe(previous.length + 36);
 });
 
-test("requests go to the first-slate, session and background addresses", async () => {
+test("requests use only the main port, although a gateway of 0.2.0 lists others", async () => {
   phone.slate = createSlate({
     gateways: [{ url: "https://[::1]:1/feed", firstSlatePort: 2, backgroundPort: 3 }],
   });
-  await phone.restart(true, { gateways: [{ url: "https://a.test", firstSlateUrl: "https://first.test" }] });
+  await phone.restart(true, { gateways: [{ url: "https://a.test" }] });
   await phone.runSession(80);
   await phone.uploadInBackground();
   expect(phone.sent.map(({ url }) => url)).toEqual([
-    "https://first.test/v2/sync",
+    "https://a.test/v2/sync",
     "https://[::1]:1/feed/v2/sync",
-    "https://[::1]:3/feed/v2/uploads",
+    "https://[::1]:1/feed/v2/uploads",
   ]);
 });
 

@@ -28,6 +28,7 @@ class AndroidXhr {
   open = (method: string, url: string) => Object.assign(this, { method, url });
   setRequestHeader = (name: string, value: string) => (this.headers[name.toLowerCase()] = value);
   getAllResponseHeaders = () => "";
+  getResponseHeader = () => null;
   abort = () => (this.request?.destroy(), this.onabort?.());
 
   send(body: Uint8Array) {
@@ -144,8 +145,9 @@ test("training blocks the thread equally long with and without taps", async () =
   expect(minPausesMs[1] / minPausesMs[0]).toBeCloseTo(1, 1);
 });
 
-test("a device runs in Hermes, and trains once the app supplies random values", async () => {
-  const { tapped, next, errors } = await runInHermes("test/hermes-device.ts");
+test("a device uses datagrams in Hermes, and trains once the app supplies random values", async () => {
+  const { tapped, next, errors, datagramKinds } = await runInHermes("test/hermes-device.ts");
   expect(next).toMatchObject({ title: "Café", category: tapped.category, isReranked: true });
+  expect(datagramKinds).toEqual(expect.arrayContaining([0, 2]));
   expect(errors).toEqual([expect.stringContaining("the option getRandomValues")]);
 });

@@ -2,6 +2,7 @@
 
 import { afterEach, beforeEach, vi } from "vitest";
 import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage, type Records } from "../src/index.js";
+import { DatagramServer, TICKETS_HEADERS } from "./datagram-server.js";
 import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN, toHex } from "./support.js";
 
@@ -41,8 +42,12 @@ export class Phone {
   slate = createSlate({ gateways: GATEWAYS });
   sent: { time: number; url: string; body: Uint8Array }[] = [];
   events: DeviceEvent[] = [];
+  datagramServer?: DatagramServer;
 
-  serve: Answer = (url, body) => new Response(answerRequest(url, body, this.slate));
+  serve: Answer = (url, body) =>
+    new Response(answerRequest(url, body, this.slate), {
+      headers: url.includes("datagrams=1") ? TICKETS_HEADERS : {},
+    });
   answer = this.serve;
 
   get uploads() {
@@ -53,10 +58,24 @@ export class Phone {
     return this.events.filter((event) => event.type === type).length;
   }
 
+  /** It takes effect at the next restart. */
+  enableDatagrams() {
+    this.datagramServer = new DatagramServer(() => this.slate);
+    return this;
+  }
+
   async restart(hasConsent = true, overrides: Partial<DeviceOptions> = {}) {
     await this.device?.close();
     const origin = performance.now();
+    if (this.datagramServer)
+      this.datagramServer.onRequest = (body) =>
+        this.sent.push({
+          time: performance.now() - origin,
+          url: body[1] ? "udp:/sync" : "udp:/uploads",
+          body,
+        });
     this.device = await Device.open({
+      datagrams: this.datagramServer?.platform,
       gateways: ["https://a.test"],
       token: TOKEN,
       storage: this.storage,
@@ -116,8 +135,14 @@ export async function runFor(seconds: number) {
 /** A new device for each test. */
 export let phone: Phone;
 
+/** Equal runs need equal start times, because the rounding of a delay depends on the time. */
+export function restartClock() {
+  vi.useRealTimers();
+  vi.useFakeTimers({ now: 1.8e12, toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
+}
+
 beforeEach(async () => {
-  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "performance", "Date"] });
+  restartClock();
   phone = await new Phone().restart();
 });
 

@@ -132,7 +132,8 @@ class DemoPhone:
     async def play_offline(self) -> Scene:
         """Restart the app from the storage that `play_online` had before its events, without a network."""
         device = self._launch_app(MemoryStorage(self._records))
-        with contextlib.closing(ClientRunner(device.client, Transport(create_connection=_CutConnection))):
+        transport = Transport(create_connection=_CutConnection, create_socket=None)
+        with contextlib.closing(ClientRunner(device.client, transport)):
             await asyncio.sleep(0.1)  # Lets the sync fail.
             return self._play_scene(device)
 

@@ -6,8 +6,8 @@ fixed size, does not compress, and is never committed together with another. See
 
 import hashlib
 import logging
-import os
 from collections.abc import Mapping
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -126,7 +126,7 @@ def _decode_behaviour(
 
 
 def load_behaviour(
-    store: RecordStore, records: Mapping[str, bytes], device_id: bytes
+    store: RecordStore, records: Mapping[str, bytes], device_id: bytes, random_source: Random
 ) -> tuple[Behaviour, LearningState]:
     """Return the stored behaviour of `device_id`, and replace any other content by a preallocated record."""
     try:
@@ -136,19 +136,25 @@ def load_behaviour(
         content = None
     if content is None or len(records[BEHAVIOUR_KEY]) != BEHAVIOUR_RECORD_SIZE or BUDGET_KEY not in records:
         content = content or (Behaviour(), LearningState())
-        save_behaviour(store, *content, device_id, must_replace=True)
+        save_behaviour(store, *content, device_id, random_source, must_replace=True)
     return content
 
 
 def save_behaviour(
-    store: RecordStore, behaviour: Behaviour, learning: LearningState, device_id: bytes, *, must_replace: bool
+    store: RecordStore,
+    behaviour: Behaviour,
+    learning: LearningState,
+    device_id: bytes,
+    random_source: Random,
+    *,
+    must_replace: bool,
 ) -> None:
     """Call it at times that do not depend on behaviour. With `must_replace`, a failure deletes the record."""
     feature_space, history = _limit_tag(behaviour.feature_space), encode_history(behaviour.history)
     frame = encode_frame(
         _BehaviourRecord(feature_space, history, device_id, *behaviour[2:], _encode_learning(learning))
     )
-    nonce = os.urandom(_NONCE_SIZE)
+    nonce = random_source.randbytes(_NONCE_SIZE)
     padding = bytes(BEHAVIOUR_RECORD_SIZE - _NONCE_SIZE - len(frame))
     if not store.try_commit(BEHAVIOUR_KEY, nonce + _apply_mask(nonce, frame + padding)) and must_replace:
         store.try_commit(BEHAVIOUR_KEY, None)

@@ -70,6 +70,15 @@ class Cache:
         """Return the cache that a client with only a cursor would have."""
         return replace(self, library=EMPTY_LIBRARY, slate=self.slate and EMPTY_SLATE)
 
+    def remove_personalization(self) -> "Cache":
+        """Return the cache without what followed from the token's orders, segment and experiment unit."""
+        state = msgspec.structs.replace(self.state, ordered_item_numbers=b"", rules=NO_RULES)
+        weights = self.weights
+        if weights is not None and self.state.rules.frozen_model:
+            weights = get_usable_weights(self.model, self.feature_space, FEATURE_SCHEMA)
+        slate = self.slate and create_slate((), b"", create_library(self.library.dictionary))
+        return replace(self, state=state, weights=weights, slate=slate)
+
     def limit_blocks(self, block_count: int) -> "Cache":
         """Return the cache with at most `block_count` blocks, and a cursor that says so."""
         if block_count >= self.state.block_count:

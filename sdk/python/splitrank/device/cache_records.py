@@ -22,6 +22,7 @@ _STATE_KEY = "state"
 _MODEL_KEY = "model"
 _SLATE_KEY = "slate"
 _DICTIONARY_KEY = "dictionary"
+PERSONALIZED_KEYS = (_STATE_KEY, _SLATE_KEY, *FORMAT_1_KEYS)
 
 _logger = logging.getLogger(__name__)
 

@@ -55,16 +55,18 @@ class CandidateSet:
             self.sorted_rows[indexes[self.sorted_numbers.take(indexes, mode="clip") == numbers]]
         )
 
-    def find_item(self, item_id: str) -> np.void | None:
-        """Return the record of `item_id`, if the device holds it."""
+    def find_row(self, item_id: str) -> int | None:
+        """Return the first row that holds `item_id`, listed or not."""
         code, pool = compute_identifier_code(item_id), self.pool
         inline_rows = len(pool.library.items) + (pool.inline_items["identifier_code"] == code).nonzero()[0]
         rows = np.concatenate([pool.library.identifiers.get_slots(code), inline_rows])
-        items = pool.get_items(rows)
-        for index in (items["item_number"] != NO_ITEM_NUMBER).nonzero()[0][:_MAX_LOOKUP_COUNT]:
-            if self.get_display(rows.item(index)).item_id == item_id:
-                return cast(np.void, items[index])
-        return None
+        rows = rows[pool.get_items(rows)["item_number"] != NO_ITEM_NUMBER][:_MAX_LOOKUP_COUNT]
+        return next((row for row in rows.tolist() if self.get_display(row).item_id == item_id), None)
+
+    def find_item(self, item_id: str) -> np.void | None:
+        """Return the record of `item_id`, if the device holds it."""
+        row = self.find_row(item_id)
+        return None if row is None else cast(np.void, self.pool.get_items(np.array([row]))[0])
 
 
 def _join_column(cache: Cache, name: str) -> NDArray[np.uint32]:

@@ -1,29 +1,35 @@
 """The protocol state machine, without the re-ranker. The caller performs all network I/O."""
 
 import logging
-import math
-import time
+import operator
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
+from typing import NamedTuple
 
 from splitrank.device.cache import Cache, apply_sync_response
-from splitrank.device.exchange import Request, Response
+from splitrank.device.exchange import USE_HTTPS_STATUS, DatagramAttempt, Request, Response
+from splitrank.device.gateways import MAX_CATALOG_AGE_SECONDS, GatewayList
 from splitrank.device.installer import Installer
 from splitrank.device.migration import load_format_1_gateways
+from splitrank.device.networks import NETWORKS_KEY, NetworkHistory, NetworksRecord
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
-from splitrank.device.retry import QUIET_PERIOD_SECONDS, RetryPolicy
+from splitrank.device.scheduler import Attempt, RequestType, Route, Scheduler
 from splitrank.device.storage import Changes, Storage, StorageError
-from splitrank.device.trainers import TimeLimitedTrainer, Trainer
+from splitrank.device.tickets import TICKETS_KEY, TicketsRecord, TicketStore
+from splitrank.device.trainers import Trainer
 from splitrank.device.uploader import Uploader
-from splitrank.device.uploads import PendingReceipt
+from splitrank.device.uploads import PendingReceipt, UploadQueue
+from splitrank.protocol.datagrams import MAX_REQUEST_MESSAGE_BYTES, PROBE_QUERY, TICKETS_QUERY
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, encode_frame
 from splitrank.protocol.messages import (
     MAX_RECEIPTS_PER_SYNC,
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
+    RetryParameters,
     SyncRequest,
     UploadRequest,
     UploadResponse,
@@ -34,8 +40,9 @@ from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import decode_response, encode_message
 
 _GATEWAYS_KEY = "gateways"
+_LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
-_TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
+_STORAGE_RETRY_SECONDS = 16.0
 
 _logger = logging.getLogger(__name__)
 
@@ -44,11 +51,17 @@ class _GatewaysRecord(Message, frozen=True):
     gateways: tuple[GatewayAddress, ...]
 
 
+class _SentRequest(NamedTuple):
+    attempt: Attempt
+    receipts: Sequence[PendingReceipt]  # Of a sync.
+    upload_id: bytes  # Of an upload.
+
+
 class ProtocolClient:
     """Syncs, installs and uploads. Not thread-safe, and it blocks on storage.
 
     Call `poll_request` at `get_due_time` and after `on_change`. Answer each request with `handle_response` or
-    `handle_failure`. At most one sync and one upload are in flight.
+    `handle_failure`, and abandon it once it is no longer `is_in_flight`.
     """
 
     def __init__(
@@ -63,8 +76,7 @@ class ProtocolClient:
     ) -> None:
         validate_consent(has_consent)
         self._token = parse_token(token)
-        self.policy = RetryPolicy(gateways, options.clock, options.random_source)
-        self.gateways = self.policy.gateways
+        self.gateways = GatewayList(gateways, options.random_source)
         self.store = RecordStore(storage)
         records = self.store.load()
         if on_load is not None:
@@ -74,7 +86,13 @@ class ProtocolClient:
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
         self.on_change: Callable[[], None] = _ignore
         self.on_install: Callable[[Cache], None] = _ignore
-        self.has_fixed_training_time = False  # Set by a runner whose thread also serves connections.
+        self.run_training: Callable[[Callable[[Trainer], None], Trainer], None] = operator.call
+        self.supports_datagrams = False  # Set by a runner whose transport sends `Request.datagram`.
+        self.tickets = TicketStore(options.clock, read_record(records, TICKETS_KEY, TicketsRecord))
+        networks = NetworkHistory(options.clock, read_record(records, NETWORKS_KEY, NetworksRecord))
+        self.scheduler = Scheduler(options.clock, options.random_source, networks)
+        self.logout_token_digest = records.get(_LOGOUT_KEY)  # From `log_out` until the next token.
+        self._stored_tickets = self.tickets.get_record().tickets
         self._observer = guard_observer(options.observer)
         self._options = options
         self._installer = Installer(records, options)
@@ -88,11 +106,12 @@ class ProtocolClient:
             limits=options.privacy_limits,
             clock=options.clock,
             random_source=options.random_source,
+            secret_random_source=options.secret_random_source,
             observer=self._observer,
         )
         self._is_upload_paused = False
-        self._sent_receipts: Sequence[PendingReceipt] = ()
-        self._sent_upload_id = b""
+        self._sent: dict[Request, _SentRequest] = {}
+        self._sync_callbacks: list[Callable[[], None]] = []
         self.set_token(token)
         self.set_consent(has_consent)
         if self.cache.model_version:
@@ -102,28 +121,33 @@ class ProtocolClient:
     def cache(self) -> Cache:
         return self._installer.cache
 
+    @property
+    def uses_datagrams(self) -> bool:
+        return self.supports_datagrams and self._options.uses_datagrams
+
+    def has_ticket(self) -> bool:
+        return self.uses_datagrams and self.tickets.has_ticket()
+
     def start_session(self) -> None:
         """The feed opened: sync now, unless the timer from the last sync is still running."""
         if self.store.is_revoked:
             self._log_error(REVOCATION_MESSAGE, logging.ERROR)
-        if not self.policy.is_in_session:
-            self.policy.start_session()
-            self.on_change()
+        if not self.scheduler.is_in_session:
+            self.tickets.delete_exposed()
+            self.scheduler.start_session()
+            if self.scheduler.is_sync_pending():
+                self.gateways.reset_order()
+            self._handle_change()
 
     def end_session(self, trainer: Trainer) -> None:
         """The feed closed: train and queue an upload, which goes after a later sync or opportunity."""
-        if not self.policy.is_in_session:
+        if not self.scheduler.is_in_session:
             return
-        self.policy.end_session()
+        self.scheduler.end_session()
         if self.can_train():
-            if self.has_fixed_training_time:
-                trainer = TimeLimitedTrainer(trainer, _TRAINING_TIMEOUT_SECONDS)
-            self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
-            if self.has_fixed_training_time:
-                # A server can measure how long this thread leaves a connection unread or open.
-                remaining_seconds = self.policy.quiet_until - self.clock.get_monotonic_time()
-                time.sleep(max(remaining_seconds, 0) / self.clock.time_scale)
-        self.on_change()
+            self.run_training(self._queue_session, trainer)
+        self._save_tickets()
+        self._handle_change()
 
     def can_train(self) -> bool:
         """Return whether a session that ends now would upload. That does not depend on behaviour."""
@@ -131,130 +155,224 @@ class ProtocolClient:
 
     def allow_background_upload(self) -> None:
         """Send the queued uploads, without a sync. Call it at times that do not depend on behaviour."""
-        self.policy.open_upload_window(has_upload=bool(self.uploader.queue.queued))
-        self.on_change()
+        self._request_uploads()
+        self._handle_change()
 
     def request_sync(self) -> None:
         """Sync once, even outside a session: refresh the cache, learn outcomes, then send queued uploads."""
-        self.policy.request_sync()
-        self.on_change()
+        self.scheduler.request(RequestType.SYNC)
+        self._handle_change()
+
+    def call_after_sync(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once no sync is due or in its first round of attempts, which may be now."""
+        self._sync_callbacks.append(callback)
+        self._run_sync_callbacks()
 
     def notify_online(self) -> None:
         """The network is back: cut any backoff short."""
-        self.policy.shorten_backoff()
-        self.on_change()
+        self.scheduler.shorten_backoff()
+        self._handle_change()
 
     def set_uploads_paused(self, is_paused: bool) -> None:
         """Keep uploads in the queue, for example on a metered network."""
         self._is_upload_paused = is_paused
-        if not is_paused:
-            self.policy.resume_uploads()
-        self.on_change()
+        self._handle_change()
 
     def set_consent(self, has_consent: bool) -> None:
         validate_consent(has_consent)
         self.has_consent = has_consent
         if not has_consent:
             self.discard_uploads()
-        self.on_change()
+        self._handle_change()
 
     def discard_uploads(self) -> None:
         """Delete the uploads that are not acknowledged. Their debits stay."""
-        self.policy.cancel_request(UPLOADS_PATH)
+        self.scheduler.cancel(RequestType.UPLOAD)
         self._run_logged(self.uploader.discard_queued)
-        self.on_change()
+        self._handle_change()
+
+    def log_out(self) -> None:
+        """Delete queued uploads, and what the server chose for the token's shopper.
+
+        A sync with this token brings the latter back, so the next token deletes it again.
+        """
+        self._remove_personalization(compute_digest(self._token))
+        self.discard_uploads()
 
     def set_token(self, token: str) -> None:
         previous, self._token = self._token, parse_token(token)
-        if get_device_id(previous) != get_device_id(self._token):
-            self.policy.cancel_request(SYNC_PATH)
-            self.policy.cancel_request(UPLOADS_PATH)
-        self._run_logged(lambda: self.uploader.set_device_id(get_device_id(self._token)))
         if previous != self._token:
-            self.notify_online()
+            self.scheduler.record_new_token()
+        device_id = get_device_id(self._token)
+        self.tickets.set_device_id(device_id)
+        is_other_device = self.uploader.queue.device_id not in (b"", device_id)
+        if is_other_device:
+            self.scheduler.cancel(RequestType.UPLOAD)
+        if is_other_device or self.logout_token_digest not in (None, compute_digest(self._token)):
+            self._remove_personalization(None)
+            self.scheduler.expire_sync_timer()
+        self._run_logged(lambda: self.uploader.set_device_id(device_id))
+        self._handle_change()
 
     def get_due_time(self) -> float:
-        """Return the monotonic time at which `poll_request` has a request; infinity if none is planned."""
-        return min(self._get_sync_due_time(), self._get_upload_due_time())
+        """Return the monotonic time at which to call `poll_request`; infinity if nothing is planned."""
+        self._update_pauses()
+        return self.scheduler.get_due_time()
 
     def is_in_flight(self, request: Request) -> bool:
-        """Return False once `request` is answered or withdrawn; a transport then stops sending it."""
-        return self.policy.is_in_flight(request)
+        """Return False once `request` is answered, withdrawn or timed out."""
+        return request in self._sent and self.scheduler.is_open(self._sent[request].attempt)
 
     def poll_request(self) -> Request | None:
-        now = self.clock.get_monotonic_time()
-        cache, queue = self.cache, self.uploader.queue
-        if self._get_sync_due_time() <= now:
-            self._sent_receipts = queue.receipts[:MAX_RECEIPTS_PER_SYNC]
-            sync = SyncRequest(
-                token=self._token,
-                model_version=cache.model_version,
-                feature_space=cache.reported_feature_space,
-                slate_counter=cache.state.slate_counter,
-                library_id=cache.state.library_id,
-                catalog_revision=cache.state.catalog_revision,
-                block_count=cache.state.block_count,
-                vector_block_count=cache.state.vector_block_count if cache.reported_feature_space else 0,
-                max_block_count=self._installer.get_max_block_count(),
-                max_feature_schema=self._options.max_feature_schema,
-                rules_digest=cache.state.rules.digest,
-                rules_revision=cache.state.rules.revision,
-                receipts=tuple(each.receipt for each in self._sent_receipts),
-            )
-            return self.policy.start_sync(encode_message(sync), is_first_slate=not sync.feature_space)
-        if self._get_upload_due_time() <= now:
-            queued = queue.queued[0]
-            self._sent_upload_id = queued.upload_id
-            upload = UploadRequest(
-                self._token, queued.upload_id, queued.base_version, queued.kind, queued.payload
-            )
-            return self.policy.start_upload(encode_message(upload))
-        return None
+        """Return a request to send now. One that is already in flight needs its next datagram."""
+        self._update_pauses()
+        attempt = self.scheduler.poll(
+            has_ticket=self.has_ticket(),
+            has_slate=bool(self.cache.reported_feature_space),
+        )
+        for request, sent in list(self._sent.items()):
+            if sent.attempt is attempt:
+                return request
+            if not self.is_in_flight(request):
+                del self._sent[request]
+                if sent.attempt.has_timed_out:
+                    self._log_error(f"no response from {request.gateways[0].url} in time")
+        self._run_sync_callbacks()
+        return self._create_request(attempt) if attempt else None
+
+    def handle_progress(self, request: Request) -> None:
+        """A part of the response arrived, which extends the request's timeout."""
+        if self.is_in_flight(request):
+            must_retransmit = bool(request.datagram and request.datagram.is_unsent)
+            self.scheduler.record_progress(self._sent[request].attempt, must_retransmit=must_retransmit)
+            self._handle_change()
 
     def handle_response(self, request: Request, response: Response) -> None:
         """Apply `response`. A corrupt, outdated or refused one changes nothing and schedules a retry."""
         if not self.is_in_flight(request):
             return
+        sent = self._sent[request]
+        self.scheduler.record_progress(sent.attempt)
+        self.tickets.add_tickets(response.tickets)
         try:
-            if response.status != HTTPStatus.OK:
-                self._handle_refusal(request, response)
+            if request.datagram and response.status == USE_HTTPS_STATUS:
+                self.scheduler.require_https(sent.attempt)
+            elif response.status != HTTPStatus.OK:
+                self._handle_refusal(sent, response)
             elif request.path == SYNC_PATH:
-                self._install(response)
+                self._install(sent, response)
             else:
-                self._acknowledge(response)
+                self._acknowledge(sent, response)
         except ProtocolError as error:
             self._log_error(f"invalid response from {response.gateway.url}: {error}")
-            self.policy.record_invalid_response(request, response.gateway)
+            self.scheduler.record_failure(sent.attempt)
         except StorageError as error:
             self._log_error(str(error), logging.WARNING)
-            self.policy.record_storage_failure(request)
-        self.on_change()
+            self.scheduler.record_failure(sent.attempt, _STORAGE_RETRY_SECONDS)
+        self._handle_change()
 
-    def handle_failure(
-        self, request: Request, *, is_overload: bool = False, cause: str = "no response"
-    ) -> None:
-        """No response arrived. With `is_overload`, the retry backs off and any upload is postponed."""
+    def handle_failure(self, request: Request, *, cause: str = "no response") -> None:
         if self.is_in_flight(request):
             self._log_error(cause)
-            self.policy.record_failure(request, is_overload=is_overload)
-            self.on_change()
+            self.scheduler.record_failure(self._sent[request].attempt)
+            self._handle_change()
 
-    def _get_sync_due_time(self) -> float:
-        return math.inf if self.store.is_revoked else self.policy.get_sync_due_time()
+    def _handle_change(self) -> None:
+        self._update_pauses()
+        self._run_sync_callbacks()
+        self.on_change()
 
-    def _get_upload_due_time(self) -> float:
+    def _update_pauses(self) -> None:
         is_allowed = self.has_consent and self.cache.state.is_training_enabled and not self._is_upload_paused
-        if self.store.is_revoked or not (is_allowed and self.uploader.queue.queued):
-            return math.inf
-        return self.policy.get_upload_due_time()
+        has_upload = is_allowed and self.uploader.queue.queued
+        self.scheduler.set_paused(RequestType.SYNC, self.store.is_revoked)
+        self.scheduler.set_paused(RequestType.UPLOAD, self.store.is_revoked or not has_upload)
 
-    def _install(self, response: Response) -> None:
+    def _run_sync_callbacks(self) -> None:
+        while self._sync_callbacks and not self.scheduler.is_sync_pending():
+            self._sync_callbacks.pop()()
+
+    def _queue_session(self, trainer: Trainer) -> None:
+        self._run_logged(lambda: self.uploader.queue_session(trainer, self.cache))
+
+    def _request_uploads(self) -> None:
+        if self.uploader.queue.queued:
+            self.scheduler.request(RequestType.UPLOAD)
+
+    def _remove_personalization(self, logout_token_digest: bytes | None) -> None:
+        self.logout_token_digest = logout_token_digest
+        self.scheduler.cancel(RequestType.SYNC)
+        self._run_logged(lambda: self._installer.remove_personalization(self._commit))
+
+    def _save_tickets(self) -> None:
+        """A later run of the app must not use a ticket that this one has left unanswered."""
+        if self.tickets.get_record().tickets != self._stored_tickets:
+            self._run_logged(lambda: self._commit({}))
+
+    def _create_request(self, attempt: Attempt) -> Request | None:
+        if attempt.request_type is RequestType.SYNC:
+            sent = _SentRequest(attempt, self.uploader.queue.receipts[:MAX_RECEIPTS_PER_SYNC], b"")
+            path, body = SYNC_PATH, encode_message(self._create_sync_request(sent.receipts))
+        else:
+            queued = self.uploader.queue.queued[0]
+            upload = UploadRequest(
+                self._token, queued.upload_id, queued.base_version, queued.kind, queued.payload
+            )
+            sent, path, body = (
+                _SentRequest(attempt, (), queued.upload_id),
+                UPLOADS_PATH,
+                encode_message(upload),
+            )
+        gateways, datagram, parameters = self.gateways.rotate(attempt.gateway_index), None, []
+        if attempt.route is not Route.DATAGRAM:
+            parameters += [TICKETS_QUERY] * (self.uses_datagrams and self.tickets.count_missing() > 0)
+            parameters += [PROBE_QUERY] * (attempt.route is Route.PROBE)
+        elif len(body) > MAX_REQUEST_MESSAGE_BYTES:
+            self.scheduler.require_https(attempt)
+            return self.poll_request()
+        else:
+            draw_bytes = self._options.secret_random_source.randbytes
+            datagram = DatagramAttempt(self.tickets, gateways[0], attempt.kind, body, draw_bytes)
+            if attempt.failure_count:  # A commit would delay the first round.
+                self._save_tickets()
+        request = Request(
+            path=path,
+            body=body,
+            gateways=gateways,
+            query="?" + "&".join(parameters) if parameters else "",
+            datagram=datagram,
+            attempt=attempt,
+            due_time=attempt.due_time,
+            failure_count=attempt.failure_count + attempt.index,
+        )
+        self._sent[request] = sent
+        return request
+
+    def _create_sync_request(self, receipts: Sequence[PendingReceipt]) -> SyncRequest:
+        cache = self.cache
+        return SyncRequest(
+            token=self._token,
+            model_version=cache.model_version,
+            feature_space=cache.reported_feature_space,
+            slate_counter=cache.state.slate_counter,
+            library_id=cache.state.library_id,
+            catalog_revision=cache.state.catalog_revision,
+            block_count=cache.state.block_count,
+            vector_block_count=cache.state.vector_block_count if cache.reported_feature_space else 0,
+            max_block_count=self._installer.get_max_block_count(),
+            max_feature_schema=self._options.max_feature_schema,
+            rules_digest=cache.state.rules.digest,
+            rules_revision=cache.state.rules.revision,
+            receipts=tuple(each.receipt for each in receipts),
+        )
+
+    def _install(self, sent: _SentRequest, response: Response) -> None:
         arrival_time = self.clock.get_monotonic_time()
         options = self._options
         body = (decode_sync_body if options.keeps_items else skim_sync_body)(response.body)
         message = body.response
-        if len(message.outcomes) != len(self._sent_receipts):
-            raise ProtocolError(f"expected {len(self._sent_receipts)} outcomes, got {len(message.outcomes)}")
+        if len(message.outcomes) != len(sent.receipts):
+            raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
         cache = apply_sync_response(
             self.cache,
             body,
@@ -265,51 +383,67 @@ class ProtocolClient:
 
         def commit_changes(changes: Changes) -> None:
             changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(message.gateways))}
-            self.uploader.apply_sync(self._sent_receipts, message.outcomes, message.server_time, changes)
+            self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
 
         self._installer.install_cache(cache, commit_changes)
-        self.policy.record_sync_success(
-            response.gateway,
-            listed_gateways=message.gateways,
-            interval_seconds=message.next_sync_ms / 1000,
+        self.gateways.set_listed(message.gateways, response.gateway)
+        if message.catalog_age_seconds > MAX_CATALOG_AGE_SECONDS:
+            self.gateways.avoid(response.gateway, options.random_source)
+        self.scheduler.record_sync_success(
+            sent.attempt,
             arrival_time=arrival_time,
-            retry_parameters=message.retry,
-            has_upload=bool(self.uploader.queue.queued),
+            interval_seconds=message.next_sync_ms / 1000,
+            parameters=message.retry or RetryParameters(),
         )
+        if sent.attempt.route is Route.PROBE:  # Store that this network blocks UDP.
+            self._run_logged(lambda: self._commit({}))
+        self._request_uploads()
         self.on_install(self.cache)
         self._observer.on_install(self.cache)
 
-    def _acknowledge(self, response: Response) -> None:
-        upload_id, acknowledgment = self._sent_upload_id, decode_response(response.body, UploadResponse)
+    def _acknowledge(self, sent: _SentRequest, response: Response) -> None:
+        upload_id, acknowledgment = sent.upload_id, decode_response(response.body, UploadResponse)
         if acknowledgment.upload_id != upload_id or len(acknowledgment.receipt) > _MAX_RECEIPT_BYTES:
             raise ProtocolError("the acknowledgment is for another upload, or its receipt is too long")
-        self.uploader.save(
-            self.uploader.queue.add_receipt(upload_id, acknowledgment.receipt), self.uploader.budget
-        )
-        self._finish_upload()
+        self._finish_upload(sent, self.uploader.queue.add_receipt(upload_id, acknowledgment.receipt))
         self._observer.on_acknowledgment(upload_id)
 
-    def _finish_upload(self) -> None:
-        self.policy.record_upload_completion(has_upload=bool(self.uploader.queue.queued))
+    def _finish_upload(self, sent: _SentRequest, queue: UploadQueue) -> None:
+        self.uploader.save(queue, self.uploader.budget)
+        self.scheduler.record_success(sent.attempt)
+        self._request_uploads()
 
-    def _handle_refusal(self, request: Request, response: Response) -> None:
+    def _handle_refusal(self, sent: _SentRequest, response: Response) -> None:
         refusal = response.parse_refusal()
         self._log_error(f"status {response.status}: {refusal.message if refusal else 'not from a gateway'}")
-        if refusal and request.path == UPLOADS_PATH and refusal.code in PERMANENT_UPLOAD_REFUSALS:
-            self.uploader.save(self.uploader.queue.remove_upload(self._sent_upload_id), self.uploader.budget)
-            self._finish_upload()
-            self._observer.on_upload_refusal(self._sent_upload_id, refusal)
+        if refusal is None:
+            self.scheduler.record_failure(sent.attempt, 0.0)
+        elif sent.upload_id and refusal.code in PERMANENT_UPLOAD_REFUSALS:
+            self._finish_upload(sent, self.uploader.queue.remove_upload(sent.upload_id))
+            self._observer.on_upload_refusal(sent.upload_id, refusal)
+        elif refusal.code == RefusalCode.INVALID_TOKEN:
+            self.scheduler.record_token_refusal(sent.attempt, refusal.retry_after_ms / 1000)
+            self._observer.on_token_refusal()
         else:
-            self.policy.record_refusal(request, response.gateway, refusal)
-            if refusal and refusal.code == RefusalCode.INVALID_TOKEN:
-                self._observer.on_token_refusal()
+            is_elsewhere = refusal.code == RefusalCode.RETRY_ELSEWHERE
+            self.scheduler.record_failure(
+                sent.attempt, None if is_elsewhere else refusal.retry_after_ms / 1000
+            )
 
     def _log_error(self, message: str, level: int = logging.INFO) -> None:
         self.last_error = message
         _logger.log(level, "%s", message)
 
     def _commit(self, changes: Changes) -> None:
-        self.store.commit({**changes, FORMAT_KEY: FORMAT_RECORD})
+        tickets = self.tickets.get_record()
+        own_changes = {
+            FORMAT_KEY: FORMAT_RECORD,
+            TICKETS_KEY: encode_frame(tickets),
+            NETWORKS_KEY: encode_frame(self.scheduler.networks.record),
+            _LOGOUT_KEY: self.logout_token_digest,
+        }
+        self.store.commit({**changes, **own_changes})
+        self._stored_tickets = tickets.tickets
 
     @staticmethod
     def _run_logged(write: Callable[[], None]) -> None:

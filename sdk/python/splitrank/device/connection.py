@@ -1,10 +1,14 @@
-"""One HTTP/1.1 connection. TLS runs over memory buffers, because asyncio's takes 256 KB a connection."""
+"""One HTTP/1.1 connection, and one UDP socket.
+
+TLS runs over memory buffers, because asyncio's takes 256 KB a connection.
+"""
 
 import asyncio
 import contextlib
 import socket
 import ssl
 import struct
+from collections.abc import Callable
 from typing import NamedTuple, cast
 
 import httptools
@@ -72,7 +76,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
         self.is_open = False
-        self.has_response_started = False
+        self.on_progress: Callable[[], None] | None = None  # Called when bytes of a response arrive.
         self.tls: ssl.SSLObject | None = None
         self._transport: asyncio.Transport | None = None
         self._incoming = ssl.MemoryBIO()
@@ -96,7 +100,6 @@ class Connection(asyncio.Protocol):
 
     async def exchange(self, request: bytes) -> HttpResponse:
         """Send `request`, the output of `format_request`, and return its response."""
-        self.has_response_started = False
         if self.tls is not None:
             self.tls.write(request)
             request = self._outgoing.read()
@@ -106,8 +109,9 @@ class Connection(asyncio.Protocol):
             while parser.response is None:
                 await self._wait_for_bytes()
                 if received := self._read():
-                    self.has_response_started = True
                     parser.feed(received)
+                    if self.on_progress is not None:
+                        self.on_progress()
         finally:
             parser.release()
         if not parser.is_keep_alive:
@@ -166,3 +170,40 @@ class Connection(asyncio.Protocol):
                 await self._waiter
             finally:
                 self._waiter = None
+
+
+class DatagramSocket(asyncio.DatagramProtocol):
+    """A UDP socket that is connected to one gateway. A simulator subclasses it like `Connection`."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self._transport: asyncio.DatagramTransport | None = None
+        self._received: asyncio.Queue[bytes | Exception] = asyncio.Queue()
+
+    async def connect(self) -> str:
+        """Return the local IP address. No packet is sent."""
+        self._transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: self, remote_addr=(self.endpoint.host, self.endpoint.port)
+        )
+        return str(self._transport.get_extra_info("sockname")[0])
+
+    def send(self, datagram: bytes) -> None:
+        if self._transport is not None:
+            self._transport.sendto(datagram)
+
+    async def receive(self) -> bytes:
+        """Raise OSError if a send failed, or caused an ICMP error."""
+        if isinstance(received := await self._received.get(), Exception):
+            raise received
+        return received
+
+    def close(self) -> None:
+        if self._transport is not None:
+            self._transport.close()
+            self._transport = None
+
+    def datagram_received(self, data: bytes, addr: object) -> None:
+        self._received.put_nowait(data)
+
+    def error_received(self, exc: Exception) -> None:
+        self._received.put_nowait(exc)

@@ -24,6 +24,8 @@ from splitrank.protocol.items import create_external_item, normalize_category
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.token_format import get_device_id, parse_token
 
+MAX_SYNC_WAIT_SECONDS = 1.0  # For a device that has stored items.
+
 
 def call_now(function: Callable[[], None]) -> None:
     function()
@@ -52,12 +54,15 @@ class Device:
         has_consent: bool = False,
         options: DeviceOptions = DEFAULT_OPTIONS,
     ) -> None:
-        self._device_id = get_device_id(parse_token(token))
+        self._token = parse_token(token)
+        self._random = options.secret_random_source
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
             if not records:  # First, so that any other record without a budget indicates a restore.
                 store.try_commit(BUDGET_KEY, encode_frame(PrivacyBudget()))
-            behaviour, self._learning = load_behaviour(store, records, self._device_id)
+            behaviour, self._learning = load_behaviour(
+                store, records, get_device_id(self._token), self._random
+            )
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending
             self._images = ImagePlanner(options.image_policy, spending, options.clock)
@@ -75,6 +80,9 @@ class Device:
         self._has_consent = has_consent
         self._is_in_session = False
         self._has_slate = threading.Event()
+        self._is_logged_out = self.client.logout_token_digest is not None
+        self._install_lock = threading.Lock()
+        self._pending_shopper_change_count = 0  # Not yet applied by the client's thread.
         self._install_cache(self.client.cache)
         self.client.on_install = self._handle_install
         if not has_consent:
@@ -107,8 +115,16 @@ class Device:
         self.dispatch(self._save_behaviour)
 
     def wait_for_slate(self, timeout_seconds: float) -> bool:
-        """Block until the device holds a slate, from storage or the network. Return False on timeout."""
-        return self._has_slate.wait(timeout_seconds)
+        """Block until the device holds items, from storage or the network. Return False on timeout.
+
+        With stored items, it still waits up to a second for a sync that is due, so that prices are current.
+        """
+        if not self._has_slate.is_set():
+            return self._has_slate.wait(timeout_seconds)
+        is_current = threading.Event()
+        self.dispatch(lambda: self.client.call_after_sync(is_current.set))
+        is_current.wait(min(timeout_seconds, MAX_SYNC_WAIT_SECONDS))
+        return True
 
     def get_next_tiles(self, count: int) -> list[Tile]:
         """Return the best `count` tiles not yet returned in this session; fewer if no more are held.
@@ -118,6 +134,10 @@ class Device:
         if count < 0:
             raise ValueError(f"count must not be negative, got {count!r}")
         return self._feed.get_next_tiles(count)
+
+    def refresh_tile(self, tile: Tile) -> Tile | None:
+        """Return `tile` with its current price and text, or None if it must no longer be shown."""
+        return self._feed.refresh_tile(tile)
 
     def record_tap(self, tile: Tile) -> None:
         self._feed.record_event(tile, EventKind.TAP)
@@ -187,15 +207,23 @@ class Device:
 
     def set_token(self, token: str) -> None:
         """A token of another device identity also has the effect of `reset`, and deletes the receipts."""
-        previous_id, self._device_id = self._device_id, get_device_id(parse_token(token))
-        if previous_id != self._device_id:
+        previous, self._token = self._token, parse_token(token)
+        if get_device_id(previous) != get_device_id(self._token):
             self.reset()
-        self.dispatch(lambda: self.client.set_token(token))
+        if self._is_logged_out and previous != self._token:
+            self._is_logged_out = False
+            self._change_shopper(lambda: self.client.set_token(token))
+        else:
+            self.dispatch(lambda: self.client.set_token(token))
 
     def reset(self) -> None:
-        """Erase the shopper's behaviour and queued uploads, at logout. The privacy budget stays spent."""
+        """Call it at logout, and then `set_token`. The library and the spent privacy budget stay.
+
+        It erases the shopper's behaviour, queued uploads, and what the server chose for the shopper.
+        """
         self._feed.reset_behaviour()
-        self.dispatch(self.client.discard_uploads)
+        self._is_logged_out = True
+        self._change_shopper(self.client.log_out)
         self.dispatch(lambda: self._replace_learning(LearningState(), must_replace=True))
 
     def allow_background_upload(self) -> None:
@@ -228,8 +256,23 @@ class Device:
         self._learning = learning
         self._save_behaviour(must_replace=must_replace)
 
+    def _change_shopper(self, change_client: Callable[[], None]) -> None:
+        """Remove the feed's personalization now, and from any install that precedes `change_client`."""
+
+        def apply_change() -> None:
+            change_client()
+            with self._install_lock:
+                self._pending_shopper_change_count -= 1
+
+        with self._install_lock:
+            self._pending_shopper_change_count += 1
+            self._feed.install_cache(self._feed.candidates.cache.remove_personalization())
+        self.dispatch(apply_change)
+
     def _install_cache(self, cache: Cache) -> None:
-        self._feed.install_cache(cache)
+        with self._install_lock:
+            is_outdated = self._pending_shopper_change_count > 0
+            self._feed.install_cache(cache.remove_personalization() if is_outdated else cache)
         if cache.slate:
             self._has_slate.set()
 
@@ -240,7 +283,12 @@ class Device:
     def _save_behaviour(self, *, must_replace: bool = False) -> None:
         device_id = self.client.uploader.queue.device_id
         save_behaviour(
-            self.client.store, self._feed.behaviour, self._learning, device_id, must_replace=must_replace
+            self.client.store,
+            self._feed.behaviour,
+            self._learning,
+            device_id,
+            self._random,
+            must_replace=must_replace,
         )
 
     def _save_image_spending(self) -> None:

@@ -1,72 +1,121 @@
 """What the state machine hands to a transport, and what it gets back."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from http import HTTPStatus
 from typing import NamedTuple
 
 import msgspec
 
-from splitrank.protocol.messages import GatewayAddress, RetryParameters
+from splitrank.device.scheduler import Attempt
+from splitrank.device.tickets import TicketStore
+from splitrank.protocol.datagrams import (
+    DatagramExchange,
+    DatagramResponse,
+    DrawBytes,
+    RequestKind,
+    ResponseStatus,
+    Ticket,
+)
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal
 
-
-class RetrySettings(NamedTuple):
-    """All durations are wall seconds."""
-
-    initial_backoff_seconds: float
-    max_backoff_seconds: float
-    hedge_delay_seconds: float  # 0 selects the transport's own.
-    hedge_budget_fraction: float  # The share of syncs that may be hedged, in the long run.
+USE_HTTPS_STATUS = HTTPStatus.UPGRADE_REQUIRED  # Stands for a datagram response that asks for HTTPS.
 
 
-@lru_cache(maxsize=16)
-def bound_retry_parameters(parameters: RetryParameters) -> RetrySettings:
-    """Hold a server's values to bounds within which a device neither floods nor stays away for long."""
-
-    def bound_value(value: int, default: int, minimum: int, maximum: int) -> int:
-        return min(max(value, minimum), maximum) if value else default
-
-    return RetrySettings(
-        initial_backoff_seconds=bound_value(parameters.initial_backoff_ms, 1000, 250, 30_000) / 1000,
-        max_backoff_seconds=bound_value(parameters.max_backoff_ms, 16_000, 4000, 300_000) / 1000,
-        hedge_delay_seconds=bound_value(parameters.hedge_delay_ms, 0, 20, 2000) / 1000,
-        hedge_budget_fraction=bound_value(parameters.hedge_budget_percent, 10, 1, 50) / 100,
-    )
-
-
-DEFAULT_RETRY_SETTINGS = bound_retry_parameters(RetryParameters())
-
-
-@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
-class Request:
-    """One POST. Every request is idempotent, so a transport may send it to more than one gateway."""
-
-    path: str  # SYNC_PATH or UPLOADS_PATH.
-    body: bytes
-    gateways: tuple[GatewayAddress, ...]  # In order of preference.
-    is_first_slate: bool  # Send it to `first_slate_url`.
-    due_time: float  # When the attempt was due, on the device's monotonic clock.
-    failure_count: int  # Consecutive failures before this attempt; 0 starts a new logical request.
-    is_after_backoff: bool = False  # A retry that had to wait, so the gateways may be overloaded.
-    is_background: bool = False  # A new connection goes to `background_url`, unless `is_first_slate`.
-    retry_settings: RetrySettings = DEFAULT_RETRY_SETTINGS
-    held_seconds: float = 0.0  # Device time before `due_time` for which overload held back an upload.
-
-    def get_url(self, gateway: GatewayAddress) -> str:
-        if self.is_first_slate:
-            return gateway.first_slate_url
-        return gateway.background_url if self.is_background else gateway.url
+def _decode_refusal(body: bytes) -> Refusal | None:
+    try:
+        return msgspec.json.decode(body, type=Refusal)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
 
 
 class Response(NamedTuple):
     status: int
     body: bytes
     gateway: GatewayAddress  # The gateway that answered.
+    tickets: Sequence[Ticket] = ()  # From an HTTPS response's header.
 
     def parse_refusal(self) -> Refusal | None:
         """Return None for an error page that no gateway wrote, such as a proxy's."""
+        refusal = _decode_refusal(self.body)
+        return refusal if refusal and HTTP_STATUSES[refusal.code] == self.status else None
+
+
+class DatagramAttempt:
+    """The datagrams of one attempt, which all use one socket. It performs no I/O."""
+
+    def __init__(
+        self,
+        tickets: TicketStore,
+        gateway: GatewayAddress,
+        kind: RequestKind,
+        body: bytes,
+        draw_bytes: DrawBytes,
+    ) -> None:
+        self._tickets = tickets
+        self._gateway = gateway
+        self._kind = kind
+        self._body = body
+        self._draw_bytes = draw_bytes
+        self._has_restarted = False
+        self._start_exchange(is_newest=kind is not RequestKind.UPLOAD)
+
+    def create_datagram(self) -> bytes:
+        """Return the next datagram to send."""
+        self.is_unsent = False
+        return self._exchange.create_datagram(self._tickets.get_age_seconds(self._ticket))
+
+    def receive_datagram(self, datagram: bytes) -> Response | bool:
+        """Return the complete response, or else whether there is progress to report."""
         try:
-            refusal = msgspec.json.decode(self.body, type=Refusal)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            return None
-        return refusal if HTTP_STATUSES[refusal.code] == self.status else None
+            response = self._exchange.receive_datagram(datagram)
+        except ProtocolError:
+            return Response(HTTPStatus.BAD_GATEWAY, b"", self._gateway)
+        if response is None:
+            return self._exchange.has_partial_response
+        self._tickets.add_tickets(response.tickets, answered=self._ticket)
+        if response.status is ResponseStatus.RETRY and response.tickets and not self._has_restarted:
+            self._has_restarted = True
+            self._start_exchange(is_newest=True)
+            return True
+        return Response(self._get_http_status(response), response.message, self._gateway)
+
+    def _start_exchange(self, *, is_newest: bool) -> None:
+        self.is_unsent = True
+        self._ticket = self._tickets.expose_ticket(is_newest=is_newest)
+        self._exchange = DatagramExchange(
+            self._ticket.ticket,
+            self._kind,
+            self._body,
+            ticket_count=self._tickets.count_missing(),
+            draw_bytes=self._draw_bytes,
+        )
+
+    @staticmethod
+    def _get_http_status(response: DatagramResponse) -> int:
+        if response.status is ResponseStatus.OK:
+            return HTTPStatus.OK
+        if response.status is not ResponseStatus.REFUSED:
+            return USE_HTTPS_STATUS
+        refusal = _decode_refusal(response.message)
+        return HTTP_STATUSES[refusal.code] if refusal else HTTPStatus.BAD_GATEWAY
+
+
+@dataclass(frozen=True, slots=True, kw_only=True, eq=False)
+class Request:
+    """One attempt. Send `datagram` to the first gateway, or without one, POST `body` to `path + query`."""
+
+    path: str  # SYNC_PATH or UPLOADS_PATH.
+    body: bytes
+    gateways: tuple[GatewayAddress, ...]  # In order of preference.
+    query: str = ""  # Empty, or with its question mark.
+    datagram: DatagramAttempt | None = None
+    attempt: Attempt | None = None
+    due_time: float = 0.0  # When the attempt was due, on the device's monotonic clock.
+    failure_count: int = 0  # 0 for the first attempt of a request, and positive for a retry.
+
+    def get_url(self, gateway: GatewayAddress) -> str:
+        """Return the URL that precedes `path`."""
+        return gateway.url

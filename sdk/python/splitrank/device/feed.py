@@ -3,6 +3,8 @@
 import threading
 from array import array
 from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +33,12 @@ MAX_CARRIED_TILE_COUNT = 400  # Otherwise a series of short sessions would avoid
 MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
+MAX_UNCONFIRMED_SECONDS = 300  # For which a tile stays valid after the slate that carried its item.
+
+
+def _validate_tile(tile: object) -> None:
+    if not isinstance(tile, Tile):
+        raise TypeError(f"tile must be a Tile from get_next_tiles, got {type(tile).__name__}")
 
 
 class Feed:
@@ -75,8 +83,7 @@ class Feed:
             return examples
 
     def record_event(self, tile: Tile, kind: EventKind, dwell_ms: float = 0.0) -> None:
-        if not isinstance(tile, Tile):
-            raise TypeError(f"tile must be a Tile from get_next_tiles, got {type(tile).__name__}")
+        _validate_tile(tile)
         event = create_event(
             tile.item, kind, dwell_ms=dwell_ms, server_score=tile.server_score, position=tile.position
         )
@@ -145,6 +152,25 @@ class Feed:
         for ranking in rankings:
             self._observer.on_rank(ranking)
         return tiles
+
+    def refresh_tile(self, tile: Tile) -> Tile | None:
+        _validate_tile(tile)
+        with self._lock:
+            candidates = self._adopt_candidates()
+            if tile.reset_count != self._reset_count:
+                return None
+            if (row := candidates.find_row(tile.item_id)) is None:
+                is_expired = candidates.cache.state.price_time - tile.price_time > MAX_UNCONFIRMED_SECONDS
+                return None if tile.is_in_library or is_expired else tile
+            library, slot = candidates.locate_row(row)
+            is_available = library.columns["availability"][slot] == 1
+            return replace(tile, **self._read_current_fields(row)) if is_available else None
+
+    def _read_current_fields(self, row: int) -> dict[str, Any]:
+        fields = read_catalog_fields(self._adopted, row, self._clock.get_unix_time())
+        fields["can_show_image"] = self._images.can_show_image(fields["image"])
+        fields["is_in_library"] = row < self._adopted.cache.library.slot_count
+        return fields
 
     def _restart_examples(self, behaviour: Behaviour) -> None:
         self.behaviour = behaviour
@@ -280,13 +306,11 @@ class Feed:
     def _create_tiles(self, ranking: Ranking, first_position: int, label: str) -> list[Tile]:
         indexes, candidates = ranking.result.selected_indexes, ranking.result.candidates
         items = candidates.items.take(indexes)  # A copy, so that a tile retains no other candidate.
-        tiles, unix_time = [], self._clock.get_unix_time()
+        tiles = []
         for position, row in enumerate(ranking.selected_rows):
-            fields = read_catalog_fields(self._adopted, row, unix_time)
             tiles.append(
                 Tile(
-                    **fields,
-                    can_show_image=self._images.can_show_image(fields["image"]),
+                    **self._read_current_fields(row),
                     label=label,
                     is_reranked=ranking.is_reranked,
                     model_version=ranking.cache.model_version,

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 from splitrank.protocol.messages import GatewayAddress
 
 MAX_GATEWAY_COUNT = 16
+MAX_CATALOG_AGE_SECONDS = 30  # A gateway with an older catalog may be cut off from the store.
 
 
 class Endpoint(NamedTuple):
@@ -31,7 +32,10 @@ def parse_endpoint(url: str) -> Endpoint:
 
 
 class GatewayList:
-    """Gateways in order of preference: those that the last response listed, then the app's own."""
+    """The gateways that the last response listed and the app's own, in order of preference.
+
+    One of the app's comes third, because a network may reach none of the listed addresses.
+    """
 
     __slots__ = ("_configured", "_is_tls_required", "listed", "ordered")
 
@@ -39,36 +43,45 @@ class GatewayList:
         if not configured or isinstance(configured, str):
             raise ValueError(f"gateways must be a non-empty list of URLs, got {configured!r}")
         self._configured = [GatewayAddress(each) if isinstance(each, str) else each for each in configured]
-        endpoints = [
-            parse_endpoint(url) for each in self._configured for url in (each.url, each.first_slate_url)
-        ]
+        endpoints = [parse_endpoint(each.url) for each in self._configured]
         self._is_tls_required = all(endpoint.is_tls for endpoint in endpoints)
         random_source.shuffle(self._configured)
         self.listed: tuple[GatewayAddress, ...] = ()
         self.ordered = tuple(self._configured)
 
     def set_listed(self, listed: Iterable[GatewayAddress], current: GatewayAddress | None = None) -> None:
-        """Adopt a server's list. `current` stays first while it is listed, which keeps its connection.
+        """Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry.
 
-        But a changed first entry is followed at once, so that a gateway that joins gets its share.
+        So a device keeps its connection, leaves a draining gateway, and gives one that joins its share.
         """
         previous, self.listed = self.listed, tuple(filter(self._is_usable, listed))[:MAX_GATEWAY_COUNT]
-        if previous and previous[:1] != self.listed[:1]:
-            current = None
         listed_urls = {gateway.url for gateway in self.listed}
-        unlisted = [gateway for gateway in self._configured if gateway.url not in listed_urls]
         current_url = current.url if current else None
-        self.ordered = (*sorted(self.listed, key=lambda gateway: gateway.url != current_url), *unlisted)
+        is_dropped = current_url not in listed_urls and (
+            not previous or any(each.url == current_url for each in previous)
+        )
+        if is_dropped or (previous and previous[:1] != self.listed[:1]):
+            current_url = None
+        unlisted = [gateway for gateway in self._configured if gateway.url not in listed_urls]
+        gateways = (*self.listed[:2], *unlisted[:1], *self.listed[2:], *unlisted[1:])
+        self.ordered = tuple(sorted(gateways, key=lambda gateway: gateway.url != current_url))
 
     def reset_order(self) -> None:
         self.set_listed(self.listed)
 
-    def demote(self, failed: GatewayAddress) -> None:
-        self.ordered = tuple(sorted(self.ordered, key=lambda gateway: gateway.url == failed.url))
+    def avoid(self, gateway: GatewayAddress, random_source: Random) -> None:
+        """If `gateway` is first, put a random other one first."""
+        if self.ordered[0].url == gateway.url:
+            self.ordered = self.rotate(random_source.randrange(1, max(len(self.ordered), 2)))
+
+    def rotate(self, first_index: int) -> tuple[GatewayAddress, ...]:
+        """Return `ordered`, starting at `first_index` modulo its length."""
+        first_index %= len(self.ordered)
+        return self.ordered[first_index:] + self.ordered[:first_index]
 
     def _is_usable(self, gateway: GatewayAddress) -> bool:
         try:
-            is_tls = parse_endpoint(gateway.url).is_tls & parse_endpoint(gateway.first_slate_url).is_tls
+            is_tls = parse_endpoint(gateway.url).is_tls
         except ValueError:
             return False
         return is_tls or not self._is_tls_required

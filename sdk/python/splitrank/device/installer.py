@@ -4,7 +4,12 @@ import logging
 from collections.abc import Callable, Mapping
 
 from splitrank.device.cache import Cache
-from splitrank.device.cache_records import encode_cache_changes, load_cache, load_state_record
+from splitrank.device.cache_records import (
+    PERSONALIZED_KEYS,
+    encode_cache_changes,
+    load_cache,
+    load_state_record,
+)
 from splitrank.device.options import DeviceOptions
 from splitrank.device.storage import Changes, StorageError
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
@@ -52,6 +57,16 @@ class Installer:
                     raise
                 _logger.warning("cannot store a library of %d blocks: %s", block_count, error)
         return None
+
+    def remove_personalization(self, commit: Callable[[Changes], None]) -> None:
+        """Take effect in memory first. If the commit fails, give up the stored items instead."""
+        self.cache = self.cache.remove_personalization()
+        if self.cache.slate is None:
+            return
+        try:
+            self._commit_cache(self.cache, commit)
+        except StorageError:
+            commit(dict.fromkeys(PERSONALIZED_KEYS))
 
     def _commit_cache(self, cache: Cache, commit: Callable[[Changes], None]) -> None:
         stored_cache = cache if self._options.stores_items else cache.remove_items()

@@ -45,10 +45,12 @@ class DeviceOptions:
     image_policy: ImagePolicy = ImagePolicy()  # noqa: RUF009
     max_library_item_count: int = MAX_SLOT_COUNT
     max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
+    uses_datagrams: bool = True  # False sends every request over HTTPS.
     observer: Observer = Observer()  # noqa: RUF009
     clock: Clock = Clock()  # noqa: RUF009
     random_source: Random = OS_RANDOM  # For jitter and the kind of upload; never for noise or identifiers.
     # For simulators and offline evaluation:
+    secret_random_source: Random = OS_RANDOM  # For noise, identifiers and nonces. Any other voids privacy.
     max_feature_schema: int = FEATURE_SCHEMA  # Act as an older app, which cannot run later models.
     keeps_items: bool = True  # False follows the protocol with only a cursor, and has no tiles.
     stores_items: bool = True  # False keeps them only in memory, which halves the time of an install.

@@ -6,12 +6,18 @@ import logging
 import math
 import ssl
 import threading
+import time
+from collections.abc import Callable
 from typing import Self
 
 from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
+from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
+from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
+
+TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 
 _logger = logging.getLogger(__name__)
 
@@ -26,7 +32,9 @@ class ClientRunner:
     def __init__(
         self, client: ProtocolClient, transport: Transport, *, has_fixed_training_time: bool = True
     ) -> None:
-        client.has_fixed_training_time = has_fixed_training_time
+        if has_fixed_training_time:
+            client.run_training = self._train_in_fixed_time
+        client.supports_datagrams = transport.supports_datagrams
         self._client = client
         self._transport = transport
         self._loop = asyncio.get_running_loop()
@@ -49,12 +57,21 @@ class ClientRunner:
         self._handle_change()
         self._transport.close_idle_connection()
 
-    def _handle_change(self) -> None:
+    def _train_in_fixed_time(self, train: Callable[[Trainer], None], trainer: Trainer) -> None:
+        """A server can measure how long this thread leaves a socket unread or open."""
+        train(TimeLimitedTrainer(trainer, TRAINING_TIMEOUT_SECONDS))
+        clock = self._client.clock
+        time.sleep(max(self._client.scheduler.quiet_until - clock.get_monotonic_time(), 0) / clock.time_scale)
+
+    def _cancel_tasks(self) -> None:
         for request in list(self._tasks):
             # `handle_failure` calls this method again, which may have ended the other requests already.
             if request in self._tasks and (self._is_closed or not self._client.is_in_flight(request)):
                 self._tasks.pop(request).cancel()
                 self._client.handle_failure(request)
+
+    def _handle_change(self) -> None:
+        self._cancel_tasks()
         if self._timer is not None:
             self._timer.cancel()
         if not self._is_closed:
@@ -63,13 +80,20 @@ class ClientRunner:
     def _poll(self) -> None:
         client = self._client
         while request := client.poll_request():
-            self._tasks[request] = self._loop.create_task(self._send(request))
+            self._cancel_tasks()
+            if request in self._tasks:
+                self._transport.retransmit(request)
+            else:
+                self._tasks[request] = self._loop.create_task(self._send(request))
+        self._cancel_tasks()
         now, due_time = client.clock.get_monotonic_time(), client.get_due_time()
-        if now < client.policy.quiet_until:  # Closing the connection now would reveal how long training took.
-            due_time = client.policy.quiet_until
+        # Closing the connection during the quiet period would reveal how long training took.
+        if now < client.scheduler.quiet_until:
+            due_time = client.scheduler.quiet_until
         if due_time < math.inf:
+            # The next poll follows the timer by one iteration, after any response that has already arrived.
             delay_seconds = (due_time - now) / client.clock.time_scale
-            self._timer = self._loop.call_later(max(delay_seconds, 0.001), self._poll)
+            self._timer = self._loop.call_later(max(delay_seconds, 0.001), self._handle_change)
         elif not self._tasks:
             self._transport.close_idle_connection()
             if self._idle_waiter is not None and not self._idle_waiter.done():
@@ -77,15 +101,16 @@ class ClientRunner:
 
     async def _send(self, request: Request) -> None:
         try:
-            response = await self._transport.send(request)
+            if self._client.has_ticket() and not request.failure_count:
+                self._client.scheduler.set_network(await self._transport.find_network(request))
+            response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             del self._tasks[request]
             self._client.handle_response(request, response)
         except Exception as error:  # A request that stayed in flight would block all later ones.
             if not isinstance(error, TransportError):
                 _logger.exception("unexpected error in a request to %s", request.path)
             self._tasks.pop(request, None)
-            is_overload = isinstance(error, TransportError) and error.is_overload
-            self._client.handle_failure(request, is_overload=is_overload, cause=str(error))
+            self._client.handle_failure(request, cause=str(error))
             self._handle_change()
 
 

@@ -34,6 +34,7 @@ class Tile:
     item: np.void = field(repr=False)  # The ITEM_DTYPE record.
     server_score: int = field(repr=False)
     feature_space: bytes = field(repr=False)
+    is_in_library: bool = field(repr=False)  # False if only a slate or a campaign carried the item.
     reset_count: int = field(repr=False)  # Of the feed, when it returned this tile.
 
     @property

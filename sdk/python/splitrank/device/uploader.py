@@ -1,7 +1,6 @@
 """From a finished session to a final outcome: randomizing, budgeting, queueing and retrying uploads."""
 
 import logging
-import os
 from collections.abc import Callable, Mapping, Sequence
 from random import Random
 
@@ -41,7 +40,7 @@ def _train_or_default(train: Callable[[], ResultT], default: ResultT) -> ResultT
 class Uploader:
     """Every change is committed to storage before it takes effect in memory."""
 
-    __slots__ = ("_clock", "_commit", "_limits", "_observer", "_random", "budget", "queue")
+    __slots__ = ("_clock", "_commit", "_limits", "_observer", "_random", "_secret_random", "budget", "queue")
 
     def __init__(
         self,
@@ -51,12 +50,14 @@ class Uploader:
         limits: PrivacyLimits,
         clock: Clock,
         random_source: Random,
+        secret_random_source: Random,
         observer: Observer,
     ) -> None:
         self._commit = commit
         self._limits = limits
         self._clock = clock
         self._random = random_source
+        self._secret_random = secret_random_source
         self._observer = observer
         self.queue = read_record(records, UPLOADS_KEY, UploadQueue) or UploadQueue(b"")
         stored_budget = read_record(records, BUDGET_KEY, PrivacyBudget)
@@ -111,14 +112,16 @@ class Uploader:
                 lambda: trainer.compute_delta(weights, model), np.zeros(len(weights))
             )
             delta = clip_delta(unclipped, model.privacy.clip_norm)
-            payload = randomize_delta(delta, model.privacy, self.queue.device_id, model.version)
+            payload = randomize_delta(
+                delta, model.privacy, self.queue.device_id, model.version, random=self._secret_random
+            )
         else:
             kind, delta = UploadKind.COMPARISON, None
             difference = _train_or_default(
                 lambda: trainer.compare_weights(weights, reference_weights, model), 0.0
             )
-            payload = randomize_comparison(difference, model.privacy)
-        upload = QueuedUpload(os.urandom(UPLOAD_ID_SIZE), model.version, kind, payload)
+            payload = randomize_comparison(difference, model.privacy, self._secret_random)
+        upload = QueuedUpload(self._secret_random.randbytes(UPLOAD_ID_SIZE), model.version, kind, payload)
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
         self.save(self.queue.add_upload(upload), budget)
         self._observer.on_train(upload, cache, delta)

@@ -69,8 +69,8 @@ export function* encodeCacheChanges(stored: Records, cache: Cache): Steps<Record
       changes[key] = records[key];
   }
   yield;
-  const weights = encodeMessage(Model, cache.model!);
-  if (!areBytesEqual(weights, stored.weights ?? NO_BYTES)) changes.weights = weights;
+  const weights = cache.model && encodeMessage(Model, cache.model);
+  if (weights && !areBytesEqual(weights, stored.weights ?? NO_BYTES)) changes.weights = weights;
   const dictionaryChecksum = getChecksum(cache.dictionary, computeCrc32);
   changes.cursor = encodeFrame(CursorRecord, {
     ...cache,

@@ -54,6 +54,16 @@ export function limitBlocks(cache: Cache, maxCount: number): Cache {
   return { ...cache, blocks, cursor: { ...cache.cursor, blockCount: blocks.length, vectorBlockCount } };
 }
 
+/** Return `cache` without what followed from the token's orders, segment and experiment unit. */
+export function removePersonalization(cache: Cache): Cache {
+  return {
+    ...cache,
+    cursor: { ...cache.cursor, orderedItemNumbers: NO_BYTES, groupScores: NO_BYTES, rules: undefined },
+    weights: cache.model && selectWeights(cache.model),
+    slate: cache.slate && { references: [], scores: [], blocks: [] },
+  };
+}
+
 const resizeBlocks = (blocks: Block[], slotCount: number) =>
   Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
 

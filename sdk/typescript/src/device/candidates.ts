@@ -89,7 +89,12 @@ export function findRow(pool: Pool, itemId: string): number | undefined {
   const { identifierCode, itemIdHash } = pool.columns;
   const [code, hash] = [computeIdentifierCode(itemId), hashText(itemId)];
   const isMatch = (row: number) => itemIdHash[row] === hash && identifierCode[row] === code;
-  return pool.slateRows.find(isMatch) ?? findSlots(pool, "identifierCode", code).find(isMatch);
+  const inlineRow = itemIdHash.indexOf(hash, pool.slotCount);
+  return (
+    pool.slateRows.find(isMatch) ??
+    findSlots(pool, "identifierCode", code).find(isMatch) ??
+    [inlineRow].find(isMatch)
+  );
 }
 
 export const getDisplay = ({ blocks, cache }: Pool, row: number) =>

@@ -1,19 +1,22 @@
 /** The protocol's entry point: sessions, the account, and the timer that starts each sync and upload. */
 
+import { getReportedFeatureSpace } from "./cache.js";
 import type { Feed } from "./feed.js";
 import { getDeviceId, parseToken } from "../protocol/messages.js";
 import { type DeviceOptions, checkBoolean, checkCount, resolveSettings } from "./options.js";
-import { RetryPolicy } from "./retry.js";
-import { QUIET_PERIOD_MS, Runner } from "./runner.js";
+import { Runner } from "./runner.js";
+import type { Attempt, Scheduler } from "./scheduler.js";
 import { areBytesEqual } from "../protocol/framing.js";
 import { DeviceState, drawIdentifier } from "./state.js";
 import { RecordStore, type Records } from "./storage.js";
 import { Syncer } from "./syncer.js";
-import { Transport, listAddresses } from "./transport.js";
+import { getMonotonicTime, startTimer } from "./timing.js";
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
+const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.
+
 export interface DeviceStatus {
-  isSyncFailing: boolean; // The latest attempt installed nothing.
+  isSyncFailing: boolean; // The latest round of attempts installed nothing.
   queuedUploadCount: number; // Not yet acknowledged.
   pendingUploadCount: number; // Acknowledged, and without an outcome.
   uploadBlocker?: UploadBlocker;
@@ -22,22 +25,24 @@ export interface DeviceStatus {
 export class ProtocolClient {
   readonly state: DeviceState;
   readonly feed: Feed;
-  private readonly retry: RetryPolicy;
+  private readonly scheduler: Scheduler;
   private readonly runner: Runner;
   private readonly syncer: Syncer;
   private readonly uploader: Uploader;
-  private timer?: ReturnType<typeof setTimeout>;
+  private readonly waiters = new Set<() => void>(); // Called after every change.
+  private slateCounter: number;
+  private isTokenOutdated = false; // Another tab has logged its shopper out.
+  private cancelTimer?: () => void;
 
   private constructor(options: DeviceOptions, store: RecordStore) {
     const token = parseToken(options.token);
     const settings = resolveSettings(options);
-    const transport = new Transport(options.gateways, options.fetch ?? fetch);
     this.state = new DeviceState(store, token, settings);
-    transport.setListed(listAddresses(this.state.cache.cursor));
-    this.retry = new RetryPolicy(transport);
-    this.runner = new Runner(this.state, this.retry, () => this.poll(), options.onEvent);
-    this.syncer = new Syncer(this.state, this.retry, this.runner, settings);
-    this.uploader = new Uploader(this.state, this.retry, this.runner, options, settings);
+    this.runner = new Runner(this.state, options, () => this.poll());
+    this.scheduler = this.runner.scheduler;
+    this.slateCounter = this.state.cache.slateCounter;
+    this.syncer = new Syncer(this.state, this.runner, settings);
+    this.uploader = new Uploader(this.state, this.runner, options, settings);
     this.state.onChange = (changes, isReset) => this.handleForeignCommit(changes, isReset);
     this.feed = this.state.feed;
   }
@@ -63,7 +68,7 @@ export class ProtocolClient {
 
   getStatus(): DeviceStatus {
     return {
-      isSyncFailing: this.retry.syncs.failureCount > 0,
+      isSyncFailing: this.scheduler.isSyncFailing(),
       queuedUploadCount: this.state.queue.queued.length,
       pendingUploadCount: this.state.queue.receipts.length,
       uploadBlocker: this.uploader.findSessionBlocker(),
@@ -71,25 +76,36 @@ export class ProtocolClient {
   }
 
   startSession(): void {
-    this.runner.isInSession = true;
     this.uploader.startSession();
     this.feed.startSession();
-    this.retry.startSession();
+    this.state.tickets.deleteExposed();
+    this.scheduler.startSession();
+    if (this.scheduler.isSyncPending()) this.runner.gateways.setListed();
     this.poll();
   }
 
   endSession(): Promise<void> {
     const training = this.uploader.endSession(this.feed.endSession());
-    this.runner.isInSession = false;
-    this.runner.extendQuietPeriod(performance.now() + QUIET_PERIOD_MS);
+    this.scheduler.endSession();
     this.syncer.resumeInstall?.(); // Timers may stop once the app is hidden.
+    this.saveTickets();
     return training;
   }
 
   allowBackgroundUpload(): void {
-    void this.runner.enqueue(() => {
-      this.retry.mayUpload = this.state.queue.queued.length > 0;
-      return this.runner.saveHistory();
+    void this.runner.enqueue(() => (this.runner.requestUploads(), this.runner.saveHistory()));
+  }
+
+  waitForSlate(timeoutSeconds: number): Promise<boolean> {
+    const hasSlate = () => this.state.cache.slate !== undefined;
+    const seconds = hasSlate() ? Math.min(timeoutSeconds, MAX_SYNC_WAIT_SECONDS) : timeoutSeconds;
+    return new Promise((resolve) => {
+      const finish = () => (this.waiters.delete(check), cancelTimer(), resolve(hasSlate()));
+      const check = () =>
+        (this.runner.isClosed || (hasSlate() && !this.scheduler.isSyncPending())) && finish();
+      const cancelTimer = startTimer(finish, getMonotonicTime() + seconds);
+      this.waiters.add(check);
+      check();
     });
   }
 
@@ -100,12 +116,12 @@ export class ProtocolClient {
   }
 
   requestSync(): void {
-    this.retry.requestSync();
+    this.scheduler.request("sync");
     this.poll();
   }
 
   notifyOnline(): void {
-    this.retry.notifyOnline();
+    this.scheduler.shortenBackoff();
     this.poll();
   }
 
@@ -119,22 +135,28 @@ export class ProtocolClient {
   setToken(tokenText: string): Promise<void> {
     const [previousToken, token] = [this.state.token, parseToken(tokenText)];
     this.state.token = token;
+    this.isTokenOutdated = false;
+    if (!areBytesEqual(token, previousToken)) this.scheduler.recordNewToken();
     this.adoptIdentity();
-    const saving = this.saveAccount();
-    if (!areBytesEqual(token, previousToken)) this.notifyOnline();
-    return saving;
+    return this.saveAccount();
   }
 
-  reset(): Promise<void> {
-    this.state.changeAccount({ historyId: drawIdentifier() });
-    return this.saveAccount();
+  async reset(): Promise<void> {
+    const { state } = this;
+    state.changeAccount({ historyId: drawIdentifier() });
+    state.removePersonalization({ isLogout: true });
+    this.scheduler.cancel("sync");
+    let erasing: Promise<void> | undefined;
+    void this.saveAccount();
+    await this.runner.enqueue(() => (erasing = state.saveHistory(this.isInSession)));
+    await erasing;
+    if (!state.isAccountSaved) await state.store.runExclusive(() => state.update(() => ({})));
   }
 
   close(): Promise<void> {
     if (this.runner.isClosed) return this.runner.enqueue(async () => {});
     this.runner.isClosed = true;
-    this.retry.syncs.inFlight?.abort();
-    this.retry.uploads.inFlight?.abort();
+    this.poll();
     return this.runner.enqueue(async () => {
       this.state.close();
       await this.runner.saveHistory();
@@ -142,14 +164,23 @@ export class ProtocolClient {
   }
 
   private adoptIdentity(): void {
-    if (this.state.hasCurrentIdentity) return;
-    this.retry.syncs.inFlight?.abort();
-    this.retry.syncs.dueTime = -Infinity;
-    this.state.changeAccount({ deviceId: getDeviceId(this.state.token), historyId: drawIdentifier() });
+    const { state } = this;
+    if (state.hasCurrentIdentity && !state.isTokenAfterLogout) return;
+    if (!state.hasCurrentIdentity)
+      state.changeAccount({ deviceId: getDeviceId(state.token), historyId: drawIdentifier() });
+    state.removePersonalization({ isLogout: false });
+    this.scheduler.cancel("sync");
+    this.scheduler.expireSyncTimer();
+  }
+
+  /** A later run of the app must not use a ticket that this one has left unanswered. */
+  private saveTickets(): void {
+    if (this.state.tickets.hasExposed()) void this.runner.enqueue(() => this.state.update(() => ({})));
   }
 
   private saveAccount(): Promise<void> {
-    if (!this.state.isAccountSaved) this.retry.uploads.inFlight?.abort();
+    if (!this.state.isAccountSaved) this.scheduler.cancel("upload");
+    this.runner.abortClosedRequests();
     return this.runner.enqueue(() =>
       this.state
         .update(() => (this.state.isAccountSaved ? undefined : {}))
@@ -158,35 +189,57 @@ export class ProtocolClient {
   }
 
   private handleForeignCommit(changes: Records, isReset: boolean): void {
-    if (changes.cursor) {
-      const { cursor } = this.state.cache;
-      this.retry.recordInstall(cursor);
-      this.runner.emit({ type: "install", modelVersion: cursor.modelVersion });
+    if (this.state.cache.slateCounter !== this.slateCounter && changes.cursor) {
+      this.slateCounter = this.state.cache.slateCounter;
+      this.runner.recordInstall(getMonotonicTime());
     }
+    if (isReset) this.scheduler.cancel("sync");
+    this.isTokenOutdated ||= isReset;
     if (changes.account) {
-      this.retry.uploads.inFlight?.abort();
+      this.scheduler.cancel("upload");
       this.runner.emit({ type: "consent", hasConsent: this.state.account.hasConsent });
-      if (!this.state.hasCurrentIdentity) this.runner.emit({ type: "tokenRefused" });
+      if (isReset || !this.state.hasCurrentIdentity) this.runner.emit({ type: "tokenRefused" });
     }
+    this.runner.abortClosedRequests();
     // This erases a history that this device stored at the moment of the reset.
-    if (isReset) void this.runner.enqueue(() => this.runner.saveHistory());
+    void this.runner.enqueue(async () => isReset && this.runner.saveHistory());
   }
 
   private poll(): void {
-    clearTimeout(this.timer);
-    if (this.runner.isClosed || this.runner.pendingTaskCount > 0 || !this.state.hasCurrentIdentity) return;
-    const { syncs, uploads, isSyncRequested, mayUpload } = this.retry;
-    const { queue } = this.state;
-    const canUpload = mayUpload && this.uploader.canUpload && queue.queued.length > 0;
-    const syncTime =
-      (this.runner.isInSession || isSyncRequested) && !syncs.inFlight ? syncs.dueTime : Infinity;
-    const uploadTime = canUpload && !uploads.inFlight ? uploads.dueTime : Infinity;
-    const delayMs = Math.max(Math.min(syncTime, uploadTime), this.runner.quietUntil) - performance.now();
-    if (delayMs <= 0) {
-      void (syncTime <= uploadTime ? this.syncer.sendSync() : this.uploader.startUpload());
-      this.poll();
-    } else if (delayMs < Infinity) {
-      this.timer = setTimeout(() => this.poll(), Math.ceil(delayMs));
+    const { runner, scheduler, state } = this;
+    this.cancelTimer?.();
+    this.slateCounter = state.cache.slateCounter;
+    runner.abortClosedRequests();
+    if (!runner.isClosed && runner.pendingTaskCount === 0) {
+      const { platform } = runner.transport;
+      const isTokenUsable = state.hasCurrentIdentity && !this.isTokenOutdated;
+      scheduler.setPaused("sync", !isTokenUsable);
+      scheduler.setPaused(
+        "upload",
+        !(isTokenUsable && this.uploader.canUpload && state.queue.queued.length > 0),
+      );
+      if (platform && scheduler.getDueTime() <= getMonotonicTime())
+        scheduler.setNetwork(platform.getNetworkName());
+      const hasTicket = platform !== undefined && state.tickets.hasTicket();
+      const attempt = scheduler.poll({
+        hasTicket,
+        hasSlate: getReportedFeatureSpace(state.cache).length > 0,
+      });
+      for (const url of runner.abortClosedRequests())
+        runner.emit({ type: "error", error: new Error(`no response from ${url} in time`) });
+      if (attempt) {
+        if (!runner.retransmit(attempt)) this.startAttempt(attempt);
+        return this.poll();
+      }
+      this.cancelTimer = startTimer(() => this.poll(), scheduler.getDueTime(), !scheduler.isInSession);
     }
+    this.waiters.forEach((check) => check());
+  }
+
+  private startAttempt(attempt: Attempt): void {
+    void (attempt.requestType === "sync"
+      ? this.syncer.sendSync(attempt)
+      : this.uploader.startUpload(attempt));
+    if (attempt.failureCount === 1 && attempt.route === "datagram") this.saveTickets();
   }
 }

@@ -60,10 +60,25 @@ export class Device {
     if (this.client.isInSession) await this.client.endSession();
   }
 
+  /**
+   * Resolve to true once the device holds items, or to false after `timeoutMs`. With stored items, it still waits
+   * up to a second for a sync that is due, so that the first tiles have current prices.
+   */
+  waitForSlate(timeoutMs: number): Promise<boolean> {
+    if (!(timeoutMs >= 0))
+      throw new RangeError(`timeoutMs must be a number that is not negative, got ${timeoutMs}`);
+    return this.client.waitForSlate(timeoutMs / 1000);
+  }
+
   /** Return the best `count` tiles not yet returned in this session; fewer if the pool is exhausted. */
   getNextTiles(count: number): Tile[] {
     checkCount("count", count);
     return this.client.feed.getNextTiles(count);
+  }
+
+  /** Return `tile` with its current price and text, or undefined if it must no longer be shown. */
+  refreshTile(tile: Tile): Tile | undefined {
+    return this.client.feed.refreshTile(tile);
   }
 
   recordTap(tile: Tile): void {
@@ -148,7 +163,10 @@ export class Device {
     await this.client.setConsent(hasConsent);
   }
 
-  /** Call it at logout. It erases behaviour and queued uploads, and keeps the budget, the cache and consent. */
+  /**
+   * Call it at logout, and then `setToken`. It erases behaviour, queued uploads and what the server chose for this
+   * shopper, and keeps the budget, the library and consent. It rejects if the storage could not be erased.
+   */
   async reset(): Promise<void> {
     await this.client.reset();
   }

@@ -28,6 +28,7 @@ const MAX_REPEAT_COUNT = 4;
 const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
 const MAX_TILES_PER_RANKING = 128;
 const MAX_UNSAVED_COUNT = 1024;
+const MAX_UNCONFIRMED_SECONDS = 300; // For which a tile stays valid after the slate that carried its item.
 
 /** Plain data: a JSON copy of a tile is as good as the tile. */
 export interface Tile extends DisplayFields, Offer {
@@ -36,6 +37,7 @@ export interface Tile extends DisplayFields, Offer {
   isReranked: boolean; // False for server order.
   modelVersion: number;
   position: number; // Index in the result of `getNextTiles`.
+  isInLibrary: boolean; // False if only a slate or a campaign carried the item.
   item: Item;
   featureSpace: string;
   historyId: number;
@@ -171,15 +173,30 @@ export class Feed {
       historyId,
     };
     return rows.map((row, position) => {
-      const display = getDisplay(pool, row);
-      const own = {
-        canShowImage: this.images.canShowImage(display.image),
-        label: labels[position] ?? "",
-        position,
-        item: getItem(pool.columns, row),
-      };
-      return Object.assign(display, getOffer(pool, row, getUnixTime()), own, shared);
+      const own = { label: labels[position] ?? "", position, item: getItem(pool.columns, row) };
+      return Object.assign(this.readCurrentFields(row), own, shared);
     });
+  }
+
+  refreshTile(tile: Tile): Tile | undefined {
+    const { pool } = this;
+    parseTile(tile);
+    if (tile.historyId !== this.behaviour.historyId) return undefined;
+    const row = findRow(pool, tile.itemId);
+    if (row !== undefined)
+      return pool.columns.availability[row] === 1 ? { ...tile, ...this.readCurrentFields(row) } : undefined;
+    return tile.isInLibrary || pool.cache.priceTime - tile.priceTime > MAX_UNCONFIRMED_SECONDS
+      ? undefined
+      : tile;
+  }
+
+  private readCurrentFields(row: number) {
+    const display = getDisplay(this.pool, row);
+    const own = {
+      canShowImage: this.images.canShowImage(display.image),
+      isInLibrary: row < this.pool.slotCount,
+    };
+    return Object.assign(display, getOffer(this.pool, row, getUnixTime()), own);
   }
 
   private get weights(): number[] | undefined {

@@ -6,6 +6,7 @@ const DATABASE_VERSION = 2;
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
 const UPGRADE_TIMEOUT_MS = 3000;
+const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
 
 function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -28,37 +29,21 @@ export class IndexedDbStorage implements SharedStorage {
   constructor(private readonly name = "splitrank") {}
 
   async load() {
-    if (!this.database) await this.openDatabase();
-    const transaction = this.database!.transaction([RECORDS, COMMITS]);
-    const [keys, values, sequence] = await Promise.all([
-      awaitRequest(transaction.objectStore(RECORDS).getAllKeys()),
-      awaitRequest(transaction.objectStore(RECORDS).getAll()),
-      awaitRequest(transaction.objectStore(COMMITS).count()),
-    ]);
-    this.sequence = sequence;
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+    if (!this.database) await this.openStorage();
+    return this.runConnected((database) => this.readRecords(database));
   }
 
-  async loadChanges() {
-    const transaction = this.database!.transaction([RECORDS, COMMITS]);
-    const commits: string[][] = await awaitRequest(
-      transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
-    );
-    const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
-    const values = await Promise.all(
-      keys.map((key) => awaitRequest(transaction.objectStore(RECORDS).get(key))),
-    );
-    this.sequence += commits.length;
-    return Object.fromEntries(keys.map((key, index) => [key, values[index]]).filter(([, value]) => value));
+  loadChanges() {
+    return this.runConnected((database) => this.readChanges(database));
   }
 
   async commit(changes: Records) {
-    await this.writeRecords(changes);
+    await this.runConnected((database) => this.writeRecords(database, changes));
   }
 
   async commitIfCurrent(changes: Records) {
     try {
-      await this.writeRecords(changes, this.sequence + 1);
+      await this.runConnected((database) => this.writeRecords(database, changes, this.sequence + 1));
     } catch (error) {
       if ((error as DOMException | null)?.name === "ConstraintError") return false;
       throw error;
@@ -74,6 +59,21 @@ export class IndexedDbStorage implements SharedStorage {
     this.database = this.channel = undefined;
   }
 
+  /** A browser may close the connection at any time, as Safari does in a background tab. `task` then runs again. */
+  private async runConnected<T>(task: (database: IDBDatabase) => Promise<T>): Promise<T> {
+    if (!this.database) throw new Error(`the storage "${this.name}" was closed, deleted or upgraded; reload`);
+    try {
+      return await task(this.database);
+    } catch (error) {
+      if (!this.database || !LOST_CONNECTION_ERRORS.includes((error as DOMException | null)?.name ?? ""))
+        throw error;
+      this.database.close();
+      this.database = await this.openDatabase();
+      this.sequence = 0; // The browser may also have evicted the database, with its sequence numbers.
+      return task(this.database);
+    }
+  }
+
   private async openDatabase() {
     const opening = indexedDB.open(this.name, DATABASE_VERSION);
     opening.onupgradeneeded = ({ oldVersion }) =>
@@ -83,6 +83,12 @@ export class IndexedDbStorage implements SharedStorage {
       opening.onblocked = () => setTimeout(() => reject(new Error(message)), UPGRADE_TIMEOUT_MS);
       awaitRequest(opening).then(resolve, reject);
     });
+    database.onversionchange = () => this.close();
+    return database;
+  }
+
+  private async openStorage() {
+    const database = await this.openDatabase();
     // Every open tab holds the lock in shared mode, so the sequence restarts only while none refers to it.
     await navigator.locks.request(this.name, { ifAvailable: true }, async (lock) => {
       if (lock) await awaitRequest(database.transaction(COMMITS, "readwrite").objectStore(COMMITS).clear());
@@ -91,17 +97,38 @@ export class IndexedDbStorage implements SharedStorage {
       const holdLock = () => new Promise<void>((release) => ((this.releaseLock = release), resolve()));
       navigator.locks.request(this.name, { mode: "shared" }, holdLock).catch(reject);
     });
-    database.onversionchange = () => this.close();
     this.database = database;
     this.channel = new BroadcastChannel(`splitrank/${this.name}`);
     this.channel.onmessage = () => this.onChange?.();
   }
 
-  private writeRecords(changes: Records, sequence?: number) {
+  private async readRecords(database: IDBDatabase): Promise<Records> {
+    const transaction = database.transaction([RECORDS, COMMITS]);
+    const [keys, values, sequence] = await Promise.all([
+      awaitRequest(transaction.objectStore(RECORDS).getAllKeys()),
+      awaitRequest(transaction.objectStore(RECORDS).getAll()),
+      awaitRequest(transaction.objectStore(COMMITS).count()),
+    ]);
+    this.sequence = sequence;
+    return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
+  }
+
+  private async readChanges(database: IDBDatabase): Promise<Records> {
+    const transaction = database.transaction([RECORDS, COMMITS]);
+    const commits: string[][] = await awaitRequest(
+      transaction.objectStore(COMMITS).getAll(IDBKeyRange.lowerBound(this.sequence, true)),
+    );
+    const keys = [...new Set([HISTORY_KEY, ...commits.flat()])];
+    const values = await Promise.all(
+      keys.map((key) => awaitRequest(transaction.objectStore(RECORDS).get(key))),
+    );
+    this.sequence += commits.length;
+    return Object.fromEntries(keys.map((key, index) => [key, values[index]]).filter(([, value]) => value));
+  }
+
+  private writeRecords(database: IDBDatabase, changes: Records, sequence?: number) {
     return new Promise<void>((resolve, reject) => {
-      if (!this.database)
-        throw new Error(`the storage "${this.name}" was closed, deleted or upgraded; reload`);
-      const transaction = this.database.transaction([RECORDS, COMMITS], "readwrite", {
+      const transaction = database.transaction([RECORDS, COMMITS], "readwrite", {
         durability: "strict",
       });
       if (sequence) transaction.objectStore(COMMITS).add(Object.keys(changes), sequence);

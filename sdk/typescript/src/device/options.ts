@@ -4,7 +4,8 @@ import { BLOCK_SIZE, MIN_BLOCK_COUNT, type OUTCOME_STATUSES } from "../protocol/
 import { type PrivacyLimits, type RandomSource, resolveLimits } from "../privacy/randomizer.js";
 import type { DeviceStorage } from "./storage.js";
 import { MAX_SLOT_COUNT } from "../protocol/tables.js";
-import type { GatewayAddress } from "./transport.js";
+import type { GatewayAddress } from "./gateways.js";
+import type { DatagramPlatform } from "./transport.js";
 
 const MIN_LIBRARY_BYTES = 250_000;
 const DEFAULT_LIBRARY_BYTES = 4_800_000;
@@ -42,6 +43,8 @@ export interface DeviceOptions {
   /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */
   getRandomValues?: RandomSource;
   fetch?: typeof fetch;
+  /** A UDP socket and AES-GCM, or false for HTTPS only. Default: Node's, unless `fetch` is passed. */
+  datagrams?: DatagramPlatform | false;
   onEvent?: (event: DeviceEvent) => void;
 }
 

@@ -1,45 +1,67 @@
-/** What syncs and uploads share: the queue of storage tasks, the app's events, and handling one attempt's result. */
+/** What syncs and uploads share: the queue of storage tasks, the app's events, and running each attempt. */
 
-import { parseRefusal } from "../protocol/messages.js";
+import {
+  MAX_REQUEST_MESSAGE_BYTES,
+  PROBE_QUERY,
+  TICKETS_QUERY,
+  splitTickets,
+} from "../protocol/datagrams.js";
+import { DatagramAttempt, type GatewayRequest, type GatewayResponse, USE_HTTPS_STATUS } from "./exchange.js";
+import { GatewayList, MAX_CATALOG_AGE_SECONDS } from "./gateways.js";
+import { SYNC_PATH, UPLOADS_PATH, decodeBase64, decodeRefusal } from "../protocol/messages.js";
+import { createNodePlatform } from "./node.js";
 import type { DeviceEvent, DeviceOptions } from "./options.js";
-import type { Failure, RequestKind, RetryPolicy } from "./retry.js";
 import { ProtocolError } from "../protocol/framing.js";
+import { type Attempt, Scheduler } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
-import type { GatewayResponse } from "./transport.js";
+import { SYSTEM_CLOCK } from "./timing.js";
+import { Transport } from "./transport.js";
 
-/** From the start of training or installing to the next request, so that no send time reveals their duration. */
-export const QUIET_PERIOD_MS = 1000;
+const STORAGE_RETRY_SECONDS = 16;
+
+interface ResponseHandlers {
+  onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
+  onPermanentRefusal?(code: string): Promise<void>;
+}
 
 export class Runner {
-  isInSession = false;
+  readonly scheduler: Scheduler;
+  readonly gateways: GatewayList;
+  readonly transport: Transport;
   isClosed = false;
-  quietUntil = -Infinity; // No request starts earlier.
   pendingTaskCount = 0;
+  private readonly requests = new Map<Attempt, [GatewayRequest, AbortController]>();
 
   constructor(
     readonly state: DeviceState,
-    readonly retry: RetryPolicy,
-    private readonly onTaskEnd: () => void,
-    private readonly onEvent: DeviceOptions["onEvent"],
-  ) {}
+    private readonly options: DeviceOptions,
+    private readonly onChange: () => void,
+  ) {
+    // An app that passes its own `fetch` expects it to see every request.
+    const platform = options.datagrams ?? (!options.fetch && createNodePlatform());
+    this.transport = new Transport(options.fetch ?? fetch, platform || undefined);
+    this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
+    this.gateways = new GatewayList(options.gateways);
+    this.gateways.setListed(state.cache.cursor.gateways.map(({ url }) => url));
+  }
+
+  get isInSession(): boolean {
+    return this.scheduler.isInSession;
+  }
 
   /** Run `task` after all earlier ones on the storage, so that no two interleave. Nothing is sent meanwhile. */
   async enqueue(task: () => Promise<unknown>): Promise<void> {
     this.pendingTaskCount++;
     await this.state.store.runExclusive(task).catch((error) => this.emit({ type: "error", error }));
     this.pendingTaskCount--;
-    this.onTaskEnd();
+    this.onChange();
   }
 
   /** The callback runs in a microtask of its own, so that it cannot interrupt a state change. */
   emit(event: DeviceEvent): void {
     Promise.resolve(event)
-      .then(this.onEvent)
+      .then(this.options.onEvent)
       .catch((error) => console.error(`onEvent failed for the event ${event.type}:`, error));
-  }
-
-  extendQuietPeriod(endTime: number): void {
-    this.quietUntil = Math.max(this.quietUntil, endTime);
   }
 
   /** A failure is only reported: nothing that the server sees may depend on this commit. */
@@ -47,33 +69,106 @@ export class Runner {
     return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
   }
 
-  /** Make one attempt. Anything but a handled success or permanent refusal schedules a retry. */
+  requestUploads(): void {
+    if (this.state.queue.queued.length > 0) this.scheduler.request("upload");
+  }
+
+  /** The current cache was just installed. Without `attempt` and `gatewayUrl`, another tab did that. */
+  recordInstall(arrivalTime: number, attempt?: Attempt, gatewayUrl?: string): void {
+    const { gateways } = this;
+    const { cursor } = this.state.cache;
+    gateways.setListed(
+      cursor.gateways.map(({ url }) => url),
+      gatewayUrl,
+    );
+    if (cursor.catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS) gateways.avoid(gatewayUrl);
+    this.scheduler.recordSyncSuccess(attempt, arrivalTime, cursor.nextSyncMs / 1000, cursor.retry);
+    this.emit({ type: "install", modelVersion: cursor.modelVersion });
+  }
+
+  /** Abort the requests whose attempts are no longer open, and return their URLs. */
+  abortClosedRequests(): string[] {
+    return Array.from(this.requests).flatMap(([attempt, [request, controller]]) => {
+      if (this.scheduler.isOpen(attempt) && !this.isClosed) return [];
+      this.requests.delete(attempt);
+      controller.abort();
+      return request.url;
+    });
+  }
+
+  /** Return false if `attempt` is new. */
+  retransmit(attempt: Attempt): boolean {
+    const [request] = this.requests.get(attempt) ?? [];
+    if (request) this.transport.retransmit(request);
+    return request !== undefined;
+  }
+
+  /** Make `attempt`. Anything but a handled success or permanent refusal is reported as its failure. */
   async sendRequest(
-    kind: RequestKind,
+    attempt: Attempt,
     body: Uint8Array<ArrayBuffer>,
-    handleSuccess: (response: GatewayResponse) => Promise<void>,
-    handlePermanentRefusal?: (code: string) => Promise<void>,
+    handlers: ResponseHandlers,
   ): Promise<void> {
-    const [response, gateway] = await this.retry.sendAttempt(kind, body, this.isInSession);
-    const recordFailure = (failure: Failure) => this.retry.recordFailure(kind, gateway, failure);
+    const { scheduler, transport } = this;
+    const { tickets } = this.state;
+    const isDatagram = attempt.route === "datagram";
+    if (isDatagram && !(body.length <= MAX_REQUEST_MESSAGE_BYTES && tickets.hasTicket()))
+      return scheduler.requireHttps(attempt);
+    const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
+    const path = attempt.requestType === "sync" ? SYNC_PATH : UPLOADS_PATH;
+    const url = gatewayUrl.replace(/\/$/, "") + path + (isDatagram ? "" : this.formatQuery(attempt));
+    const datagram = isDatagram
+      ? new DatagramAttempt(transport.platform!, tickets, attempt.kind, body)
+      : undefined;
+    const recordProgress = () =>
+      scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.isUnsent);
+    const controller = new AbortController();
+    const onProgress = () => (recordProgress(), this.onChange());
+    const request = { url, body, datagram, signal: controller.signal, onProgress };
+    this.requests.set(attempt, [request, controller]);
+    const response = await transport.send(request).then(
+      (response) => (recordProgress(), response),
+      (cause) => new Error(`no response from ${url}: ${cause?.cause ?? cause}`, { cause }),
+    );
+    this.requests.delete(attempt);
+    controller.abort();
     await this.enqueue(async () => {
-      this.retry.getSchedule(kind).inFlight = undefined;
+      if (this.isClosed || !scheduler.isOpen(attempt)) return;
       try {
-        if (this.isClosed) return;
-        if (response instanceof Error) {
-          this.emit({ type: "error", error: response });
-          return recordFailure({ cause: "gateway" });
-        }
-        if (response.status === 200) return await handleSuccess(response);
-        const { code, retryAfterMs, isPermanent } = parseRefusal(response.status, response.body);
-        if (isPermanent && handlePermanentRefusal) return await handlePermanentRefusal(code);
-        this.emit({ type: "error", error: new Error(`refused with status ${response.status} ${code}`) });
-        if (code === "invalid_token") this.emit({ type: "tokenRefused" });
-        recordFailure({ cause: "refusal", code, retryAfterMs });
+        if (response instanceof Error) throw response;
+        tickets.addTickets(splitTickets(decodeBase64(response.ticketsHeader ?? "")));
+        if (response.status === 200) await handlers.onSuccess(response.body, gatewayUrl);
+        else if (isDatagram && response.status === USE_HTTPS_STATUS) scheduler.requireHttps(attempt);
+        else await this.handleRefusal(attempt, response, handlers);
       } catch (error) {
-        recordFailure({ cause: error instanceof ProtocolError ? "gateway" : "storage" });
+        const isGatewayFault = error === response || error instanceof ProtocolError;
+        if (scheduler.isOpen(attempt))
+          scheduler.recordFailure(attempt, isGatewayFault ? undefined : STORAGE_RETRY_SECONDS);
         throw error;
       }
     });
+  }
+
+  private formatQuery({ route }: Attempt): string {
+    const needsTickets = this.transport.platform && this.state.tickets.countMissing() > 0;
+    const query = [needsTickets && TICKETS_QUERY, route === "probe" && PROBE_QUERY].filter(Boolean).join("&");
+    return query && `?${query}`;
+  }
+
+  private async handleRefusal(
+    attempt: Attempt,
+    { status, body }: GatewayResponse,
+    handlers: ResponseHandlers,
+  ) {
+    const { code, retryAfterMs, isPermanent } = decodeRefusal(body, status);
+    if (isPermanent && handlers.onPermanentRefusal) return handlers.onPermanentRefusal(code);
+    this.emit({ type: "error", error: new Error(`refused with status ${status} ${code}`) });
+    if (code !== "invalid_token")
+      return this.scheduler.recordFailure(
+        attempt,
+        code === "retry_elsewhere" ? undefined : retryAfterMs / 1000,
+      );
+    this.emit({ type: "tokenRefused" });
+    this.scheduler.recordTokenRefusal(attempt, retryAfterMs / 1000);
   }
 }

@@ -1,27 +1,31 @@
 /** What an installation stores. A change takes effect after its commit, except that erasing takes effect at once. */
 
 import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
-import { loadCache } from "./cache-records.js";
-import { type Cache, EMPTY_CACHE } from "./cache.js";
+import { encodeCacheChanges, loadCache } from "./cache-records.js";
+import { type Cache, EMPTY_CACHE, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
 import { getDeviceId } from "../protocol/messages.js";
+import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
 import { decodeOrders } from "./sort-indexes.js";
 import { type Pool, createPool } from "./candidates.js";
 import { Budget } from "../privacy/randomizer.js";
 import {
+  NO_BYTES,
   type Parsed,
   areBytesEqual,
   boolean,
   bytes,
   check,
+  computeDigest,
   defineRecord,
   encodeFrame,
   uint32,
 } from "../protocol/framing.js";
 import { BUDGET_KEY, HISTORY_KEY, type RecordStore, type Records, readRecord } from "./storage.js";
-import { getUnixTime, runSteps } from "./timing.js";
+import { TicketStore, TicketsRecord } from "./tickets.js";
+import { SYSTEM_CLOCK, getUnixTime, runSteps } from "./timing.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;
@@ -46,12 +50,16 @@ export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 export class DeviceState {
   readonly images: ImagePlanner;
   readonly feed: Feed;
+  readonly tickets: TicketStore;
+  readonly networks: NetworkHistory;
   queue: UploadQueue;
   budget: Budget;
   /** Called after another device's commit to the same storage has been adopted. */
   onChange?: (changes: Records, isReset: boolean) => void;
   private storedAccount: Account;
   private unsavedAccount?: Partial<Account>;
+  private storedLogout: Uint8Array = NO_BYTES; // The digest of a token that was reset and is not yet replaced.
+  private unsavedLogout?: { tokenDigest: Uint8Array }; // Until it is stored, no cache keeps its personalization.
 
   constructor(
     readonly store: RecordStore,
@@ -67,6 +75,8 @@ export class DeviceState {
     );
     this.images = new ImagePlanner(imagePolicy);
     this.feed = new Feed(this.images);
+    this.tickets = new TicketStore(readRecord(records, "tickets", TicketsRecord));
+    this.networks = new NetworkHistory(SYSTEM_CLOCK, readRecord(records, "networks", NetworksRecord));
     const isNew = Object.keys(records).length === 0;
     this.budget = isNew
       ? []
@@ -94,7 +104,19 @@ export class DeviceState {
   }
 
   get isAccountSaved(): boolean {
-    return this.unsavedAccount === undefined;
+    return !this.unsavedAccount && !this.unsavedLogout;
+  }
+
+  /** Whether `token` is the first other one after a reset, and so belongs to the next shopper. */
+  get isTokenAfterLogout(): boolean {
+    const tokenDigest = this.unsavedLogout?.tokenDigest ?? this.storedLogout;
+    return tokenDigest.length > 0 && !areBytesEqual(tokenDigest, computeDigest(this.token));
+  }
+
+  /** Like `changeAccount`, for the cache. After a logout, `token` may bring the personalization back until it is replaced. */
+  removePersonalization({ isLogout }: { isLogout: boolean }): void {
+    this.unsavedLogout = { tokenDigest: isLogout ? computeDigest(this.token) : NO_BYTES };
+    this.installPool(this.feed.pool);
   }
 
   /** Take effect in memory now. Every later commit stores the change, until one succeeds. */
@@ -110,22 +132,29 @@ export class DeviceState {
     const result = await this.store.update(this.adoptChanges, () => {
       const update = prepare();
       if (!update) return undefined;
-      const { account, unsavedAccount } = this;
+      const { account, unsavedAccount, unsavedLogout } = this;
+      const isCacheUnsaved = unsavedLogout && !update.pool && this.cache.slate;
       const changes = {
+        ...(isCacheUnsaved && runSteps(encodeCacheChanges(this.store.records, this.cache))),
+        ...(unsavedLogout && { logout: unsavedLogout.tokenDigest }),
         ...update.changes,
+        tickets: encodeFrame(TicketsRecord, this.tickets.getRecord()),
+        networks: encodeFrame(NetworksRecord, this.networks.record),
         format: encodeFrame(uint32, STORAGE_FORMAT),
         account: encodeFrame(Account, account),
         uploads: encodeFrame(UploadQueue, update.queue ?? this.queue),
         [BUDGET_KEY]: encodeFrame(Budget, update.budget ?? this.budget),
       };
-      return { update, changes, account, unsavedAccount };
+      return { update, changes, account, unsavedAccount, unsavedLogout };
     });
     if (!result) return undefined;
     const { pool, queue = this.queue, budget = this.budget } = result.update;
     [this.queue, this.budget, this.storedAccount] = [queue, budget, result.account];
     if (this.unsavedAccount === result.unsavedAccount) this.unsavedAccount = undefined;
+    if (this.unsavedLogout === result.unsavedLogout) this.unsavedLogout = undefined;
+    this.storedLogout = result.unsavedLogout?.tokenDigest ?? this.storedLogout;
     this.applyAccount();
-    if (pool) this.feed.installPool(pool);
+    if (pool) this.installPool(pool);
     return result.update;
   }
 
@@ -147,8 +176,15 @@ export class DeviceState {
     this.store.subscribers.delete(this.adoptChanges);
   }
 
+  private installPool(pool: Pool): void {
+    if (this.unsavedLogout && pool.cache.slate)
+      pool = runSteps(createPool(removePersonalization(pool.cache), getUnixTime(), pool));
+    this.feed.installPool(pool);
+  }
+
   private applyAccount(): void {
     const { deviceId, historyId, trainingId } = this.account;
+    this.tickets.setDeviceId(deviceId);
     if (!areBytesEqual(deviceId, this.queue.deviceId)) this.queue = { deviceId, queued: [], receipts: [] };
     if (trainingId !== this.storedAccount.trainingId) this.queue = { ...this.queue, queued: [] };
     if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
@@ -158,13 +194,14 @@ export class DeviceState {
     const { historyId, trainingId } = this.storedAccount;
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
     this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
+    this.storedLogout = changes.logout ?? this.storedLogout;
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
     if (this.cache === EMPTY_CACHE || changes.cursor) {
       const cache = loadCache(this.store.records);
       const orders = decodeOrders(this.store.records.orders, cache.blocks);
-      this.feed.installPool(runSteps(createPool(cache, getUnixTime(), this.feed.pool, orders)));
+      this.installPool(runSteps(createPool(cache, getUnixTime(), this.feed.pool, orders)));
     }
     const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);

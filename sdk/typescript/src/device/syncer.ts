@@ -9,12 +9,12 @@ import { encodeOrders } from "./sort-indexes.js";
 import { createPool } from "./candidates.js";
 import { expireDebits } from "../privacy/randomizer.js";
 import { encodeMessage } from "../protocol/wire.js";
-import type { RetryPolicy } from "./retry.js";
-import { QUIET_PERIOD_MS, type Runner } from "./runner.js";
+import type { Runner } from "./runner.js";
+import type { Attempt } from "./scheduler.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
 import { decodeSyncBody } from "../protocol/tables.js";
-import { type Steps, getUnixTime, runInSlices } from "./timing.js";
+import { type Steps, getMonotonicTime, getUnixTime, runInSlices } from "./timing.js";
 import type { UploadQueue } from "./uploads.js";
 import { FEATURE_SCHEMA } from "../model/weights.js";
 
@@ -31,14 +31,13 @@ export class Syncer {
 
   constructor(
     private readonly state: DeviceState,
-    private readonly retry: RetryPolicy,
     private readonly runner: Runner,
     settings: Settings,
   ) {
     this.installer = new Installer(settings);
   }
 
-  sendSync(): Promise<void> {
+  sendSync(attempt: Attempt): Promise<void> {
     const { state } = this;
     const { cache, account } = state;
     const pending = state.queue.receipts.slice(0, MAX_RECEIPTS_PER_SYNC);
@@ -56,28 +55,22 @@ export class Syncer {
       featureSpace,
       receipts,
     });
-    // False if another tab has installed a response since this request, or the identity has changed.
+    // False if another tab has installed a response since this request, or the shopper has changed.
     const isCurrent = () => state.cache === cache && areBytesEqual(state.account.deviceId, account.deviceId);
-    return this.runner.sendRequest(
-      featureSpace.length === 0 ? "firstSlate" : "sync",
-      body,
-      async (answer) => {
-        // A response that arrives during training is handled after it, so the quiet periods add up.
-        const startTime = Math.max(performance.now(), this.runner.quietUntil);
+    return this.runner.sendRequest(attempt, body, {
+      onSuccess: async (response, gatewayUrl) => {
+        const { runner } = this;
+        const arrivalTime = getMonotonicTime();
         const update =
-          isCurrent() && (await this.installResponse(answer.body, maxBlockCount, pending, isCurrent));
-        this.retry.isSyncRequested = false;
-        if (!update) return;
-        const { cursor } = state.cache;
-        this.retry.recordInstall(cursor, startTime, answer.gateway);
-        if (!this.retry.mayUpload)
-          this.retry.uploads.dueTime = Math.max(this.retry.uploads.dueTime, startTime + QUIET_PERIOD_MS);
-        this.retry.mayUpload = state.queue.queued.length > 0;
-        this.runner.emit({ type: "install", modelVersion: cursor.modelVersion });
-        for (const outcome of update.outcomes) this.runner.emit({ type: "outcome", ...outcome });
-        await this.runner.saveHistory();
+          isCurrent() && (await this.installResponse(response, maxBlockCount, pending, isCurrent));
+        if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
+        runner.recordInstall(arrivalTime, attempt, gatewayUrl);
+        runner.requestUploads();
+        for (const outcome of update.outcomes) runner.emit({ type: "outcome", ...outcome });
+        await runner.saveHistory();
+        if (attempt.route === "probe") await state.update(() => ({})); // Store that this network blocks UDP.
       },
-    );
+    });
   }
 
   /** During a session, the work runs in slices, so that it delays no event. */
@@ -88,11 +81,13 @@ export class Syncer {
     isCurrent: () => boolean,
   ) {
     const { state } = this;
-    let quietUntil = performance.now();
+    const { scheduler } = this.runner;
+    let quietUntil = getMonotonicTime();
     const run = <T>(steps: Steps<T>) =>
       runInSlices(steps, (sliceMs) => {
         if (!this.runner.isInSession) return;
-        this.runner.extendQuietPeriod((quietUntil += INSTALL_QUIET_FACTOR * sliceMs));
+        quietUntil += (INSTALL_QUIET_FACTOR * sliceMs) / 1000;
+        scheduler.quietUntil = Math.max(scheduler.quietUntil, quietUntil);
         return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
       });
     const decoded = await run(decodeSyncBody(body));

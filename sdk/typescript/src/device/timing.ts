@@ -1,6 +1,7 @@
-/** Long work on the thread that draws the feed. journal/typescript-side-channels.md has the alternatives. */
+/** Time, timers, and long work on the thread that draws the feed. journal/typescript-side-channels.md has the alternatives. */
 
 const TRAINING_DURATION_MS = 200;
+const MAX_POLLING_SECONDS = 2.5;
 const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
 
@@ -8,6 +9,24 @@ const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timer
 export type Steps<T> = Generator<void, T, void>;
 
 export const getUnixTime = () => Date.now() / 1000;
+export const getMonotonicTime = () => performance.now() / 1000;
+export const SYSTEM_CLOCK = { getUnixTime, getMonotonicTime };
+export type Clock = typeof SYSTEM_CLOCK;
+
+/**
+ * Call `callback` at the monotonic `dueTime`, and return a function that cancels that. In the background, React Native
+ * on Android runs only timers without a delay, so with `isBackground` a short wait is a chain of those.
+ */
+export function startTimer(callback: () => void, dueTime: number, isBackground = false): () => void {
+  let timer: ReturnType<typeof setTimeout>;
+  const wait = () => {
+    const delaySeconds = dueTime - getMonotonicTime();
+    const delayMs = isBackground && delaySeconds < MAX_POLLING_SECONDS ? 0 : Math.ceil(1000 * delaySeconds);
+    timer = setTimeout(() => (getMonotonicTime() < dueTime ? wait() : callback()), delayMs);
+  };
+  if (dueTime < Infinity) wait();
+  return () => clearTimeout(timer);
+}
 
 export function runSteps<T>(steps: Steps<T>): T {
   for (;;) {

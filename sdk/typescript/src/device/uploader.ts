@@ -5,14 +5,13 @@ import { UploadRequest, UploadResponse } from "../protocol/messages.js";
 import type { DeviceEvent, DeviceOptions, Settings } from "./options.js";
 import { canSpend } from "../privacy/randomizer.js";
 import { decodeMessage, encodeMessage } from "../protocol/wire.js";
-import type { RetryPolicy } from "./retry.js";
 import type { Runner } from "./runner.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
 import { getUnixTime } from "./timing.js";
 import { type TrainingLog, countUpload, extendLog } from "../model/training-log.js";
 import type { Session } from "../model/training.js";
-import type { GatewayResponse } from "./transport.js";
+import type { Attempt } from "./scheduler.js";
 import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
 
 const MIN_TAB_SESSION_MS = 10_000; // Each reload of a page is a session.
@@ -33,7 +32,6 @@ export class Uploader {
 
   constructor(
     private readonly state: DeviceState,
-    private readonly retry: RetryPolicy,
     private readonly runner: Runner,
     private readonly options: DeviceOptions,
     private readonly settings: Settings,
@@ -127,17 +125,22 @@ export class Uploader {
   }
 
   /** A commit precedes each attempt. It finds a withdrawal in another tab whose notification is still on its way. */
-  startUpload(): Promise<void> {
+  startUpload(attempt: Attempt): Promise<void> {
+    const { scheduler } = this.runner;
     return this.runner.enqueue(async () => {
-      this.retry.mayUpload = false;
-      await this.state.update(() => ({}));
-      const [upload] = this.state.queue.queued;
-      this.retry.mayUpload = upload !== undefined;
-      if (upload && this.canUpload && !this.runner.isClosed) void this.sendUpload(upload);
+      let isCommitted = false;
+      try {
+        isCommitted = Boolean(await this.state.update(() => ({})));
+      } finally {
+        const [upload] = this.state.queue.queued;
+        const isAllowed = isCommitted && scheduler.isOpen(attempt) && this.canUpload && !this.runner.isClosed;
+        if (upload && isAllowed) void this.sendUpload(attempt, upload);
+        else scheduler.cancel("upload");
+      }
     });
   }
 
-  private sendUpload(upload: QueuedUpload): Promise<void> {
+  private sendUpload(attempt: Attempt, upload: QueuedUpload): Promise<void> {
     const { state } = this;
     const { uploadId } = upload;
     const { deviceId } = state.queue;
@@ -148,11 +151,11 @@ export class Uploader {
         const receipts = [...state.queue.receipts.filter(isOther), ...newReceipts];
         return { queue: { deviceId, queued: state.queue.queued.filter(isOther), receipts } };
       });
-      this.retry.uploads.recordSuccess();
-      this.retry.mayUpload = state.queue.queued.length > 0;
+      this.runner.scheduler.recordSuccess(attempt);
+      this.runner.requestUploads();
       this.runner.emit(event);
     };
-    const acknowledge = ({ body }: GatewayResponse) => {
+    const onSuccess = (body: Uint8Array) => {
       const acknowledgment = decodeMessage(UploadResponse, body);
       check(
         areBytesEqual(acknowledgment.uploadId, uploadId) &&
@@ -162,8 +165,7 @@ export class Uploader {
       return finish([acknowledgment], { type: "acknowledged", uploadId });
     };
     const body = encodeMessage(UploadRequest, { token: this.state.token, ...upload });
-    return this.runner.sendRequest("upload", body, acknowledge, (code) =>
-      finish([], { type: "refused", uploadId, code }),
-    );
+    const onPermanentRefusal = (code: string) => finish([], { type: "refused", uploadId, code });
+    return this.runner.sendRequest(attempt, body, { onSuccess, onPermanentRefusal });
   }
 }

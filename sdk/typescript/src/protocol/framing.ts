@@ -117,6 +117,12 @@ export function areBytesEqual(first: Uint8Array, second: Uint8Array): boolean {
   return index === first.length;
 }
 
+export function joinBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
+  const joined = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((offset, part) => (joined.set(part, offset), offset + part.length), 0);
+  return joined;
+}
+
 export const formatHex = (array: Uint8Array) =>
   Array.from(array, (byte) => byte.toString(16).padStart(2, "0")).join("");
 

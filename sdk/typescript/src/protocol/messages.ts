@@ -175,19 +175,31 @@ export const UploadRequest = defineMessage("UploadRequest", {
 export const UploadResponse = defineMessage("UploadResponse", { uploadId: [1, BYTES], receipt: [2, BYTES] });
 
 export interface Refusal {
+  status: number;
   code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
   retryAfterMs: number;
   isPermanent: boolean; // For an upload: delete it.
 }
 
-export function parseRefusal(status: number, body: Uint8Array): Refusal {
+/** A datagram has no `httpStatus`, so its code implies one. */
+export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
   try {
     const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
+    const status = httpStatus ?? PERMANENT_REFUSAL_STATUSES.get(code) ?? 503;
     const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
-    return { code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
+    return { status, code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
   } catch {
-    return { code: "", retryAfterMs: 0, isPermanent: false };
+    return { status: httpStatus ?? 502, code: "", retryAfterMs: 0, isPermanent: false };
   }
+}
+
+/** Decode URL-safe Base64 without `atob`, which React Native lacks. */
+export function decodeBase64(encoded: string): Uint8Array {
+  const digits = Array.from(encoded.split("=")[0], (digit) => BASE64_DIGITS.indexOf(digit));
+  return Uint8Array.from({ length: Math.floor((3 * digits.length) / 4) }, (_, index) => {
+    const digitIndex = Math.floor((4 * index) / 3);
+    return ((digits[digitIndex] << 6) | digits[digitIndex + 1]) >> (4 - 2 * (index % 3));
+  });
 }
 
 /** Return the wire form of a token as the shop's backend issues it. */
@@ -198,15 +210,13 @@ export function parseToken(token: string): Uint8Array {
     trimmed.length === expectedLength && /^[\w-]+$/.test(trimmed),
     `token must be ${expectedLength} characters of URL-safe Base64, got ${trimmed.length} characters`,
   );
-  const digits = Array.from(trimmed, (digit) => BASE64_DIGITS.indexOf(digit));
-  return Uint8Array.from({ length: TOKEN_SIZE }, (_, index) => {
-    const digitIndex = Math.floor((4 * index) / 3);
-    return ((digits[digitIndex] << 6) | digits[digitIndex + 1]) >> (4 - 2 * (index % 3));
-  });
+  return decodeBase64(trimmed);
 }
 
 export const getDeviceId = (token: Uint8Array) => token.subarray(2, 18);
 
 /** Return the fields of a request body, for showing a user what the device sends. */
 export const decodeRequest = (url: string, body: Uint8Array) =>
-  url.endsWith(SYNC_PATH) ? decodeMessage(SyncRequest, body) : decodeMessage(UploadRequest, body);
+  url.split("?")[0].endsWith(SYNC_PATH)
+    ? decodeMessage(SyncRequest, body)
+    : decodeMessage(UploadRequest, body);

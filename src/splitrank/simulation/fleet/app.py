@@ -30,7 +30,7 @@ from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
 from splitrank.simulation.fleet.traits import DeviceTraits
 
 _NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
-_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways")
+_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways", "tickets")
 
 
 class SimulatedStorage(MemoryStorage):
@@ -89,9 +89,9 @@ class SampledTrainer:
 class _CountingTransport(SimulatedTransport):
     storage: SimulatedStorage
 
-    async def send(self, request: Request) -> Response:
+    async def send(self, request: Request, on_progress: Callable[[], None]) -> Response:
         self.storage.count_operation()
-        return await super().send(request)
+        return await super().send(request, on_progress)
 
 
 class App(DeviceRecorder):

@@ -79,14 +79,7 @@ class BulkUploader:
                 context.checker.record(Registration(index, is_defective=True))
                 token = parse_token(issue_token(self._token_keys, str(index)))
             upload, defects = self._create_upload(token), DefectInjector(context, index, rng)
-            request = Request(
-                path=UPLOADS_PATH,
-                body=encode_message(upload),
-                gateways=gateways,
-                is_first_slate=False,
-                due_time=0.0,
-                failure_count=0,
-            )
+            request = Request(path=UPLOADS_PATH, body=encode_message(upload), gateways=gateways)
             defects.inject_extra_requests(request)
             while True:  # Until the drain cancels it.
                 status, body = await send_recorded(

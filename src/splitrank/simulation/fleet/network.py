@@ -3,16 +3,17 @@
 import asyncio
 import ssl
 import time
-from dataclasses import dataclass, replace
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
 from http import HTTPStatus
 from random import Random
 
 from splitrank.device.clock import Clock
-from splitrank.device.connection import Connection, HttpResponse
+from splitrank.device.connection import HttpResponse
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import Endpoint
 from splitrank.device.transport import Transport, TransportError
-from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, GatewayAddress
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH
 from splitrank.simulation.checker.records import Exchange, Origin
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import DefectInjector, corrupt_bytes
@@ -85,7 +86,7 @@ class AccessLink:
 
 @dataclass(slots=True, eq=False)
 class _Attempt:
-    """The use of one connection for one request. A hedged request has several."""
+    """The use of one connection for one request."""
 
     connection: "SimulatedConnection"
     start_time: float
@@ -95,6 +96,15 @@ class _Attempt:
     wire_request: bytes = b""
     is_delayed_in_transit: bool = False
     response: HttpResponse | None = None
+
+
+@dataclass(slots=True, eq=False)
+class _Round:
+    """Overlapping attempts of one request. They are recorded together, so that the answered one is last."""
+
+    intended_time: float
+    unrecorded: list[_Attempt] = field(default_factory=list)
+    open_attempts: list[_Attempt] = field(default_factory=list)
 
 
 class SimulatedConnection(HarnessConnection):
@@ -112,9 +122,8 @@ class SimulatedConnection(HarnessConnection):
             await asyncio.sleep(seconds)
 
     async def _lose_message(self) -> None:
-        """Loss is silent: only a hedge or a timeout ends the wait."""
+        """Loss is silent: only a retry or a timeout ends the wait."""
         self.attempt.is_fault = True
-        self.has_response_started = False
         await asyncio.Future()
 
     async def connect(self) -> None:
@@ -131,7 +140,6 @@ class SimulatedConnection(HarnessConnection):
     async def exchange(self, request: bytes) -> HttpResponse:
         link, attempt = self._link, self.attempt
         connectivity = link.context.workload.connectivity
-        self.has_response_started = False
         attempt.wire_request, attempt.send_time = request, time.time()
         await self._inject_delay(link.round_trip_seconds + len(request) / link.bytes_up_per_second)
         if link.draw_parameter("request_loss_fraction", connectivity.request_loss_fraction):
@@ -144,12 +152,15 @@ class SimulatedConnection(HarnessConnection):
             link.context.usage_counts["slow_reader_fraction"] += 1
             attempt.is_fault = True
             self.stall_next_transfer(link.rng.uniform(0, _MAX_STALL_SECONDS))
+        on_progress, self.on_progress = self.on_progress, None  # The response may yet be lost.
         response = await super().exchange(request)
         if link.draw_parameter("response_loss_fraction", connectivity.response_loss_fraction):
             await self._lose_message()
         if link.draw_parameter("reorder_fraction", connectivity.reorder_fraction):
-            attempt.is_fault, self.has_response_started = True, False
+            attempt.is_fault = True
             await self._inject_delay(link.rng.uniform(0, connectivity.reorder_delay_s))
+        if on_progress is not None:
+            on_progress()
         await self._inject_delay(len(response.wire) / link.bytes_down_per_second)
         attempt.response = response
         return response
@@ -160,44 +171,38 @@ class SimulatedPooledConnection(SimulatedConnection, PooledConnection):
 
 
 class SimulatedTransport(Transport):
-    """The SDK's transport, hedging included, over an `AccessLink`."""
+    """The SDK's transport over an `AccessLink`."""
 
     def __init__(self, link: AccessLink) -> None:
         context = link.context
         connection_type = SimulatedPooledConnection if context.plan.is_pooled else SimulatedConnection
         super().__init__(
-            context.tls_context, create_connection=lambda endpoint: connection_type(endpoint, link)
+            context.tls_context,
+            create_connection=lambda endpoint: connection_type(endpoint, link),
+            create_socket=None,
         )
         self.link = link
         self.sync_attempt_count = 0
         self.is_failing = False  # The last sync got no response.
-        # By the identity of the body, which a hedge keeps when it copies the request for another port.
-        self._attempts: dict[int, list[_Attempt]] = {}
+        self._rounds: dict[str, _Round] = {}  # By path.
         self._last_use_time = 0.0
         self._defects = DefectInjector(context, link.device_index, link.rng)
-
-    def acquire_connection(self, request: Request, gateway: GatewayAddress) -> Connection:
-        connection = super().acquire_connection(request, gateway)
-        assert isinstance(connection, SimulatedConnection)
-        connection.attempt = _Attempt(connection, time.time())
-        self._attempts[id(request.body)].append(connection.attempt)
-        return connection
 
     def disconnect(self) -> None:
         """Break every connection, as when the radio loses its signal."""
         self.close_idle_connection()
-        for attempts in self._attempts.values():
-            for attempt in attempts:
+        for current in self._rounds.values():
+            for attempt in current.open_attempts:
                 attempt.is_fault = True
                 attempt.connection.close()
 
-    async def send(self, request: Request) -> Response:
+    async def send(self, request: Request, on_progress: Callable[[], None]) -> Response:
         link = self.link
         overdue_seconds = (link.clock.get_monotonic_time() - request.due_time) / link.clock.time_scale
         intended_time = max(time.time() - overdue_seconds, link.eligible_time)
         while link.ignores_backoff and link.is_online:
             try:
-                response = await self._send_once(request, intended_time)
+                response = await self._send_once(request, on_progress, intended_time)
                 if response.status not in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.TOO_MANY_REQUESTS):
                     return response
             except TransportError:
@@ -205,9 +210,11 @@ class SimulatedTransport(Transport):
             link.context.usage_counts["ignore_backoff_fraction"] += 1
             intended_time = time.time() + _IGNORED_BACKOFF_SECONDS
             await asyncio.sleep(_IGNORED_BACKOFF_SECONDS)
-        return await self._send_once(request, intended_time)
+        return await self._send_once(request, on_progress, intended_time)
 
-    async def _send_once(self, request: Request, intended_time: float) -> Response:
+    async def _send_once(
+        self, request: Request, on_progress: Callable[[], None], intended_time: float
+    ) -> Response:
         link, context = self.link, self.link.context
         if not link.is_online:
             raise TransportError("the device is offline")
@@ -219,19 +226,38 @@ class SimulatedTransport(Transport):
             context.usage_counts["reconnect_fraction"] += 1
             self.close_idle_connection()
         self._defects.inject_extra_requests(request)
-        attempts = self._attempts[id(request.body)] = []
+        connection = self.acquire_connection(request)
+        assert isinstance(connection, SimulatedConnection)
+        attempt = connection.attempt = _Attempt(connection, time.time())
+        current = self._rounds.setdefault(request.path, _Round(intended_time))
+        current.open_attempts.append(attempt)
+        current.unrecorded.append(attempt)
         response = None
         try:
-            response = await super().send(request)
+            response = await self.post(connection, request, on_progress)
             if not link.is_online:
                 response = None
                 raise TransportError("the device is offline")
         finally:
-            del self._attempts[id(request.body)]
             self._last_use_time = time.time()
-            is_corrupt = self._record_attempts(request, intended_time, attempts, response)
+            is_corrupt = self._end_attempt(request, attempt, response)
         self._defects.inject_conflicting_retry(request, response)
         return response._replace(body=corrupt_bytes(response.body, link.rng)) if is_corrupt else response
+
+    def _end_attempt(self, request: Request, attempt: _Attempt, response: Response | None) -> bool:
+        current = self._rounds[request.path]
+        current.open_attempts.remove(attempt)
+        del attempt.connection  # Breaks a reference cycle.
+        if not current.open_attempts:
+            del self._rounds[request.path]
+        if response is None and (current.open_attempts or attempt not in current.unrecorded):
+            return False
+        others = current.unrecorded = [each for each in current.unrecorded if each is not attempt]
+        if current.open_attempts and response and response.status >= HTTPStatus.TOO_MANY_REQUESTS:
+            others = []  # They may yet be answered.
+        else:
+            current.unrecorded = []
+        return self._record_attempts(request, current.intended_time, [*others, attempt], response)
 
     def _record_attempts(
         self, request: Request, intended_time: float, attempts: list[_Attempt], response: Response | None
@@ -239,14 +265,8 @@ class SimulatedTransport(Transport):
         """Record each attempt that sent bytes, the answered one last. Return True to corrupt the response."""
         link, context = self.link, self.link.context
         is_abandoned = bool((task := asyncio.current_task()) and task.cancelling())
-        last = next(
-            (
-                attempt
-                for attempt in attempts
-                if response and attempt.response and attempt.response.body is response.body
-            ),
-            attempts[-1],
-        )
+        is_abandoned &= not (request.attempt and request.attempt.has_timed_out)
+        last = attempts[-1]
         is_slate = request.path == SYNC_PATH and response is not None and response.status == HTTPStatus.OK
         is_corrupt = is_slate and link.draw_parameter(
             "corrupt_download_fraction", context.workload.misbehaviour.corrupt_download_fraction
@@ -256,15 +276,14 @@ class SimulatedTransport(Transport):
             self.is_failing = response is None
             if is_slate and not is_corrupt:
                 link.validation_time = last.send_time
-        # A hedge starts one round trip after the attempt that it replaces, and that wait is the network's.
-        earlier_seconds = sum(attempt.injected_seconds for attempt in attempts[: attempts.index(last)])
+        # A retry starts one round trip after the attempt that it replaces, and that wait is the network's.
+        earlier_seconds = sum(each.injected_seconds for each in attempts if each.start_time < last.start_time)
         network_seconds = last.injected_seconds + min(
-            earlier_seconds, last.start_time - attempts[0].start_time
+            earlier_seconds, max(last.start_time - attempts[0].start_time, 0)
         )
         is_fault = (
             is_corrupt or is_abandoned or not link.is_online or any(attempt.is_fault for attempt in attempts)
         )
-        held_seconds = min(request.held_seconds / context.time_scale, intended_time - link.eligible_time)
         for attempt in (
             *(attempt for attempt in attempts if attempt is not last and attempt.wire_request),
             last,
@@ -281,7 +300,6 @@ class SimulatedTransport(Transport):
                     response=answer.body if answer else b"",
                     network_seconds=network_seconds if attempt is last else 0.0,
                     is_network_fault=is_fault,
-                    held_seconds=max(held_seconds, 0.0),
                     request_head=attempt.wire_request[: -len(request.body)],
                     response_head_size=len(answer.wire) - len(answer.body) if answer else 0,
                     is_corrupted=is_corrupt,
@@ -289,7 +307,5 @@ class SimulatedTransport(Transport):
             )
             if attempt.is_delayed_in_transit and request.path == UPLOADS_PATH:
                 self._defects.send_later(request, request.body, Origin.REPLAY, link.rng.random())
-        for attempt in attempts:
-            attempt.response = None  # An idle connection keeps its last attempt.
-            del attempt.connection  # Breaks a reference cycle.
+        last.response = None  # An idle connection keeps its last attempt.
         return is_corrupt

@@ -122,12 +122,10 @@ class PooledConnection(HarnessConnection):
         self.is_open = True
 
     async def exchange(self, request: bytes) -> HttpResponse:
-        self.has_response_started = False
         key = self.endpoint, request.partition(b"\r\n")[0]
         if key not in self._pools:
             self._pools[key] = _BackendPool(self.endpoint)
         response = await self._pools[key].exchange(request)
         if response is None:
             raise ConnectionError(f"the backend {self.endpoint.authority} did not respond")
-        self.has_response_started = True
         return response

@@ -1,0 +1,129 @@
+"""The `schedules` section: sequences of calls to the request scheduler.
+
+A step is `[time, call, *arguments]`, and is followed by polling until no attempt is due. Attempts are
+numbered in the order of their first transmission. Every random draw returns the case's `fraction`.
+"""
+
+import math
+from random import Random
+
+from fixtures.scripted_gateway import VirtualClock
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import RequestType, Route, Scheduler
+from splitrank.protocol.messages import RetryParameters
+
+STEP_COUNT = 120
+
+
+class ConstantRandom(Random):
+    def random(self):
+        return self.fraction
+
+
+class ScheduleRun:
+    def __init__(self, fraction, quiet_seconds):
+        random = ConstantRandom()
+        random.fraction = fraction
+        self.clock = VirtualClock()
+        self.scheduler = Scheduler(self.clock, random, NetworkHistory(self.clock), quiet_seconds)
+        self.attempts = []
+        self.inputs = {"has_ticket": True, "has_slate": True}
+
+    def run_step(self, time, call, *arguments):
+        """Return the transmissions, the state of each type of request, and the next due time."""
+        self.clock.now, scheduler, transmissions = time, self.scheduler, []
+        self._make_call(call, *arguments)
+        while attempt := scheduler.poll(**self.inputs):
+            self.attempts += [attempt] * (attempt not in self.attempts)
+            description = attempt.request_type.name.lower(), attempt.route.value, attempt.kind.value
+            transmissions.append([self.attempts.index(attempt), *description, attempt.gateway_index])
+        states, due_time = " ".join(map(scheduler.get_state, RequestType)), scheduler.get_due_time()
+        return [transmissions, states, round(due_time, 5) if due_time < math.inf else None]
+
+    def _make_call(self, *step):
+        scheduler = self.scheduler
+        match step:
+            case ["poll", has_ticket, has_slate]:
+                self.inputs = {"has_ticket": has_ticket, "has_slate": has_slate}
+            case ["suspend", seconds]:  # Only the calendar advances.
+                self.clock.unix_offset += seconds
+            case ["request" | "cancel" | "set_paused" as call, type_name, *arguments]:
+                getattr(scheduler, call)(RequestType[type_name.upper()], *arguments)
+            case ["record_progress", number, must_retransmit]:
+                scheduler.record_progress(self.attempts[number], must_retransmit=must_retransmit)
+            case ["record_sync_success", number, interval_seconds, initial_ms, max_ms, margin_ms]:
+                scheduler.record_sync_success(
+                    self.attempts[number],
+                    arrival_time=self.clock.now,
+                    interval_seconds=interval_seconds,
+                    parameters=RetryParameters(
+                        initial_backoff_ms=initial_ms, max_backoff_ms=max_ms, hedge_delay_ms=margin_ms
+                    ),
+                )
+            case [call, int(number), *arguments]:
+                getattr(scheduler, call)(self.attempts[number], *arguments)
+            case [call, *arguments]:
+                getattr(scheduler, call)(*arguments)
+
+
+def draw_app_call(random):
+    type_name = random.choice(["sync", "upload", "upload", "pack"])
+    return random.choice(
+        [
+            *[["start_session"], ["request", type_name]] * 3,
+            *[[call] for call in ("end_session", "shorten_backoff", "record_new_token", "expire_sync_timer")],
+            ["cancel", type_name],
+            ["set_paused", "upload", random.random() < 0.3],
+            ["set_network", random.choice(["", "office"])],
+            ["suspend", random.choice([30, 400, 200_000])],
+        ]
+    )
+
+
+def draw_response_calls(random, number, attempt):
+    success = ["record_success", number]
+    if attempt.request_type is RequestType.SYNC:
+        values = random.choice([(60, 0, 0, 0)] * 6 + [(0, 1, 1, 1), (10**6,) * 4])
+        success = ["record_sync_success", number, *values]
+    results = [
+        *[[success]] * 8,
+        *[[]] * 2,
+        *[[["record_failure", number, seconds]] for seconds in (None, 0, 20)],
+        [["record_token_refusal", number, 0], ["record_new_token"]],
+        [["require_https", number]],
+    ]
+    calls = random.choice(results)
+    return [["record_progress", number, not calls and random.random() < 0.5], *calls]
+
+
+def create_schedule(seed):
+    """Walk at random through a network that is healthy, blocks UDP, is silent or refuses connections."""
+    random, steps = Random(seed), []
+    case = {"fraction": round(random.uniform(0.01, 0.99), 3), "quiet_seconds": random.choice([0.25, 1])}
+    run, condition = ScheduleRun(**case), "healthy"
+    while len(steps) < STEP_COUNT:
+        if len(steps) % 20 == 1:
+            condition = random.choice(["healthy", "blocked", "blocked", "silent", "refusing"])
+        due_time, time = run.scheduler.get_due_time(), run.clock.now + random.expovariate(20)
+        answerable = [
+            (number, attempt)
+            for number, attempt in enumerate(run.attempts)
+            if run.scheduler.is_open(attempt) and (condition, attempt.route) != ("blocked", Route.DATAGRAM)
+        ]
+        if due_time == math.inf or random.random() < 0.2:
+            calls = [draw_app_call(random)]
+        elif not answerable or condition == "silent" or due_time < time:
+            time, calls = due_time, [["poll", random.random() < 0.9, random.random() < 0.9]]
+        elif condition == "refusing":
+            calls = [["record_failure", random.choice(answerable)[0], None]]
+        else:
+            calls = draw_response_calls(random, *random.choice(answerable))
+        for call in calls:  # A step is never exactly at a due time, where rounding would decide the result.
+            steps.append([round(time + 0.0013, 4), *call])
+            run.run_step(*steps[-1])
+    return case | {"steps": steps}
+
+
+def evaluate_schedule(fraction, quiet_seconds, steps):
+    run = ScheduleRun(fraction, quiet_seconds)
+    return [run.run_step(*step) for step in steps]

@@ -1,0 +1,73 @@
+"""What a device remembers about its networks: the round trip, and whether each carries UDP."""
+
+from enum import StrEnum
+from typing import NamedTuple
+
+from splitrank.device.clock import Clock
+from splitrank.protocol.framing import Message
+
+NETWORKS_KEY = "networks"
+
+_MAX_NETWORK_COUNT = 8
+_DEFAULT_ROUND_TRIP_SECONDS = 0.25
+_WORKING_SECONDS = 2 * 86400
+_MIN_BLOCKED_SECONDS = 300
+_MAX_BLOCKED_SECONDS = 86400
+
+
+class UdpStatus(StrEnum):
+    UNKNOWN = "unknown"
+    WORKING = "working"
+    BLOCKED = "blocked"
+
+
+class _Observation(NamedTuple):
+    network_name: str
+    unix_time: float
+    blocked_seconds: int  # 0 if a datagram was answered.
+
+
+class NetworksRecord(Message, frozen=True):
+    round_trip_seconds: float | None = None
+    observations: tuple[_Observation, ...] = ()  # The latest of each network, oldest first.
+
+
+class NetworkHistory:
+    __slots__ = ("_clock", "current_name", "record")
+
+    def __init__(self, clock: Clock, record: NetworksRecord | None = None) -> None:
+        self._clock = clock
+        self.record = record or NetworksRecord()
+        self.current_name = self.record.observations[-1].network_name if self.record.observations else ""
+
+    def get_round_trip_seconds(self) -> float:
+        seconds = self.record.round_trip_seconds
+        return _DEFAULT_ROUND_TRIP_SECONDS if seconds is None else seconds
+
+    def add_round_trip(self, seconds: float) -> None:
+        if self.record.round_trip_seconds is not None:
+            seconds = (self.record.round_trip_seconds + seconds) / 2
+        self.record = NetworksRecord(float(seconds), self.record.observations)
+
+    def get_status(self) -> UdpStatus:
+        if latest := self._find_observation():
+            age_seconds = self._clock.get_unix_time() - latest.unix_time
+            if abs(age_seconds) < (latest.blocked_seconds or _WORKING_SECONDS):
+                return UdpStatus.BLOCKED if latest.blocked_seconds else UdpStatus.WORKING
+        return UdpStatus.UNKNOWN
+
+    def record_answer(self) -> None:
+        self._add_observation(0)
+
+    def record_blocking(self) -> None:
+        """Packet loss can explain one successful probe, so the period starts short and then grows."""
+        previous_seconds = latest.blocked_seconds if (latest := self._find_observation()) else 0
+        self._add_observation(min(8 * previous_seconds or _MIN_BLOCKED_SECONDS, _MAX_BLOCKED_SECONDS))
+
+    def _find_observation(self) -> _Observation | None:
+        return next((each for each in self.record.observations if each[0] == self.current_name), None)
+
+    def _add_observation(self, blocked_seconds: int) -> None:
+        others = [each for each in self.record.observations if each.network_name != self.current_name]
+        added = _Observation(self.current_name, float(self._clock.get_unix_time()), blocked_seconds)
+        self.record = NetworksRecord(self.record.round_trip_seconds, (*others, added)[-_MAX_NETWORK_COUNT:])

@@ -1,0 +1,428 @@
+"""When, where and over which transport a device sends each request. It performs no I/O and reads no body.
+
+docs/contributor/protocol.md states the rules, and the `schedules` conformance vectors hold every client to
+them. No input depends on behaviour. journal/request-scheduler.md has the measurements.
+
+Each type of request has one state, and is tried in rounds of at most three attempts:
+
+    IDLE      -> WAITING    `request`, or `start_session` for a sync
+    WAITING   -> SENT       `poll` at the due time returns a round's first attempt
+    SENT      -> SENT       `poll` after a late or failed attempt returns an early retry or a probe
+    SENT      -> RECEIVING  `record_progress`
+    RECEIVING -> RECEIVING  `poll` returns the same attempt again, to ask for its missing datagrams
+    SENT or RECEIVING -> WAITING or IDLE  a success, the failure of every attempt, or the round's deadline
+"""
+
+import math
+from dataclasses import dataclass, field
+from enum import IntEnum, StrEnum
+from random import Random
+
+from splitrank.device.clock import Clock
+from splitrank.device.networks import NetworkHistory, UdpStatus
+from splitrank.protocol.datagrams import RequestKind
+from splitrank.protocol.messages import RetryParameters
+
+SYNC_JITTER_FRACTION = 0.25
+MAX_BACKGROUND_ROUND_COUNT = 6  # After this many failed rounds, a `request` is withdrawn.
+_MAX_RETRANSMISSION_COUNT = 3
+_FREE_PROBE_COUNT = 2
+_BACKOFF_FACTOR = 3
+
+# Device seconds.
+_MAX_SYNC_INTERVAL_SECONDS = 3600.0
+_TOKEN_RETRY_SECONDS = 60.0
+
+# Wall seconds.
+QUIET_PERIOD_SECONDS = 0.25  # Exceeds the duration of training or installing, so no send time reveals that.
+_MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
+_MAX_RETRY_AFTER_SECONDS = 3600.0
+_DATAGRAM_TIMEOUT_SECONDS = 1.0
+_HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10.
+_STALL_TIMEOUT_SECONDS = 10.0
+_ACKNOWLEDGMENT_SECONDS = 1.0  # How much longer an upload may take, for batching and replication.
+_PROBE_INTERVAL_SECONDS = 5.0, 60.0
+
+
+class RequestType(IntEnum):
+    SYNC = 0
+    UPLOAD = 1
+    PACK = 2
+
+
+class State(StrEnum):
+    IDLE = "idle"
+    WAITING = "waiting"
+    SENT = "sent"
+    RECEIVING = "receiving"
+
+
+class Route(StrEnum):
+    DATAGRAM = "datagram"
+    HTTPS = "https"
+    PROBE = "probe"  # HTTPS to the gateway that has just left a datagram unanswered.
+
+
+@dataclass(slots=True, kw_only=True, eq=False)
+class Attempt:
+    request_type: RequestType
+    route: Route
+    kind: RequestKind
+    gateway_index: int  # In the device's ordered list, modulo its length.
+    failure_count: int  # Earlier rounds of this request.
+    index: int  # In its round.
+    due_time: float
+    start_time: float
+    is_timely: bool | None = None  # None until its response starts.
+    retransmission_count: int = 0
+    has_timed_out: bool = False
+
+    @property
+    def is_first(self) -> bool:
+        return not (self.failure_count or self.index)
+
+
+@dataclass(slots=True, eq=False)
+class _Schedule:
+    request_type: RequestType
+    state: State = State.WAITING  # `get_state` reports IDLE instead while the request is not needed.
+    is_requested: bool = False
+    is_paused: bool = False
+    needs_https: bool = False
+    failure_count: int = 0
+    gateway_index: int = 0
+    due_time: float = -math.inf  # Of the next round.
+    late_time: float = math.inf  # Of the current round's next attempt or retransmission.
+    deadline: float = math.inf  # Of the current round.
+    open_attempts: list[Attempt] = field(default_factory=list)  # The receiving one is last.
+    last_attempt: Attempt | None = None
+
+
+class Scheduler:
+    """Call `poll` at `get_due_time` and after every other call, until it returns None.
+
+    Report on an attempt only while `is_open`, and abandon it afterwards. Times are monotonic device seconds.
+    """
+
+    def __init__(
+        self,
+        clock: Clock,
+        random_source: Random,
+        networks: NetworkHistory,
+        quiet_seconds: float = QUIET_PERIOD_SECONDS,
+    ) -> None:
+        self.networks = networks
+        self.is_in_session = False
+        self.quiet_until = -math.inf  # Until this time, the device causes no packet.
+        self._clock = clock
+        self._random = random_source
+        self._quiet_seconds = quiet_seconds
+        self._schedules = tuple(map(_Schedule, RequestType))
+        self._syncs = self._schedules[RequestType.SYNC]
+        self._has_session_sync = False
+        self._may_retry_early = True
+        self._free_probe_count = _FREE_PROBE_COUNT
+        self._probe_time = math.inf
+        self._is_token_refused = self._is_token_replaced = False
+        self._clock_offset = self._get_clock_offset()
+        self._set_parameters(RetryParameters())
+
+    def get_state(self, request_type: RequestType) -> State:
+        schedule = self._schedules[request_type]
+        is_idle = schedule.state is State.WAITING and not self._is_needed(schedule)
+        return State.IDLE if is_idle else schedule.state
+
+    def get_due_time(self) -> float:
+        """Return the time of the next attempt or timeout; infinity if none is planned."""
+        return max(min(map(self._get_event_time, self._schedules)), self.quiet_until)
+
+    def is_open(self, attempt: Attempt) -> bool:
+        return attempt in self._schedules[attempt.request_type].open_attempts
+
+    def is_sync_pending(self) -> bool:
+        """Return whether a sync is due or in its first round."""
+        syncs = self._syncs
+        is_due = self._get_event_time(syncs) <= self._clock.get_monotonic_time()
+        return not syncs.failure_count and (syncs.state is not State.WAITING or is_due)
+
+    def start_session(self) -> None:
+        self.is_in_session, self._has_session_sync = True, False
+        self._free_probe_count = _FREE_PROBE_COUNT
+        if self._syncs.state is State.WAITING:
+            # A monotonic clock stops while a phone is suspended, and the calendar does not.
+            previous_offset, self._clock_offset = self._clock_offset, self._get_clock_offset()
+            self._syncs.due_time -= max(round(self._clock_offset - previous_offset), 0)
+            if self._advance_to_now(self._syncs):
+                self._syncs.failure_count = self._syncs.gateway_index = 0
+
+    def end_session(self) -> None:
+        """Stop the sync timer, and start the quiet period that covers training."""
+        self.is_in_session = False
+        self.quiet_until = self._get_time_after(self._quiet_seconds)
+
+    def request(self, request_type: RequestType) -> None:
+        """Try one request until it succeeds, or until MAX_BACKGROUND_ROUND_COUNT rounds have failed."""
+        schedule = self._schedules[request_type]
+        if not self._is_needed(schedule):
+            self._advance_to_now(schedule)
+        schedule.is_requested = True
+        if schedule is self._syncs:
+            self.expire_sync_timer()
+
+    def expire_sync_timer(self) -> None:
+        """Make the next sync due now, unless it is backing off."""
+        if self._syncs.state is State.WAITING and not self._syncs.failure_count:
+            self._syncs.due_time = min(self._syncs.due_time, self._clock.get_monotonic_time())
+
+    def set_paused(self, request_type: RequestType, is_paused: bool) -> None:
+        """A paused request starts no attempt. Its open attempts continue."""
+        schedule = self._schedules[request_type]
+        if schedule.is_paused and not is_paused:
+            self._advance_to_now(schedule)
+        schedule.is_paused = is_paused
+
+    def cancel(self, request_type: RequestType) -> None:
+        """Close the open attempts, and withdraw the `request`."""
+        self._schedules[request_type].is_requested = False
+        self._end_round(self._schedules[request_type])
+
+    def set_network(self, name: str) -> None:
+        if name != self.networks.current_name:
+            self.networks.current_name, self._free_probe_count = name, _FREE_PROBE_COUNT
+
+    def shorten_backoff(self) -> None:
+        """Retry within a second. The jitter spreads out devices that leave a tunnel together."""
+        self._free_probe_count = _FREE_PROBE_COUNT
+        for schedule in self._schedules:
+            if schedule.failure_count and schedule.state is not State.RECEIVING:
+                self._end_round(schedule)
+                schedule.failure_count = 0
+                schedule.due_time = min(schedule.due_time, self._get_time_after(self._random.uniform(0, 1)))
+
+    def record_new_token(self) -> None:
+        """Only the first replacement of a refused token shortens the backoff, so that there is no loop."""
+        if not self._is_token_replaced:
+            self._is_token_replaced = self._is_token_refused
+            self.shorten_backoff()
+
+    def poll(self, *, has_ticket: bool, has_slate: bool) -> Attempt | None:
+        """Apply the timeouts that have expired, and return an attempt to transmit now."""
+        now = self._clock.get_monotonic_time()
+        for schedule in self._schedules:
+            while (due_time := max(self._get_event_time(schedule), self.quiet_until)) <= now:
+                if schedule.state is State.WAITING:
+                    schedule.due_time = schedule.deadline = self._draw_backoff_end(schedule, has_slate)
+                    route = self._select_route(schedule, has_ticket)
+                    return self._start_attempt(schedule, route, due_time, has_slate)
+                if schedule.deadline <= now:
+                    self._fail_round(schedule)
+                elif attempt := self._continue_round(schedule, due_time, has_ticket, has_slate):
+                    return attempt
+        return None
+
+    def record_progress(self, attempt: Attempt, *, must_retransmit: bool = False) -> None:
+        """A part of the response arrived. Call it for the last part too, before reporting the result."""
+        schedule, now = self._schedules[attempt.request_type], self._clock.get_monotonic_time()
+        if attempt.is_timely is None:
+            elapsed_seconds = (now - attempt.start_time) / self._clock.time_scale
+            late_seconds = self._get_late_seconds(attempt.route)
+            # Training may have delayed a response that crossed a quiet period.
+            is_measurable = schedule is self._syncs and attempt.start_time >= self.quiet_until
+            attempt.is_timely = is_measurable and elapsed_seconds <= late_seconds
+            if is_measurable:
+                self.networks.add_round_trip(min(elapsed_seconds, late_seconds))
+        schedule.state, schedule.late_time = State.RECEIVING, math.inf
+        schedule.open_attempts.sort(key=lambda each: each is attempt)
+        if attempt.route is Route.DATAGRAM:
+            self.networks.record_answer()
+            self._probe_time = math.inf
+            schedule.late_time = now if must_retransmit else self._get_retransmission_time(attempt)
+            self._extend_deadline(schedule, attempt)
+        else:
+            schedule.deadline = self._get_time_after(_STALL_TIMEOUT_SECONDS)
+
+    def record_success(self, attempt: Attempt) -> None:
+        """The request has its final answer, which may be a permanent refusal."""
+        schedule = self._schedules[attempt.request_type]
+        self.cancel(attempt.request_type)
+        schedule.failure_count, schedule.gateway_index, schedule.needs_https = 0, attempt.gateway_index, False
+        schedule.due_time = self._clock.get_monotonic_time()
+
+    def record_sync_success(
+        self, attempt: Attempt, *, arrival_time: float, interval_seconds: float, parameters: RetryParameters
+    ) -> None:
+        """`arrival_time` precedes the install. The caller has reordered its gateways."""
+        self._may_retry_early = attempt is self._syncs.last_attempt and bool(attempt.is_timely)
+        self._has_session_sync = True
+        self._is_token_refused = self._is_token_replaced = False
+        self._clock_offset = self._get_clock_offset()
+        self._set_parameters(parameters)
+        if attempt.route is Route.PROBE:
+            self.networks.record_blocking()
+            self._free_probe_count, self._probe_time = _FREE_PROBE_COUNT, math.inf
+        self.record_success(attempt)
+        # A response that arrives during training is handled after it, so the quiet periods add up.
+        start_time = max(arrival_time, self.quiet_until)
+        quiet_end_time = start_time + self._quiet_seconds * self._clock.time_scale
+        for schedule in self._schedules:
+            schedule.gateway_index = 0
+            if not schedule.is_requested:
+                schedule.due_time = max(schedule.due_time, quiet_end_time)
+        jitter_factor = self._random.uniform(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION)
+        mean_seconds = min(max(interval_seconds, 1), _MAX_SYNC_INTERVAL_SECONDS)
+        self._syncs.due_time = start_time + mean_seconds * jitter_factor
+
+    def record_failure(self, attempt: Attempt, retry_after_seconds: float | None = None) -> None:
+        """`retry_after_seconds` is None if another gateway or route may succeed at once."""
+        schedule = self._schedules[attempt.request_type]
+        if attempt is schedule.open_attempts[-1]:
+            schedule.state, schedule.late_time = State.SENT, math.inf
+            may_continue = attempt.is_first or attempt.route is Route.DATAGRAM
+            if may_continue and retry_after_seconds is None and attempt is schedule.last_attempt:
+                schedule.late_time = self._clock.get_monotonic_time()
+        schedule.open_attempts.remove(attempt)
+        if retry_after_seconds:
+            delay_seconds = min(retry_after_seconds, _MAX_RETRY_AFTER_SECONDS) * self._random.uniform(1, 1.5)
+            schedule.due_time = max(schedule.due_time, self._get_time_after(delay_seconds))
+        if not schedule.open_attempts and schedule.late_time == math.inf:
+            self._fail_round(schedule)
+
+    def record_token_refusal(self, attempt: Attempt, retry_after_seconds: float) -> None:
+        self._is_token_refused = True
+        self._schedules[attempt.request_type].open_attempts = [attempt]
+        self.record_failure(attempt, max(retry_after_seconds, _TOKEN_RETRY_SECONDS / self._clock.time_scale))
+
+    def require_https(self, attempt: Attempt) -> None:
+        """Datagrams cannot carry this request, so repeat the round over HTTPS at once."""
+        schedule = self._schedules[attempt.request_type]
+        self._end_round(schedule)
+        schedule.needs_https, schedule.gateway_index = True, attempt.gateway_index
+        schedule.due_time = self._clock.get_monotonic_time()
+
+    def _continue_round(
+        self, schedule: _Schedule, due_time: float, has_ticket: bool, has_slate: bool
+    ) -> Attempt | None:
+        """Return what follows a late or failed attempt, if the budgets allow anything."""
+        last, is_sync, schedule.late_time = schedule.last_attempt, schedule is self._syncs, math.inf
+        assert last is not None
+        if schedule.state is State.RECEIVING:
+            if (receiving := schedule.open_attempts[-1]).retransmission_count < _MAX_RETRANSMISSION_COUNT:
+                receiving.retransmission_count += 1
+                schedule.late_time = self._get_retransmission_time(receiving)
+                return receiving
+        elif self._is_needed(schedule):
+            if last.is_first and (not schedule.open_attempts or (is_sync and self._may_retry_early)):
+                self._may_retry_early &= not is_sync
+                schedule.gateway_index += 1
+                route = self._select_route(schedule, has_ticket)
+                return self._start_attempt(schedule, route, due_time, has_slate)
+            is_free = self._free_probe_count > 0 and self.networks.get_status() is not UdpStatus.WORKING
+            if last.route is Route.DATAGRAM and (is_free or (is_sync and self._probe_time <= due_time)):
+                self._free_probe_count -= 1
+                self._probe_time = self._draw_probe_time()
+                return self._start_attempt(schedule, Route.PROBE, due_time, has_slate)
+        if not schedule.open_attempts:
+            self._fail_round(schedule)
+        return None
+
+    def _start_attempt(self, schedule: _Schedule, route: Route, due_time: float, has_slate: bool) -> Attempt:
+        attempt = schedule.last_attempt = Attempt(
+            request_type=schedule.request_type,
+            route=route,
+            kind=self._get_kind(schedule, has_slate),
+            gateway_index=schedule.gateway_index,
+            failure_count=schedule.failure_count,
+            index=schedule.last_attempt.index + 1 if schedule.last_attempt else 0,
+            due_time=due_time,
+            start_time=self._clock.get_monotonic_time(),
+        )
+        schedule.state = State.SENT
+        schedule.open_attempts.append(attempt)
+        # Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
+        late_seconds = self._get_late_seconds(route) - bool(attempt.index) * 0.75 * self._margin_seconds
+        is_upload = schedule.request_type is RequestType.UPLOAD
+        schedule.late_time = self._get_time_after(late_seconds + is_upload * _ACKNOWLEDGMENT_SECONDS)
+        self._extend_deadline(schedule, attempt)
+        if route is Route.DATAGRAM and schedule is self._syncs and self._probe_time == math.inf:
+            self._probe_time = self._draw_probe_time()
+        return attempt
+
+    def _extend_deadline(self, schedule: _Schedule, attempt: Attempt) -> None:
+        seconds = self._get_late_seconds(attempt.route)
+        if attempt.route is Route.DATAGRAM:
+            seconds += _DATAGRAM_TIMEOUT_SECONDS
+            seconds += _ACKNOWLEDGMENT_SECONDS * (schedule.request_type is RequestType.UPLOAD)
+        else:
+            seconds += _HTTPS_TIMEOUT_SECONDS * min(schedule.failure_count + 1, 10)
+        schedule.deadline = max(schedule.deadline, self._get_time_after(seconds))
+
+    def _end_round(self, schedule: _Schedule) -> None:
+        schedule.state, schedule.open_attempts, schedule.last_attempt = State.WAITING, [], None
+
+    def _fail_round(self, schedule: _Schedule) -> None:
+        for attempt in schedule.open_attempts:
+            attempt.has_timed_out = True
+        self._end_round(schedule)
+        self._advance_to_now(schedule)
+        schedule.failure_count += 1
+        schedule.gateway_index += 1
+        schedule.is_requested &= schedule.failure_count < MAX_BACKGROUND_ROUND_COUNT
+
+    def _select_route(self, schedule: _Schedule, has_ticket: bool) -> Route:
+        is_possible = has_ticket and not schedule.needs_https and schedule.request_type != RequestType.PACK
+        is_blocked = self.networks.get_status() is UdpStatus.BLOCKED
+        return Route.DATAGRAM if is_possible and not is_blocked else Route.HTTPS
+
+    def _get_kind(self, schedule: _Schedule, has_slate: bool) -> RequestKind:
+        if schedule is not self._syncs:
+            return RequestKind.UPLOAD
+        if not has_slate:
+            return RequestKind.FIRST_SLATE_SYNC
+        if schedule.failure_count or not self.is_in_session:
+            return RequestKind.DELAYED_SYNC
+        return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
+
+    def _set_parameters(self, parameters: RetryParameters) -> None:
+        """Hold a server's values to bounds within which a device neither floods nor stays away for long."""
+        self._initial_backoff_seconds = min(max(parameters.initial_backoff_ms or 1000, 250), 30_000) / 1000
+        self._max_backoff_seconds = min(max(parameters.max_backoff_ms or 30_000, 4000), 300_000) / 1000
+        self._margin_seconds = min(max(parameters.hedge_delay_ms or 40, 20), 2000) / 1000
+
+    def _is_needed(self, schedule: _Schedule) -> bool:
+        is_periodic = schedule is self._syncs and self.is_in_session
+        return (schedule.is_requested or is_periodic) and not schedule.is_paused
+
+    def _get_event_time(self, schedule: _Schedule) -> float:
+        if schedule.state is State.WAITING:
+            return schedule.due_time if self._is_needed(schedule) else math.inf
+        return min(schedule.late_time, schedule.deadline)
+
+    def _get_late_seconds(self, route: Route) -> float:
+        """HTTPS may need a new connection, which takes two more round trips."""
+        round_trip_count = 1.5 if route is Route.DATAGRAM else 3
+        return round_trip_count * self.networks.get_round_trip_seconds() + self._margin_seconds
+
+    def _get_retransmission_time(self, attempt: Attempt) -> float:
+        gap_seconds = self.networks.get_round_trip_seconds() / 2 + self._margin_seconds
+        return self._get_time_after(gap_seconds * (1 << attempt.retransmission_count))
+
+    def _draw_backoff_end(self, schedule: _Schedule, has_slate: bool) -> float:
+        is_first_slate = schedule is self._syncs and not has_slate
+        max_seconds = _MAX_FIRST_SLATE_BACKOFF_SECONDS if is_first_slate else self._max_backoff_seconds
+        seconds = self._initial_backoff_seconds * _BACKOFF_FACTOR ** min(schedule.failure_count, 8)
+        return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
+
+    def _draw_probe_time(self) -> float:
+        return self._get_time_after(self._random.uniform(*_PROBE_INTERVAL_SECONDS))
+
+    def _advance_to_now(self, schedule: _Schedule) -> bool:
+        """Move an expired `due_time` to the present, and return whether it had expired."""
+        now = self._clock.get_monotonic_time()
+        schedule.due_time = max(schedule.due_time, now)
+        return schedule.due_time == now
+
+    def _get_time_after(self, wall_seconds: float) -> float:
+        return self._clock.get_monotonic_time() + wall_seconds * self._clock.time_scale
+
+    def _get_clock_offset(self) -> float:
+        return self._clock.get_unix_time() - self._clock.get_monotonic_time()

@@ -1,0 +1,62 @@
+/** Where to send: the device's ordered list of gateways. */
+
+const MAX_GATEWAY_COUNT = 16;
+export const MAX_CATALOG_AGE_SECONDS = 30; // A gateway with an older catalog may be cut off from the store.
+
+export interface GatewayAddress {
+  url: string;
+}
+
+/** React Native's `URL` lacks `hostname` and `port`. Return undefined unless `url` is an HTTP or HTTPS URL. */
+export function parseEndpoint(url: string): { isTls: boolean; host: string; port: number } | undefined {
+  const [, suffix, address, name, port] =
+    /^http(s?):\/\/(?:\[([^\]]+)\]|([^:/]+))(?::(\d+))?(?:\/|$)/.exec(url) ?? [];
+  const [isTls, host] = [suffix === "s", address ?? name];
+  return host ? { isTls, host, port: Number(port ?? (isTls ? 443 : 80)) } : undefined;
+}
+
+/**
+ * The URLs that the last response listed and the app's own, in order of preference.
+ * One of the app's comes third, because a network may reach none of the listed addresses.
+ */
+export class GatewayList {
+  ordered: string[];
+  private readonly configured: string[];
+  private listed: string[] = [];
+
+  constructor(gateways: (GatewayAddress | string)[]) {
+    const urls = Array.from(gateways, (each) => (typeof each === "string" ? each : each.url));
+    if (urls.length === 0 || !urls.every(parseEndpoint))
+      throw new TypeError(
+        `gateways must be a non-empty list of https:// URLs, got ${JSON.stringify(gateways)}`,
+      );
+    this.ordered = urls;
+    this.ordered = this.configured = this.rotate(Math.floor(Math.random() * urls.length));
+  }
+
+  /** Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry. */
+  setListed(urls = this.listed, current = ""): void {
+    const isTlsRequired = this.configured.every((url) => parseEndpoint(url)!.isTls);
+    const isUsable = (url: string) => (isTlsRequired ? parseEndpoint(url)?.isTls : parseEndpoint(url));
+    const [previous, listed] = [
+      this.listed,
+      (this.listed = urls.filter(isUsable).slice(0, MAX_GATEWAY_COUNT)),
+    ];
+    const isDropped = !listed.includes(current) && (previous.length === 0 || previous.includes(current));
+    if (isDropped || (previous.length > 0 && previous[0] !== listed[0])) current = "";
+    const unlisted = this.configured.filter((url) => !listed.includes(url));
+    const all = [...listed.slice(0, 2), ...unlisted.slice(0, 1), ...listed.slice(2), ...unlisted.slice(1)];
+    this.ordered = [...all.filter((url) => url === current), ...all.filter((url) => url !== current)];
+  }
+
+  /** If `url` is first, put a random other one first. */
+  avoid(url?: string): void {
+    if (this.ordered[0] === url)
+      this.ordered = this.rotate(1 + Math.floor(Math.random() * (this.ordered.length - 1)));
+  }
+
+  /** Return `ordered`, starting at `firstIndex` modulo its length. */
+  rotate(firstIndex: number): string[] {
+    return this.ordered.map((_, index, urls) => urls[(firstIndex + index) % urls.length]);
+  }
+}

@@ -1,0 +1,427 @@
+/**
+ * When, where and over which transport a device sends each request. It performs no I/O and reads no body.
+ * scheduler.py of the Python SDK has the state diagram, and the `schedules` conformance vectors hold both to one behaviour.
+ */
+
+import type { Clock } from "./timing.js";
+import type { NetworkHistory } from "./networks.js";
+import { RequestKind } from "../protocol/datagrams.js";
+import { RetryParameters } from "../protocol/messages.js";
+
+const SYNC_JITTER_FRACTION = 0.25;
+const MAX_BACKGROUND_ROUND_COUNT = 6; // After this many failed rounds, a `request` is withdrawn.
+const MAX_RETRANSMISSION_COUNT = 3;
+const FREE_PROBE_COUNT = 2;
+const BACKOFF_FACTOR = 3;
+const MAX_SYNC_INTERVAL_SECONDS = 3600;
+const TOKEN_RETRY_SECONDS = 60;
+const QUIET_PERIOD_SECONDS = 1; // Exceeds the duration of training or installing, so no send time reveals that.
+const MAX_FIRST_SLATE_BACKOFF_SECONDS = 4;
+const MAX_RETRY_AFTER_SECONDS = 3600;
+const DATAGRAM_TIMEOUT_SECONDS = 1;
+const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10.
+const STALL_TIMEOUT_SECONDS = 10;
+const ACKNOWLEDGMENT_SECONDS = 1; // How much longer an upload may take, for batching and replication.
+const PROBE_INTERVAL_SECONDS = [5, 60] as const;
+
+export const REQUEST_TYPES = ["sync", "upload", "pack"] as const;
+export type RequestType = (typeof REQUEST_TYPES)[number];
+export type State = "idle" | "waiting" | "sent" | "receiving";
+/** A probe uses HTTPS, to the gateway that has just left a datagram unanswered. */
+export type Route = "datagram" | "https" | "probe";
+
+export interface Attempt {
+  requestType: RequestType;
+  route: Route;
+  kind: RequestKind;
+  gatewayIndex: number; // In the device's ordered list, modulo its length.
+  failureCount: number; // Earlier rounds of this request.
+  index: number; // In its round.
+  startTime: number;
+  isTimely?: boolean; // Undefined until its response starts.
+  retransmissionCount: number;
+}
+
+export interface PollInput {
+  hasTicket: boolean;
+  hasSlate: boolean;
+}
+
+const isFirst = ({ failureCount, index }: Attempt) => failureCount + index === 0;
+const clamp = (value: number, low: number, high: number) => Math.min(Math.max(value, low), high);
+
+/** Hold a server's values to bounds within which a device neither floods nor stays away for long. */
+const resolveParameters = (parameters = RetryParameters.defaultValue) => ({
+  initialBackoffSeconds: clamp(parameters.initialBackoffMs || 1000, 250, 30_000) / 1000,
+  maxBackoffSeconds: clamp(parameters.maxBackoffMs || 30_000, 4000, 300_000) / 1000,
+  marginSeconds: clamp(parameters.hedgeDelayMs || 40, 20, 2000) / 1000,
+});
+
+class Schedule {
+  state: State = "waiting"; // `getState` reports "idle" instead while the request is not needed.
+  isRequested = false;
+  isPaused = false;
+  needsHttps = false;
+  failureCount = 0;
+  gatewayIndex = 0;
+  dueTime = -Infinity; // Of the next round.
+  lateTime = Infinity; // Of the current round's next attempt or retransmission.
+  deadline = Infinity; // Of the current round.
+  openAttempts: Attempt[] = []; // The receiving one is last.
+  lastAttempt?: Attempt;
+
+  constructor(readonly requestType: RequestType) {}
+
+  endRound(): void {
+    [this.state, this.openAttempts, this.lastAttempt] = ["waiting", [], undefined];
+  }
+}
+
+/**
+ * Call `poll` at `getDueTime` and after every other call, until it returns undefined.
+ * Report on an attempt only while `isOpen`, and abandon it afterwards. Times are monotonic seconds.
+ */
+export class Scheduler {
+  isInSession = false;
+  quietUntil = -Infinity; // Until this time, the device causes no packet.
+  private readonly schedules = REQUEST_TYPES.map((type) => new Schedule(type));
+  private readonly syncs = this.schedules[0];
+  private parameters = resolveParameters();
+  private hasSessionSync = false;
+  private mayRetryEarly = true;
+  private freeProbeCount = FREE_PROBE_COUNT;
+  private probeTime = Infinity;
+  private isTokenRefused = false;
+  private isTokenReplaced = false;
+  private clockOffset: number;
+
+  constructor(
+    private readonly clock: Clock,
+    private readonly drawFraction: () => number,
+    private readonly networks: NetworkHistory,
+    private readonly quietSeconds = QUIET_PERIOD_SECONDS,
+  ) {
+    this.clockOffset = this.getClockOffset();
+  }
+
+  getState(type: RequestType): State {
+    const schedule = this.getSchedule(type);
+    return schedule.state === "waiting" && !this.isNeeded(schedule) ? "idle" : schedule.state;
+  }
+
+  /** Return the time of the next attempt or timeout; infinity if none is planned. */
+  getDueTime(): number {
+    return Math.max(Math.min(...this.schedules.map((each) => this.getEventTime(each))), this.quietUntil);
+  }
+
+  isOpen(attempt: Attempt): boolean {
+    return this.getSchedule(attempt.requestType).openAttempts.includes(attempt);
+  }
+
+  isSyncFailing(): boolean {
+    return this.syncs.failureCount > 0;
+  }
+
+  /** Return whether a sync is due or in its first round. */
+  isSyncPending(): boolean {
+    const isDue = this.getEventTime(this.syncs) <= this.getTimeAfter(0);
+    return !this.isSyncFailing() && (this.syncs.state !== "waiting" || isDue);
+  }
+
+  startSession(): void {
+    const { syncs, clockOffset: previousOffset } = this;
+    [this.isInSession, this.hasSessionSync, this.freeProbeCount] = [true, false, FREE_PROBE_COUNT];
+    if (syncs.state !== "waiting") return;
+    // A monotonic clock stops while a phone is suspended, and the calendar does not.
+    this.clockOffset = this.getClockOffset();
+    syncs.dueTime -= Math.max(Math.round(this.clockOffset - previousOffset), 0);
+    if (this.advanceToNow(syncs)) syncs.failureCount = syncs.gatewayIndex = 0;
+  }
+
+  /** Stop the sync timer, and start the quiet period that covers training. */
+  endSession(): void {
+    this.isInSession = false;
+    this.quietUntil = Math.max(this.quietUntil, this.getTimeAfter(this.quietSeconds));
+  }
+
+  /** Try one request until it succeeds, or until MAX_BACKGROUND_ROUND_COUNT rounds have failed. */
+  request(type: RequestType): void {
+    const schedule = this.getSchedule(type);
+    if (!this.isNeeded(schedule)) this.advanceToNow(schedule);
+    schedule.isRequested = true;
+    if (type === "sync") this.expireSyncTimer();
+  }
+
+  /** Make the next sync due now, unless it is backing off. */
+  expireSyncTimer(): void {
+    if (this.syncs.state === "waiting" && !this.isSyncFailing())
+      this.syncs.dueTime = Math.min(this.syncs.dueTime, this.getTimeAfter(0));
+  }
+
+  /** A paused request starts no attempt. Its open attempts continue. */
+  setPaused(type: RequestType, isPaused: boolean): void {
+    const schedule = this.getSchedule(type);
+    if (schedule.isPaused && !isPaused) this.advanceToNow(schedule);
+    schedule.isPaused = isPaused;
+  }
+
+  /** Close the open attempts, and withdraw the `request`. */
+  cancel(type: RequestType): void {
+    this.getSchedule(type).isRequested = false;
+    this.getSchedule(type).endRound();
+  }
+
+  setNetwork(name: string): void {
+    if (name !== this.networks.currentName)
+      [this.networks.currentName, this.freeProbeCount] = [name, FREE_PROBE_COUNT];
+  }
+
+  /** Retry within a second. The jitter spreads out devices that leave a tunnel together. */
+  shortenBackoff(): void {
+    this.freeProbeCount = FREE_PROBE_COUNT;
+    for (const schedule of this.schedules) {
+      if (schedule.failureCount === 0 || schedule.state === "receiving") continue;
+      schedule.endRound();
+      schedule.failureCount = 0;
+      schedule.dueTime = Math.min(schedule.dueTime, this.getTimeAfter(this.drawFraction()));
+    }
+  }
+
+  /** Only the first replacement of a refused token shortens the backoff, so that there is no loop. */
+  recordNewToken(): void {
+    if (this.isTokenReplaced) return;
+    this.isTokenReplaced = this.isTokenRefused;
+    this.shortenBackoff();
+  }
+
+  /** Apply the timeouts that have expired, and return an attempt to transmit now. */
+  poll(input: PollInput): Attempt | undefined {
+    const now = this.getTimeAfter(0);
+    for (const schedule of this.schedules) {
+      for (let dueTime; (dueTime = Math.max(this.getEventTime(schedule), this.quietUntil)) <= now;) {
+        if (schedule.state === "waiting") {
+          schedule.dueTime = schedule.deadline = this.drawBackoffEnd(schedule, input);
+          return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
+        }
+        if (schedule.deadline <= now) this.failRound(schedule);
+        else {
+          const attempt = this.continueRound(schedule, dueTime, input);
+          if (attempt) return attempt;
+        }
+      }
+    }
+    return undefined;
+  }
+
+  /** A part of the response arrived. Call it for the last part too, before reporting the result. */
+  recordProgress(attempt: Attempt, mustRetransmit = false): void {
+    const [schedule, now] = [this.getSchedule(attempt.requestType), this.getTimeAfter(0)];
+    if (attempt.isTimely === undefined) {
+      const [elapsedSeconds, lateSeconds] = [now - attempt.startTime, this.getLateSeconds(attempt.route)];
+      // Training may have delayed a response that crossed a quiet period.
+      const isMeasurable = schedule === this.syncs && attempt.startTime >= this.quietUntil;
+      attempt.isTimely = isMeasurable && elapsedSeconds <= lateSeconds;
+      if (isMeasurable) this.networks.addRoundTrip(Math.min(elapsedSeconds, lateSeconds));
+    }
+    [schedule.state, schedule.lateTime] = ["receiving", Infinity];
+    schedule.openAttempts = [...schedule.openAttempts.filter((each) => each !== attempt), attempt];
+    if (attempt.route === "datagram") {
+      this.networks.recordAnswer();
+      this.probeTime = Infinity;
+      schedule.lateTime = mustRetransmit ? now : this.getRetransmissionTime(attempt);
+      this.extendDeadline(schedule, attempt);
+    } else schedule.deadline = this.getTimeAfter(STALL_TIMEOUT_SECONDS);
+  }
+
+  /** The request has its final answer, which may be a permanent refusal. */
+  recordSuccess({ requestType, gatewayIndex }: Pick<Attempt, "requestType" | "gatewayIndex">): void {
+    this.cancel(requestType);
+    const fields = { failureCount: 0, gatewayIndex, needsHttps: false, dueTime: this.getTimeAfter(0) };
+    Object.assign(this.getSchedule(requestType), fields);
+  }
+
+  /** `arrivalTime` precedes the install, which another tab made if there is no `attempt`. */
+  recordSyncSuccess(
+    attempt: Attempt | undefined,
+    arrivalTime: number,
+    intervalSeconds: number,
+    parameters?: typeof RetryParameters.defaultValue,
+  ): void {
+    this.mayRetryEarly = attempt === this.syncs.lastAttempt && (attempt?.isTimely ?? true);
+    this.hasSessionSync = true;
+    this.isTokenRefused = this.isTokenReplaced = false;
+    this.clockOffset = this.getClockOffset();
+    this.parameters = resolveParameters(parameters);
+    if (attempt?.route === "probe") {
+      this.networks.recordBlocking();
+      [this.freeProbeCount, this.probeTime] = [FREE_PROBE_COUNT, Infinity];
+    }
+    this.recordSuccess({ requestType: "sync", gatewayIndex: 0 });
+    // A response that arrives during training is handled after it, so the quiet periods add up.
+    const startTime = Math.max(arrivalTime, this.quietUntil);
+    for (const schedule of this.schedules) {
+      schedule.gatewayIndex = 0;
+      if (!schedule.isRequested) schedule.dueTime = Math.max(schedule.dueTime, startTime + this.quietSeconds);
+    }
+    const jitterFactor = this.drawBetween(1 - SYNC_JITTER_FRACTION, 1 + SYNC_JITTER_FRACTION);
+    this.syncs.dueTime = startTime + clamp(intervalSeconds, 1, MAX_SYNC_INTERVAL_SECONDS) * jitterFactor;
+  }
+
+  /** Without `retryAfterSeconds`, another gateway or route may succeed at once. */
+  recordFailure(attempt: Attempt, retryAfterSeconds?: number): void {
+    const schedule = this.getSchedule(attempt.requestType);
+    if (attempt === schedule.openAttempts[schedule.openAttempts.length - 1]) {
+      const mayContinue =
+        retryAfterSeconds === undefined &&
+        attempt === schedule.lastAttempt &&
+        (isFirst(attempt) || attempt.route === "datagram");
+      [schedule.state, schedule.lateTime] = ["sent", mayContinue ? this.getTimeAfter(0) : Infinity];
+    }
+    schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
+    if (retryAfterSeconds) {
+      const delaySeconds = Math.min(retryAfterSeconds, MAX_RETRY_AFTER_SECONDS) * this.drawBetween(1, 1.5);
+      schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(delaySeconds));
+    }
+    if (schedule.openAttempts.length === 0 && schedule.lateTime === Infinity) this.failRound(schedule);
+  }
+
+  recordTokenRefusal(attempt: Attempt, retryAfterSeconds: number): void {
+    this.isTokenRefused = true;
+    this.getSchedule(attempt.requestType).openAttempts = [attempt];
+    this.recordFailure(attempt, Math.max(retryAfterSeconds, TOKEN_RETRY_SECONDS));
+  }
+
+  /** Datagrams cannot carry this request, so repeat the round over HTTPS at once. */
+  requireHttps({ requestType, gatewayIndex }: Attempt): void {
+    const schedule = this.getSchedule(requestType);
+    schedule.endRound();
+    Object.assign(schedule, { needsHttps: true, gatewayIndex, dueTime: this.getTimeAfter(0) });
+  }
+
+  /** Return what follows a late or failed attempt, if the budgets allow anything. */
+  private continueRound(schedule: Schedule, dueTime: number, input: PollInput): Attempt | undefined {
+    const [last, isSync, { openAttempts }] = [schedule.lastAttempt!, schedule === this.syncs, schedule];
+    schedule.lateTime = Infinity;
+    if (schedule.state === "receiving") {
+      const receiving = openAttempts[openAttempts.length - 1];
+      if (receiving.retransmissionCount >= MAX_RETRANSMISSION_COUNT) return undefined;
+      receiving.retransmissionCount++;
+      schedule.lateTime = this.getRetransmissionTime(receiving);
+      return receiving;
+    }
+    if (this.isNeeded(schedule)) {
+      if (isFirst(last) && (openAttempts.length === 0 || (isSync && this.mayRetryEarly))) {
+        if (isSync) this.mayRetryEarly = false;
+        schedule.gatewayIndex++;
+        return this.startAttempt(schedule, this.selectRoute(schedule, input), input);
+      }
+      const isFree = this.freeProbeCount > 0 && this.networks.getStatus() !== "working";
+      if (last.route === "datagram" && (isFree || (isSync && this.probeTime <= dueTime))) {
+        this.freeProbeCount--;
+        this.probeTime = this.drawProbeTime();
+        return this.startAttempt(schedule, "probe", input);
+      }
+    }
+    if (openAttempts.length === 0) this.failRound(schedule);
+    return undefined;
+  }
+
+  private startAttempt(schedule: Schedule, route: Route, input: PollInput): Attempt {
+    const { requestType, gatewayIndex, failureCount, lastAttempt } = schedule;
+    const [kind, startTime] = [this.getKind(schedule, input), this.getTimeAfter(0)];
+    const index = lastAttempt ? lastAttempt.index + 1 : 0;
+    const position = { gatewayIndex, failureCount, index };
+    const attempt = { requestType, route, kind, ...position, startTime, retransmissionCount: 0 };
+    [schedule.state, schedule.lastAttempt] = ["sent", attempt];
+    schedule.openAttempts.push(attempt);
+    // Jitter rarely explains two late datagrams, so an early retry gets a quarter of the margin.
+    const lateSeconds = this.getLateSeconds(route) - (index ? 0.75 * this.parameters.marginSeconds : 0);
+    schedule.lateTime = startTime + lateSeconds + (requestType === "upload" ? ACKNOWLEDGMENT_SECONDS : 0);
+    this.extendDeadline(schedule, attempt);
+    if (route === "datagram" && requestType === "sync" && this.probeTime === Infinity)
+      this.probeTime = this.drawProbeTime();
+    return attempt;
+  }
+
+  private extendDeadline(schedule: Schedule, { route, requestType }: Attempt): void {
+    const seconds =
+      route === "datagram"
+        ? DATAGRAM_TIMEOUT_SECONDS + (requestType === "upload" ? ACKNOWLEDGMENT_SECONDS : 0)
+        : HTTPS_TIMEOUT_SECONDS * Math.min(schedule.failureCount + 1, 10);
+    schedule.deadline = Math.max(schedule.deadline, this.getTimeAfter(this.getLateSeconds(route) + seconds));
+  }
+
+  private failRound(schedule: Schedule): void {
+    schedule.endRound();
+    this.advanceToNow(schedule);
+    schedule.gatewayIndex++;
+    if (++schedule.failureCount >= MAX_BACKGROUND_ROUND_COUNT) schedule.isRequested = false;
+  }
+
+  private selectRoute({ needsHttps, requestType }: Schedule, { hasTicket }: PollInput): Route {
+    const isPossible = hasTicket && !needsHttps && requestType !== "pack";
+    return isPossible && this.networks.getStatus() !== "blocked" ? "datagram" : "https";
+  }
+
+  private getKind(schedule: Schedule, { hasSlate }: PollInput): RequestKind {
+    if (schedule !== this.syncs) return RequestKind.upload;
+    if (!hasSlate) return RequestKind.firstSlateSync;
+    if (schedule.failureCount > 0 || !this.isInSession) return RequestKind.delayedSync;
+    return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
+  }
+
+  private getSchedule(type: RequestType): Schedule {
+    return this.schedules[REQUEST_TYPES.indexOf(type)];
+  }
+
+  private isNeeded(schedule: Schedule): boolean {
+    return (schedule.isRequested || (schedule === this.syncs && this.isInSession)) && !schedule.isPaused;
+  }
+
+  private getEventTime(schedule: Schedule): number {
+    if (schedule.state !== "waiting") return Math.min(schedule.lateTime, schedule.deadline);
+    return this.isNeeded(schedule) ? schedule.dueTime : Infinity;
+  }
+
+  /** HTTPS may need a new connection, which takes two more round trips. */
+  private getLateSeconds(route: Route): number {
+    const roundTripCount = route === "datagram" ? 1.5 : 3;
+    return roundTripCount * this.networks.getRoundTripSeconds() + this.parameters.marginSeconds;
+  }
+
+  private getRetransmissionTime({ retransmissionCount }: Attempt): number {
+    const gapSeconds = this.networks.getRoundTripSeconds() / 2 + this.parameters.marginSeconds;
+    return this.getTimeAfter(gapSeconds * 2 ** retransmissionCount);
+  }
+
+  private drawBackoffEnd(schedule: Schedule, { hasSlate }: PollInput): number {
+    const { initialBackoffSeconds, maxBackoffSeconds } = this.parameters;
+    const seconds = Math.min(
+      initialBackoffSeconds * BACKOFF_FACTOR ** schedule.failureCount,
+      schedule === this.syncs && !hasSlate ? MAX_FIRST_SLATE_BACKOFF_SECONDS : maxBackoffSeconds,
+    );
+    return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
+  }
+
+  private drawProbeTime(): number {
+    return this.getTimeAfter(this.drawBetween(...PROBE_INTERVAL_SECONDS));
+  }
+
+  private drawBetween(low: number, high: number): number {
+    return low + (high - low) * this.drawFraction();
+  }
+
+  /** Move an expired `dueTime` to the present, and return whether it had expired. */
+  private advanceToNow(schedule: Schedule): boolean {
+    const now = this.getTimeAfter(0);
+    return (schedule.dueTime = Math.max(schedule.dueTime, now)) === now;
+  }
+
+  private getTimeAfter(seconds: number): number {
+    return this.clock.getMonotonicTime() + seconds;
+  }
+
+  private getClockOffset(): number {
+    return this.clock.getUnixTime() - this.clock.getMonotonicTime();
+  }
+}

@@ -1,0 +1,108 @@
+"""Nothing that followed from one shopper's token reaches the next shopper."""
+
+import pytest
+
+from fixtures.scripted_gateway import FIRST_INLINE_NUMBER, QuotaStorage, VirtualPhone, create_token
+from splitrank.device.exchange import Response
+from splitrank.protocol.messages import SYNC_PATH
+from splitrank.protocol.rules import ArmAssignment, CampaignRule, FeedRules, RuleAction
+
+ORDERED_NUMBER = 5
+PIN = CampaignRule(
+    campaign_id=1, action=RuleAction.PIN, item_numbers=b"\7\0\0\0", positions=(1,), label="VIP"
+)
+GUEST_TOKENS = pytest.mark.parametrize(
+    "guest_token", [create_token(nonce_byte=9), create_token(2)], ids=["same device", "other device"]
+)
+
+
+def log_in(storage=None):
+    phone = VirtualPhone(storage)
+    phone.gateway.response_overrides = {
+        "rules": FeedRules(digest=b"vip", campaigns=(PIN,), arms=(ArmAssignment("prices", "low"),)),
+        "ordered_item_numbers": ORDERED_NUMBER.to_bytes(4, "little"),
+    }
+    phone.open_feed()
+    assert all(find_personalization(phone).values())
+    return phone
+
+
+def find_personalization(phone):
+    tiles = phone.device.get_next_tiles(1000)
+    return {
+        "slate": any(tile.item_number >= FIRST_INLINE_NUMBER for tile in tiles),
+        "campaign": any(tile.label for tile in tiles),
+        "orders": bool(tiles) and all(tile.item_number != ORDERED_NUMBER for tile in tiles),
+        "arms": bool(phone.device.experiment_arms),
+    }
+
+
+def assert_guest_feed(phone):
+    for _ in range(2):
+        phone.observer.rankings.clear()
+        assert not any(find_personalization(phone).values()) and phone.observer.rankings[-1].is_reranked
+        phone.restart()
+
+
+def test_reset_removes_the_personalization_without_the_network():
+    phone = log_in()
+    phone.device.reset()
+    assert_guest_feed(phone)
+
+
+@GUEST_TOKENS
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_next_token_removes_what_the_previous_one_brought_back_and_syncs_at_once(guest_token, is_restart):
+    phone = log_in()
+    phone.device.reset()
+    phone.sync_again()
+    phone.token = guest_token
+    phone.restart() if is_restart else phone.device.set_token(guest_token)
+    assert not any(find_personalization(phone).values())
+    phone.open_feed()
+    assert len(phone.get_requests(SYNC_PATH)) == 3 and find_personalization(phone)["slate"]
+
+
+def test_start_with_another_identity_removes_the_personalization():
+    phone = log_in()
+    phone.token = create_token(2)
+    phone.restart()
+    assert_guest_feed(phone)
+
+
+def test_renewed_token_keeps_the_personalization():
+    phone = log_in()
+    phone.device.set_token(create_token(nonce_byte=9))
+    phone.restart()
+    assert all(find_personalization(phone).values())
+
+
+@pytest.mark.parametrize("is_network_thread_behind", [False, True])
+def test_response_that_was_in_flight_at_the_reset_personalizes_nothing(is_network_thread_behind):
+    phone, dispatched = log_in(), []
+    client = phone.device.client
+    client.request_sync()
+    request = client.poll_request()
+    if is_network_thread_behind:
+        phone.device.dispatch = dispatched.append
+    phone.device.reset()
+    client.handle_response(request, Response(*phone.answer(request.path, request.body), request.gateways[0]))
+    assert not any(find_personalization(phone).values())
+    for function in dispatched:
+        function()
+    phone.restart()
+    assert_guest_feed(phone)
+
+
+def test_reset_on_a_full_disk_gives_up_the_stored_items():
+    phone = log_in(QuotaStorage(1 << 30))
+    commit = phone.storage.commit
+
+    def commit_without_a_slate(changes):
+        phone.storage.quota_bytes = 0 if changes.get("slate") else 1 << 30
+        commit(changes)
+
+    phone.storage.commit = commit_without_a_slate
+    phone.device.reset()
+    phone.restart()
+    assert not any(find_personalization(phone).values()) and phone.device.model_version == 1
