@@ -175,7 +175,7 @@ class Shop:
     def use_released_client(self, language):
         """An app with protocol 2 keeps re-ranking and uploading."""
         phone = self.upload_from_new_phone(language)
-        (tiles,) = list_values(phone.run_app("sync", "list_tiles"), "tiles", "tiles")
+        (tiles,) = list_values(phone.run_app("sync", "list_tiles", "upload"), "tiles", "tiles")
         assert len(tiles) >= 100
         for item_id, _, price, is_reranked in tiles:
             assert is_reranked and (item_id.startswith("added-") or price == self.items[item_id]["price"])
@@ -213,7 +213,7 @@ class Shop:
         assert machine.read_json("rollback", 1, "--json")["feature_space"] == first_space
         self.check_store(self.items)
         for machine in self.machines:
-            for log_path in (machine.log_path, *machine.node_directory.glob("node.log")):
+            for log_path in machine.list_log_paths():
                 assert "Traceback" not in log_path.read_text()
 
     def check_restored_backup(self):
