@@ -85,3 +85,8 @@ reported by a hash of their identifier, which gives 36.6% and 0.124. Hashing eve
 - On REES46 about half of the items get an offset. At 256 changes an hour, largest first, a cluster needs about five days for what the projection applies at once.
 - No log was long or dense enough to tune the half-life, so the gain from following trends is not measured.
 - A catalog without ranks gets its 512 best items into the library at once, but others only at the library's usual 12 an hour.
+
+## Removed in 0.3.0
+
+On two other shops' logs, item reports lost 0.1 points. Their sums were also outside the promises: stale uploads changed them, a restart lost them,
+and neither an audit nor a rollback covered them. Repairing that would have meant storing 64 MB of sums with the versions.

@@ -152,3 +152,14 @@ On the Shopify export, the demo reported no gain in about one run of seven. Eigh
 version 1. Their deviation, 0.0022, is about the sampling error of 500 sessions. The true gain is only about 6%, and 60 versions give no
 more than 5. Twice the step (0.085) and frozen biases (0.085) were worse than the default (0.0875). So the demo now plays further held-out
 sessions, up to six for each user, until the gain or the loss is 2.5 standard errors. Its check is unchanged.
+
+## Removed in 0.3.0
+
+Each part had to gain half a point on validation sessions to stay. These figures are from release 0.2.0, with one seed, 20,000 targets and no item reports.
+
+| | REES46 hit rate | Online Retail hit rate | KuaiRand AUC |
+|---|--:|--:|--:|
+| Linear; with the network, at 50 million uploads | 0.2028; 0.2049 | 0.0619; 0.0620 | 0.5925; 0.5933 |
+| Shared; personal weights, with each user's history | 0.2202; 0.2209 | 0.0607; 0.0607 | |
+
+Both are now in `benchmarks/alternatives/`.

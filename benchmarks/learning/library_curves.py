@@ -65,7 +65,7 @@ def main() -> None:
     dataset = build_dataset(items, read_event_log(arguments.events, items))
     evaluator, targets = Evaluator(seed=arguments.seed), dataset.sample_targets(TARGET_COUNT, arguments.seed)
     server = Server(items, dataset.training_purchases)
-    weights = evaluator.train_model(dataset, server).weights
+    weights = evaluator.train_model(dataset, server)[0].weights
     fleet = Fleet(server)
     for megabytes in CACHE_MEGABYTES:
         print_result(

@@ -54,7 +54,7 @@ def main() -> None:
             Evaluator(seed=seed, privacy=privacy),
             Server(dataset.items, dataset.training_purchases),
         )
-        federation = evaluator.train_model(dataset, server)
+        federation, _ = evaluator.train_model(dataset, server)
         models = [federation.weights_by_version[3], federation.weights]
         (early, final), _ = evaluator.rank_targets(Fleet(server), targets, models)
         print_result(

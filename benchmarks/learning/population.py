@@ -16,10 +16,12 @@ from benchmarks.learning.recording import QualityMeter, Recording, create_fleet,
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import Dataset, build_dataset
+from splitrank.evaluation.evaluation import Evaluator
 from splitrank.evaluation.event_log import read_event_log
 from splitrank.evaluation.federation import Federation
 from splitrank.evaluation.projection import ExampleSample
 from splitrank.evaluation.replay import Fleet
+from splitrank.evaluation.sequences import UserSequences
 from splitrank.model.examples import Examples
 from splitrank.model.weights import Weights
 from splitrank.privacy.codebook import compute_codeword_count
@@ -41,6 +43,13 @@ def read_dataset(catalog_path: Path, events_path: Path, *, is_validation: bool =
     items = read_catalog(catalog_path).items
     log = read_event_log(events_path, items)
     return build_dataset(items, log, is_validation=is_validation)
+
+
+def train_on_log(catalog_path: Path, events_path: Path, **options) -> tuple[UserSequences, Weights]:
+    """Return the sequences without the test sessions, and the training weights."""
+    dataset, evaluator = read_dataset(catalog_path, events_path, is_validation=True), Evaluator(**options)
+    federation, _ = evaluator.train_model(dataset, server := evaluator.create_server(dataset))
+    return evaluator.create_sequences(dataset, Fleet(server)), federation.weights
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,11 @@
-"""The share of the training gain that is left with late uploads or colluding devices.
+"""The share of the training gain that is left with late uploads or colluding devices, before the gate.
 
     python -m benchmarks.learning.robustness CATALOG EVENTS --seed 0
     python -m benchmarks.learning.robustness --attacks
 
 Uploads are projected as in `splitrank evaluate --uploads`. Quality is the tap AUC if
-the log has impressions, and otherwise the hit rate among the retrieved targets. Without a log, it is the tap
-rate of simulated shoppers over whole sessions. Attackers know the test sessions and add no noise.
+the log has impressions, and otherwise the hit rate of each session's first targets. Without a log, it is the
+tap rate of simulated shoppers over whole sessions. Attackers know the test sessions and add no noise.
 """
 
 import argparse
@@ -35,14 +35,15 @@ from splitrank.evaluation.projection import ExampleSample, plan_buffers, sample_
 from splitrank.evaluation.replay import Fleet
 from splitrank.evaluation.scoring import TILE_COUNT
 from splitrank.evaluation.sequences import Span
-from splitrank.model.examples import ExampleBatch, build_examples
-from splitrank.model.shapes import get_layout
+from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, ExampleBatch, build_examples
+from splitrank.model.rank_quality import rank_targets
 from splitrank.model.training import score_batch
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
-from splitrank.protocol.versions import ModelShape
 from splitrank.simulation.workload import CatalogConfig
 
-_TEST_SESSION_COUNT = 8000
+_TEST_SESSION_COUNT = 12_000
+_PROBED_SESSION_COUNT = 5000
 _PROBE_STEP = 0.25
 _FINAL_VERSION_COUNT = 20
 
@@ -53,30 +54,34 @@ class Source(NamedTuple):
     probe_qualities: Callable  # A quick estimate for each of many models, which guides the attackers.
 
 
-def create_meter(sequences, seed):
+def create_meter(sequences, session_count, seed):
     """Return a function from weights to their quality on test sessions."""
-    if (lists := ImpressionLists(sequences, _TEST_SESSION_COUNT, seed)).pair_count:
+    if (lists := ImpressionLists(sequences, session_count, seed)).pair_count:
         return lambda weights: lists.compute_auc(score_batch(weights, lists.batch))
-    spans = np.random.default_rng(seed).permutation(sequences.test_sessions)[:_TEST_SESSION_COUNT]
+    spans = np.random.default_rng(seed).permutation(sequences.test_sessions)[:session_count]
     batches = [each for span in spans for each in build_examples(sequences.create_session(Span(*span)))]
     batch = ExampleBatch(*map(np.concatenate, zip(*batches, strict=True)))
+    item_counts = np.array([len(set(sequences.item_indexes[start:end])) for _, start, end in spans])
+    target_count = (item_counts - 1).clip(max=MAX_RETRIEVAL_LIST_COUNT).sum()
+    return lambda weights: np.count_nonzero(rank_targets(weights, batch) < TILE_COUNT) / target_count
 
-    def measure_hit_rate(weights):
-        scores = score_batch(weights, batch)
-        return np.mean((scores >= scores[batch.labels > 0][:, None]).sum(axis=1) <= TILE_COUNT)
 
-    return measure_hit_rate
+def open_sequences(sequences, seed):
+    meter, probe = (
+        create_meter(sequences, count, seed) for count in (_TEST_SESSION_COUNT, _PROBED_SESSION_COUNT)
+    )
+    return Source(
+        sample_examples(sequences, Random(seed)),
+        lambda models: np.mean(list(map(meter, models))),
+        lambda models: np.array(list(map(probe, models))),
+    )
 
 
 def open_log(arguments):
     dataset = read_dataset(arguments.catalog, arguments.events, is_validation=arguments.validation)
     evaluator = Evaluator(has_user_history=arguments.user_history)
-    sequences = evaluator.create_sequences(dataset, Fleet(evaluator.create_server(dataset)))
-    meter = create_meter(sequences, arguments.seed)
-    return Source(
-        sample_examples(sequences, Random(arguments.seed)),
-        lambda models: np.mean(list(map(meter, models))),
-        lambda models: np.array(list(map(meter, models))),
+    return open_sequences(
+        evaluator.create_sequences(dataset, Fleet(evaluator.create_server(dataset))), arguments.seed
     )
 
 
@@ -97,8 +102,28 @@ def scale_to_clip_norm(direction):
     return DEFAULT_PRIVACY.clip_norm * direction / np.linalg.norm(direction)
 
 
+def compute_descent(probe_qualities, weights):
+    """Return the direction in which the quality falls fastest."""
+    below, above = (
+        probe_qualities(np.float32((weights + step * np.eye(len(weights))).clip(LOWER_BOUNDS, UPPER_BOUNDS)))
+        for step in (-_PROBE_STEP, _PROBE_STEP)
+    )
+    return below - above
+
+
+def list_attacks(source, honest, descent):
+    """An attack maps the honest mean delta and the version to the attackers' delta."""
+    return {
+        "no attack": None,
+        "5% invert their own deltas": lambda mean, _: -mean / source.sample.fraction,
+        "5% invert the mean delta": lambda mean, _: scale_to_clip_norm(-mean),
+        "5% undo what was learned": lambda *_: scale_to_clip_norm(create_initial_weights() - honest),
+        "5% take the steepest loss": lambda *_: scale_to_clip_norm(descent),
+    }
+
+
 def train_versions(federation, sample, buffer_sizes, late_cohorts, attack=None):
-    """A late cohort is a lag and a share of the uploads. `attack` maps the honest mean to the attackers'."""
+    """A late cohort is a lag and a share of the uploads."""
     seed = federation.random.random()
 
     @cache
@@ -112,7 +137,9 @@ def train_versions(federation, sample, buffer_sizes, late_cohorts, attack=None):
         ):
             mean_delta = get_mean_delta(base_version := max(federation.version - lag, 1))
             if attack:
-                mean_delta = mean_delta + ATTACKER_FRACTION * (ATTACK_NORM * attack(mean_delta) - mean_delta)
+                mean_delta = mean_delta + ATTACKER_FRACTION * (
+                    ATTACK_NORM * attack(mean_delta, base_version) - mean_delta
+                )
             federation.random.seed(f"{seed} {federation.version} {index}")  # Compared runs get equal noise.
             federation.project_uploads(mean_delta, round(share * size), base_version)
         federation.publish_version()
@@ -138,8 +165,7 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     source = open_log(arguments) if arguments.events else open_simulation(arguments.seed)
-    layout = get_layout(ModelShape(2))
-    initial_quality = source.measure_quality([layout.priors])
+    initial_quality = source.measure_quality([create_initial_weights()])
 
     @cache
     def measure_training(rule, late_cohorts, attack):
@@ -161,18 +187,9 @@ def main():
         run_scenario("90% at N-3", (3, 0.9))
         run_scenario("90% hours late", *((lag, 0.05) for lag in list_long_lags()))
         return
-    run_scenario("no attack")
     _, honest = measure_training("shipped", (), None)
-    run_scenario("5% invert their own deltas", attack=lambda mean: -mean / source.sample.fraction)
-    run_scenario("5% invert the mean delta", attack=lambda mean: scale_to_clip_norm(-mean))
-    run_scenario("5% undo what was learned", attack=lambda _: scale_to_clip_norm(layout.priors - honest))
-    below, above = (
-        source.probe_qualities(
-            np.float32((honest + step * np.eye(len(honest))).clip(layout.lower_bounds, layout.upper_bounds))
-        )
-        for step in (-_PROBE_STEP, _PROBE_STEP)
-    )
-    run_scenario("5% take the steepest loss", attack=lambda _: scale_to_clip_norm(below - above))
+    for name, attack in list_attacks(source, honest, compute_descent(source.probe_qualities, honest)).items():
+        run_scenario(name, attack=attack)
 
 
 if __name__ == "__main__":

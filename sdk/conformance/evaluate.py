@@ -14,12 +14,13 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import ImagePlanner, ImagePolicy, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.tiles import read_catalog_fields
-from splitrank.model.examples import Session
+from splitrank.model.examples import Session, build_examples
 from splitrank.model.history import EventKind, History, create_event, join_events
+from splitrank.model.rank_quality import MAX_COMPARED_TARGET_COUNT, compare_rankings
 from splitrank.model.ranking import DisplayState, rank_pool, score_candidates
 from splitrank.model.training import compare_models, train_session
 from splitrank.model.training_log import TrainingLog
-from splitrank.model.weights import decode_weights
+from splitrank.model.weights import FLOAT16, decode_weights
 from splitrank.privacy.budget import DEFAULT_LIMITS, PrivacyBudget
 from splitrank.privacy.codebook import compute_codeword_count, sum_codewords
 from splitrank.privacy.gaussian import compute_sigma
@@ -157,6 +158,7 @@ def evaluate_session(
     pool,
     weights,
     reference_weights,
+    candidate_weights,
     events,
     vectorless_count,
     history_count,
@@ -179,7 +181,10 @@ def evaluate_session(
     is_available = pool.is_listed & ~np.isin(rows, displayed_rows)
     ranked = rank_pool(weights, pool, history, is_available, state, 12, np.isin(rows, image_rows))
     delta = train_session(weights, log.extend_session(session))
+    candidate = decode_weights(bytes.fromhex(candidate_weights), dtype=FLOAT16)
+    examples = build_examples(log.extend_session(session, is_trial=True), MAX_COMPARED_TARGET_COUNT)
     return {
+        "trial": round_values(compare_rankings(candidate, weights, examples)),
         "retrieved_rows": ranked.rows.tolist(),
         "scores": round_values(score_candidates(weights, ranked.candidates, history, pool.library)),
         "selected_rows": ranked.rows[ranked.selected_indexes].tolist(),

@@ -193,6 +193,7 @@ def create_session(seed, row_count, event_count, kinds):
     return {
         "weights": weights.hex(),
         "reference_weights": reference_weights.hex(),
+        "candidate_weights": np.frombuffer(reference_weights, "<f4").astype("<f2").tobytes().hex(),
         "events": events,
         "vectorless_count": event_count // 8,
         "history_count": event_count // 3,

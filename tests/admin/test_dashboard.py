@@ -10,7 +10,7 @@ from random import Random
 import pytest
 from playwright.async_api import expect
 
-from fixtures.aggregation import create_upload
+from fixtures.aggregation import create_cohort_ids, create_comparison
 from fixtures.browser import launch_chromium
 from fixtures.cluster import create_items, run_cluster
 from splitrank.access.credentials import Scope
@@ -21,7 +21,7 @@ from splitrank.config.node import NodeAddress
 from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.membership.heartbeats import MembershipFollower, send_heartbeat
 from splitrank.membership.probes import GatewayHealth, NodeState
-from splitrank.protocol.messages import UploadKind
+from splitrank.model.weights import create_initial_weights
 from splitrank.simulation.server_faults.injector import ServerFaults
 
 pytestmark = pytest.mark.slow
@@ -144,16 +144,15 @@ async def test_traffic_and_quality_across_a_change_of_the_reference(tmp_path):
 
         client = UploadClient(cluster.config, MembershipFollower(cluster.config, operator.stores.control))
         stack.push_async_callback(client.close)
-        model = (await operator.publish()).model
+        model = (await operator.publish_weights(2 * create_initial_weights())).model
         for win_count, direction in [(100, "flat"), (180, "improving"), (0, "worse")]:
             uploads = [
-                create_upload(model.version, payload=bytes([index < win_count]), kind=UploadKind.COMPARISON)
-                for index in range(200)
+                create_comparison(model.version, device_id, index < win_count)
+                for index, device_id in enumerate(create_cohort_ids(model, 200))
             ]
             await asyncio.gather(*(client.submit_upload(*upload) for upload in uploads))
             await operator.publish()
             model = (await operator.publish()).model
-            assert (model.reference_version == 1) == (direction == "flat")
             await expect_text(page, "#adoption", f"Version {model.version}")
             assert await page.locator("#quality .figure").inner_text() == direction
         assert await page.locator("#quality .interval").count() == 3

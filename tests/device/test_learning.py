@@ -1,10 +1,15 @@
-"""Sessions that wait for a later upload."""
+"""Sessions that wait for a later upload, training weights, and comparisons of a candidate."""
 
+import numpy as np
 import pytest
 
 from fixtures.scripted_gateway import VirtualPhone
-from splitrank.device import MemoryStorage
+from splitrank.device import MemoryStorage, trainers
 from splitrank.device.storage import BUDGET_KEY
+from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.messages import UploadKind
+
+OTHER_WEIGHTS = (-create_initial_weights()).astype("<f2").tobytes()
 
 
 def upload_empty_session_later(phone):
@@ -17,7 +22,7 @@ def upload_empty_session_later(phone):
     phone.open_feed()
     phone.device.end_session()
     assert len(phone.observer.trained) == upload_count + 1
-    return bool(phone.observer.trained[-1][1].any())
+    return bool(np.any(phone.observer.trained[-1][1]))
 
 
 @pytest.fixture
@@ -66,3 +71,33 @@ def test_crash_after_queueing_does_not_add_a_second_delta_from_the_same_events(p
     phone.storage = MemoryStorage(snapshots[0])
     phone.restart()
     assert not upload_empty_session_later(phone)
+
+
+def test_device_ranks_with_the_validated_weights_and_trains_from_the_training_weights():
+    orders, uploads = [], []
+    for training_weights in (b"", OTHER_WEIGHTS):
+        phone = VirtualPhone()
+        phone.gateway.publish(training_weights=training_weights)
+        phone.run_session()
+        orders.append([ranking.selected_rows for ranking in phone.observer.rankings])
+        uploads += phone.observer.trained
+    assert orders[0] == orders[1] and not np.allclose(uploads[0][1], uploads[1][1])
+    assert [upload.kind for upload, _ in uploads] == [UploadKind.DELTA, UploadKind.TRAINING_DELTA]
+
+
+def test_device_compares_once_for_each_cohort_and_each_event_once_across_restarts(phone, monkeypatch):
+    label_sums = []
+
+    def record_examples(candidate, weights, examples):
+        label_sums.append(sum(batch.labels.sum() for batch in examples))
+        return 0.0
+
+    monkeypatch.setattr(trainers, "compare_rankings", record_examples)
+    assert upload_empty_session_later(phone)
+    for cohort_seed in (b"first", b"first", b"second"):
+        phone.gateway.publish(candidate_weights=OTHER_WEIGHTS, cohort_seed=cohort_seed)
+        phone.restart()
+        assert not upload_empty_session_later(phone)
+    kinds = [upload.kind for upload, _ in phone.observer.trained[-3:]]
+    assert kinds == [UploadKind.COMPARISON, UploadKind.DELTA, UploadKind.COMPARISON]
+    assert label_sums[0] > 0 == label_sums[1]

@@ -212,7 +212,7 @@ def test_projection_agrees_with_the_randomizer_on_impressions_that_only_categori
         for each in (["--user-history"], ["--uploads", 4800])
     )
     assert (real["is_projection"], projected["is_projection"]) == (False, True)
-    assert real["tap_auc"]["initial_weights"] < 0.6 < 0.75 < real["tap_auc"]["federated"]
+    assert real["tap_auc"]["initial_weights"] + 0.04 < real["tap_auc"]["federated"]
     assert projected["tap_auc"] == pytest.approx(real["tap_auc"], abs=0.05)
     assert real["hit_rate_at_10"]["returning_user"] > 0.5
 

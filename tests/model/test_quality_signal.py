@@ -3,9 +3,11 @@ import pytest
 from msgspec.structs import replace
 
 from splitrank.config.aggregation import AggregationConfig
-from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality, select_reference_version
+from splitrank.model.quality_signal import QUALITY_WINDOW, assess_quality
+from splitrank.model.update_rule import FoldResult
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.versions import BaseTally, VersionKind
+from splitrank.versions.gated_manifests import apply_fold
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.quality_trend import compute_quality_trend
 
@@ -15,15 +17,18 @@ class Lineage:
         self.manifests = []
         self._generator = np.random.default_rng(seed)
         self.publish(VersionKind.INITIAL)
+        self.publish(VersionKind.OVERRIDE, report_count=0)
 
     def publish(self, kind=VersionKind.FOLD, win_rate=0.5, report_count=100):
         """The new version tallies reports on its parent."""
         parent = self.manifests[-1] if self.manifests else None
         manifest = create_manifest(AggregationConfig(), parent, kind, b"", create_initial_weights())
-        model = replace(manifest.model, reference_version=select_reference_version(kind, self.manifests))
+        if kind is VersionKind.FOLD:
+            training = FoldResult(create_initial_weights(), b"")
+            manifest = apply_fold(manifest, parent, training, None, ends_round=False)
         win_count = int(self._generator.binomial(report_count, win_rate))
         tallies = (BaseTally(parent.model.version, 0, report_count, win_count),) if parent else ()
-        self.manifests = [*self.manifests, replace(manifest, model=model, tallies=tallies)][-QUALITY_WINDOW:]
+        self.manifests = [*self.manifests, replace(manifest, tallies=tallies)][-QUALITY_WINDOW:]
         return assess_quality(self.manifests)
 
 
@@ -41,9 +46,9 @@ def test_alert_names_a_version_from_before_the_defect_and_a_rollback_clears_it()
     lineage.publish(VersionKind.OVERRIDE, report_count=0)
     defective_version = lineage.manifests[-1].model.version
     alert = [lineage.publish(win_rate=0.2) for _ in range(10)][-1].alert
-    assert 10 < alert.rollback_version < alert.first_degraded_version == defective_version
+    assert 1 == alert.rollback_version < alert.first_degraded_version == defective_version
     assert lineage.publish(VersionKind.ROLLBACK).alert is None
-    assert lineage.publish().reference_version == lineage.manifests[-2].model.version
+    assert lineage.publish().reference_version == 0
 
 
 def test_a_slow_decline_accumulates_against_one_reference():
@@ -56,12 +61,12 @@ def test_a_new_feature_space_has_no_reference_from_the_old_one():
     lineage = Lineage()
     assert lineage.publish().reference_version == 1
     assert lineage.publish(VersionKind.FEATURE_SPACE).reference_version == 0
-    assert lineage.publish(win_rate=0).reference_version == 3
+    assert lineage.publish(win_rate=0).reference_version == 0
     assert assess_quality(lineage.manifests).report_count == 0
 
 
 @pytest.mark.parametrize(("win_rate", "direction"), [(0.6, "improving"), (0.5, "flat"), (0.4, "worse")])
-def test_trend_outlasts_changes_of_the_reference_but_not_a_rollback(win_rate, direction):
+def test_trend_follows_the_win_rate_until_a_rollback(win_rate, direction):
     lineage, directions = Lineage(), []
     for _ in range(60):
         lineage.publish(win_rate=win_rate)

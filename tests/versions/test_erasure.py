@@ -34,6 +34,11 @@ def list_identifiers(uploads):
     ]
 
 
+@pytest.fixture(autouse=True)
+def accept_all_comparisons(monkeypatch):
+    monkeypatch.setattr("splitrank.aggregation.verdicts.is_in_cohort", lambda *_: True)
+
+
 async def assert_erased(stores, uploads):
     identifiers = list_identifiers(uploads)
     for store in stores.groups:

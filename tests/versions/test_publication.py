@@ -11,6 +11,8 @@ from fixtures.aggregation import (
     DAY_SECONDS,
     FEATURE_SPACE,
     InterceptedStore,
+    create_cohort_ids,
+    create_comparison,
     create_device_id,
     create_upload,
     erase_stores,
@@ -25,7 +27,7 @@ from splitrank.model.update_rule import DeltaSum, fold_deltas
 from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind
+from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import BaseTally
 from splitrank.store.fencing import start_incarnation
@@ -57,13 +59,13 @@ async def fail_call(name, keywords, call):
 
 async def test_fold_applies_the_update_rule_to_each_base_version(start_harness):
     harness = await start_harness()
-    parent = await harness.publish()
+    parent = await harness.publish_override()
     deltas = {base: [create_upload(base) for _ in range(20 * base)] for base in (1, 2)}
-    comparisons = [create_upload(2, kind=UploadKind.COMPARISON, payload=bytes([win])) for win in (1, 0, 1)]
+    comparisons = [create_comparison(2, *create_cohort_ids(parent, 1), is_win) for is_win in (1, 0, 1)]
     await harness.submit_all([*deltas[1], *deltas[2], *comparisons])
     manifest = await harness.publish()
 
-    privacy = parent.model.privacy
+    privacy = parent.privacy
     delta_sums = [
         DeltaSum(
             2 - base,
@@ -75,10 +77,13 @@ async def test_fold_applies_the_update_rule_to_each_base_version(start_harness):
         )
         for base, uploads in deltas.items()
     ]
-    expected = fold_deltas(create_initial_weights(), parent.optimizer_state, delta_sums, manifest.update_rule)
-    assert manifest.model.weights == expected.weights.tobytes() != parent.model.weights
+    expected = fold_deltas(2 * create_initial_weights(), b"", delta_sums, manifest.update_rule)
+    assert manifest.training.weights == expected.weights.tobytes() != parent.weights == manifest.model.weights
     assert manifest.tallies == (BaseTally(1, 20, 0, 0), BaseTally(2, 40, 3, 2))
-    assert (manifest.model.reference_version, manifest.model.reference_weights) == (1, parent.model.weights)
+    assert (manifest.model.reference_version, manifest.model.reference_weights) == (
+        1,
+        parent.reference_weights,
+    )
 
 
 @pytest.mark.slow

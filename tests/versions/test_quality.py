@@ -1,30 +1,20 @@
 """The quality signal of published versions, when a few devices send as many reports as their quota allows."""
 
-from random import Random
-
 import pytest
 
-from fixtures.aggregation import DAY_SECONDS, create_upload
+from fixtures.aggregation import DAY_SECONDS, create_cohort_ids, create_comparison
 from splitrank.admin.operator import Operator
 from splitrank.membership.heartbeats import send_heartbeat
-from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.refusals import RefusalCode
 from splitrank.store.interface import get_prefix_range
 
 pytestmark = pytest.mark.slow
 
 
 async def publish_reports(harness, base_version, reports):
-    """Publish a version with `reports`, each a device number and whether its base version won."""
-    uploads = [
-        create_upload(
-            base_version,
-            device_id=Random(device).randbytes(16),
-            payload=bytes([is_win]),
-            kind=UploadKind.COMPARISON,
-        )
-        for device, is_win in reports
-    ]
+    """Publish a version with `reports`, each a device identifier and whether its base version won."""
+    uploads = [create_comparison(base_version, *report) for report in reports]
     assert all(isinstance(answer, LogPosition) for answer in await harness.submit_all(uploads))
     return (await harness.publish()).model.version
 
@@ -34,16 +24,14 @@ async def read_signal(harness):
     return (await Operator(harness.config, harness.stores).get_status()).quality
 
 
-@pytest.mark.parametrize("is_win", [False, True])
 @pytest.mark.parametrize(("colluding_count", "honest_count"), [(1, 0), (5, 0), (75, 0), (20, 30)])
-async def test_few_devices_neither_raise_an_alert_nor_move_the_reference(
-    start_harness, colluding_count, honest_count, is_win
-):
-    harness = await start_harness()
-    version = (await harness.publish()).model.version
+async def test_few_devices_raise_no_alert(start_harness, colluding_count, honest_count):
+    harness = await start_harness(comparison_round_seconds=1e9, max_daily_uploads_per_device=16)
+    model = await harness.publish_override()
+    version, colluding_ids = model.version, create_cohort_ids(model, colluding_count)
     for _ in range(24):
-        reports = [(device, is_win) for device in range(colluding_count)] * 4
-        reports += [(1000 * version + index, index % 2) for index in range(honest_count)]
+        reports = [(device_id, False) for device_id in colluding_ids] * 4
+        reports += [(each, index % 2) for index, each in enumerate(create_cohort_ids(model, honest_count))]
         await harness.advance_cluster_time(DAY_SECONDS / 2)
         version = await publish_reports(harness, version, reports)
         signal = await read_signal(harness)
@@ -53,9 +41,12 @@ async def test_few_devices_neither_raise_an_alert_nor_move_the_reference(
 @pytest.mark.parametrize("device_count", [300, 1000])
 async def test_devices_that_have_reported_before_raise_an_alert(start_harness, device_count):
     harness = await start_harness()
-    await harness.publish()
-    await publish_reports(harness, 2, [(device, device % 2) for device in range(device_count)])
-    await publish_reports(harness, 3, [(device, device % 5 == 0) for device in range(device_count)])
+    devices = list(enumerate(create_cohort_ids(await harness.publish_override(), device_count)))
+    await publish_reports(harness, 2, [(device_id, index % 2) for index, device_id in devices])
+    await publish_reports(harness, 3, [(device_id, index % 5 == 0) for index, device_id in devices])
+    for _ in range(3):  # The alert outlasts its round.
+        await harness.advance_cluster_time(DAY_SECONDS)
+        await harness.publish()
     alert = (await read_signal(harness)).alert
     assert (alert.first_degraded_version, alert.rollback_version) == (3, 1)
 
@@ -63,7 +54,16 @@ async def test_devices_that_have_reported_before_raise_an_alert(start_harness, d
 async def test_reporting_devices_are_deleted_after_the_window(start_harness, monkeypatch):
     monkeypatch.setattr("splitrank.versions.quality._RETAINED_VERSION_COUNT", 3)
     harness = await start_harness()
-    for version in range(1, 7):
-        await publish_reports(harness, version, [(version, True)])
+    for version, device_id in enumerate(create_cohort_ids(await harness.publish_override(), 5), 2):
+        await publish_reports(harness, version, [(device_id, True)])
     entries = await harness.stores.control.get_range(*get_prefix_range("versions/reports/"), 10)
     assert [int(key[-2:]) for key, _ in entries] == [5, 6, 7]
+
+
+async def test_comparisons_of_devices_outside_the_cohort_are_refused(start_harness):
+    harness = await start_harness()
+    model = await harness.publish_override()
+    device_ids = create_cohort_ids(model, 100, is_asked=False)
+    uploads = [create_comparison(base, each, False) for each in device_ids for base in (1, model.version)]
+    assert set(await harness.submit_all(uploads)) == {RefusalCode.MALFORMED}
+    assert (await harness.publish()).tallies == () and (await read_signal(harness)).alert is None

@@ -15,6 +15,7 @@ import {
 import { ImagePlanner } from "../src/device/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/protocol/items.js";
 import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/protocol/messages.js";
+import { compareRankings } from "../src/model/rank-quality.js";
 import { Scorer } from "../src/model/scoring.js";
 import { countUpload, extendLog, extendSession } from "../src/model/training-log.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/device/candidates.js";
@@ -99,7 +100,9 @@ function evaluateSession(pool: Pool, input: any) {
     events.slice(input.vectorless_count, input.history_count),
   );
   const delta = trainSession(weights, extendSession(log, session));
+  const candidate = decodeWeights(fromHex(input.candidate_weights), weights.length, 2);
   return {
+    trial: compareRankings(candidate, weights, extendSession(log, session, true)),
     retrieved_rows: [...rows],
     scores: [...scores],
     selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),

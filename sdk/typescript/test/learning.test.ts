@@ -1,11 +1,17 @@
-/** Sessions that wait for a later upload. */
+/** Sessions that wait for a later upload, training weights, and comparisons of a candidate. */
 
 import { beforeEach, expect, test, vi } from "vitest";
 import { BUDGET_KEY, MemoryStorage } from "../src/index.js";
 import { trainSession } from "../src/model/training.js";
+import { compareRankings } from "../src/model/rank-quality.js";
+import { WEIGHT_COUNT } from "../src/model/weights.js";
+import { createSlate } from "./gateway.js";
 import { phone, runFor } from "./phone.js";
 
+vi.mock("../src/model/rank-quality.js", { spy: true });
 vi.mock("../src/model/training.js", { spy: true });
+
+const HALVES = new Uint8Array(new Uint16Array(WEIGHT_COUNT).fill(0x3800).buffer);
 
 /** Return the number of events that an empty session trains on, once the budget has refilled. */
 async function countLaterTrainedEvents() {
@@ -37,4 +43,20 @@ test.each(["restore", "reset", "withdrawal"])("waiting sessions are dropped by a
   if (cause === "withdrawal") await phone.device.setConsent(false).then(() => phone.runSession());
   await phone.restart();
   expect(await countLaterTrainedEvents()).toBe(0);
+});
+
+test("a device trains from the training weights", async () => {
+  phone.slate = createSlate({ model: { version: 2, trainingWeights: HALVES } });
+  await countLaterTrainedEvents();
+  expect(vi.mocked(trainSession).mock.calls[0][0]).toEqual(Array(WEIGHT_COUNT).fill(0.5));
+});
+
+test("a device compares once for each cohort, and each event once, across restarts", async () => {
+  for (const [index, seed] of [1, 1, 2].entries()) {
+    const model = { version: 2 + index, candidateWeights: HALVES, cohortSeed: Uint8Array.of(seed) };
+    phone.slate = createSlate({ model });
+    await phone.restart(true, { privacyLimits: { dailyEpsilon: 100 } });
+    await phone.runSession(5, 0);
+  }
+  expect(vi.mocked(compareRankings).mock.calls.map((call) => call[2].events.length)).toEqual([12, 0]);
 });

@@ -51,6 +51,8 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     counted_upload_count: int
     stale_upload_count: int
     counted_by_lag: dict[int, int]
+    validated_version: int  # The version that last changed the weights that devices rank with.
+    accepted_by: str  # What validated them: "views", "orders", "comparisons", or nothing.
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -106,6 +108,8 @@ def summarize_version(manifest: Manifest) -> VersionSummary:
         counted_upload_count=counted_by_lag.total(),
         stale_upload_count=stale_upload_count,
         counted_by_lag=dict(sorted(counted_by_lag.items())),
+        validated_version=manifest.training.validation.validated_version,
+        accepted_by=manifest.training.validation.accepted_by,
     )
 
 

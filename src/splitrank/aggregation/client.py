@@ -40,7 +40,7 @@ _REFUSALS = {
     Verdict.STORE_FULL: (RefusalCode.OVERLOADED, "the upload log has reached its share of the store's quota"),
     Verdict.MALFORMED: (
         RefusalCode.MALFORMED,
-        "payload is not an output of the randomizer of base_version {}",
+        "payload does not fit the randomizer of base_version {}, or is a comparison that it did not ask for",
     ),
     Verdict.UNKNOWN_VERSION: (RefusalCode.UNKNOWN_VERSION, "base_version {} was never published"),
     Verdict.STALE: (RefusalCode.STALE, "base_version {} is below the staleness floor"),

@@ -81,6 +81,7 @@ class BaseSum(Message, frozen=True):
     comparison_count: int
     comparison_win_count: int
     integer_sum: list[int]
+    training_delta_count: int = 0
 
 
 class Seal(Message, frozen=True):

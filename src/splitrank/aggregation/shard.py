@@ -35,7 +35,6 @@ from splitrank.aggregation.transport import (
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.aggregation.verdicts import (
     Classification,
-    PayloadFormat,
     Policy,
     Quota,
     Verdict,
@@ -241,18 +240,18 @@ class ShardAggregator:
             await self._versions.refresh()
         record = self._get_latest_record()
         head = self._plan_head(record)
-        format_by_version: dict[int, PayloadFormat] = {}
-        for version in base_versions:
+        record_by_version = {
+            version: await self._versions.records.require_record(version)
+            for version in base_versions
             # No number is skipped above the staleness floor, because a restore raises it.
-            if head.staleness_floor <= version <= record.version:
-                base = await self._versions.records.require_record(version)
-                format_by_version[version] = PayloadFormat(base.privacy, base.weight_count)
+            if head.staleness_floor <= version <= record.version
+        }
         quotas = (
             Quota(record.log_ends[self._log.shard], self._settings.max_pending_uploads_per_device),
             Quota(record.aged_log_ends[self._log.shard], self._settings.max_daily_uploads_per_device),
         )
         revoked_rows = await self._revoked_devices.find_rows(uploads)
-        return Policy(head, format_by_version, quotas, self._is_store_full, revoked_rows)
+        return Policy(head, record_by_version, quotas, self._is_store_full, revoked_rows)
 
     async def _serve_requests(self, requests: list[QueuedRequest]) -> None:
         """Judge and append until a commit succeeds. Requests past their deadline are dropped unprocessed."""

@@ -27,17 +27,18 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
     """Decode `uploads`, which must have been accepted into a log. Erased rows have sums of their own."""
     groups, base_sums = group_uploads(uploads), []
     for base_version in sorted({base_version for base_version, _ in groups}):
-        deltas, comparisons = (
-            groups[base_version, UploadKind.DELTA],
-            groups[base_version, UploadKind.COMPARISON],
-        )
+        comparisons = groups[base_version, UploadKind.COMPARISON]
+        training_deltas = groups[base_version, UploadKind.TRAINING_DELTA]
+        deltas = groups[base_version, UploadKind.DELTA] + training_deltas
         record = await records.require_record(base_version)
         has_reports = has_item_reports(record.shape, record.privacy)
         integer_sum = sum_payloads(
             deltas, record.privacy, base_version, record.weight_count, has_item_reports=has_reports
         ).tolist()
         win_count = sum(payload[0] for _, payload in comparisons)
-        base_sums.append(BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum))
+        base_sums.append(
+            BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum, len(training_deltas))
+        )
         base_sums += [
             decode_message(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
         ]
@@ -62,6 +63,7 @@ class Totals:
                     total.comparison_count + addend.comparison_count,
                     total.comparison_win_count + addend.comparison_win_count,
                     list(map(add, total.integer_sum, addend.integer_sum)),
+                    total.training_delta_count + addend.training_delta_count,
                 )
             )
 
@@ -71,7 +73,11 @@ class Totals:
     def list_tallies(self) -> tuple[BaseTally, ...]:
         return tuple(
             BaseTally(
-                total.base_version, total.delta_count, total.comparison_count, total.comparison_win_count
+                total.base_version,
+                total.delta_count,
+                total.comparison_count,
+                total.comparison_win_count,
+                total.training_delta_count,
             )
             for total in self.list_sums()
         )

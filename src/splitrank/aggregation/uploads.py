@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message
+from splitrank.protocol.messages import UploadKind
 
 ROW_STRUCT = struct.Struct("<16s16sIB")
 ROW_DTYPE = np.dtype(
@@ -17,6 +18,7 @@ ROW_DTYPE = np.dtype(
 )
 ROW_OVERHEAD_BYTES = ROW_DTYPE.itemsize + 3  # A row and the MessagePack header of its payload.
 ERASED_KIND = 255  # Only in logs. The payload is empty, or the encoded BaseSum of some erased rows.
+COMPARISON_CHECKSUMS = [zlib.crc32(payload, UploadKind.COMPARISON << 8) for payload in (b"\0", b"\1")]
 
 RowArray = NDArray[np.void]
 

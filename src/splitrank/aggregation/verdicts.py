@@ -3,9 +3,9 @@
 Upload identifiers are compared in full, devices by 64 bits of their digest, and payloads by CRC-32, which is
 exact for 1-byte payloads.
 
-`max_pending_uploads_per_device` bounds one device's share of a version. The default of
-`max_daily_uploads_per_device` is 8 times what the privacy budget allows an honest device. Both limits count
-positions in the log, not rates, so they hold across failovers, and later versions always release them.
+`max_pending_uploads_per_device` bounds one device's share of a version, and `max_daily_uploads_per_device`
+its share of a day. Both count positions in the log, not rates, so they hold across failovers, and later
+versions always release them.
 """
 
 from collections import Counter
@@ -16,9 +16,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.aggregation.index import UploadIndex
+from splitrank.aggregation.index import Matches, UploadIndex
 from splitrank.aggregation.log import Head
-from splitrank.aggregation.uploads import RowArray, UploadTable, compute_device_keys
+from splitrank.aggregation.uploads import (
+    COMPARISON_CHECKSUMS,
+    ROW_STRUCT,
+    RowArray,
+    UploadTable,
+    compute_device_keys,
+)
+from splitrank.aggregation.version_records import VersionRecord
+from splitrank.model.quality_signal import is_in_cohort
 from splitrank.privacy.randomizer import validate_payload
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind
@@ -53,7 +61,7 @@ class PayloadFormat(NamedTuple):
 
 class Policy(NamedTuple):
     head: Head  # With the floors under which the verdicts will be committed.
-    format_by_version: Mapping[int, PayloadFormat]  # Holds each published base version of the table.
+    record_by_version: Mapping[int, VersionRecord]  # Holds each published base version of the table.
     quotas: tuple[Quota, ...]
     is_store_full: bool
     revoked_rows: Sequence[int] = ()  # Their devices have no quota.
@@ -76,7 +84,8 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     """Return the verdicts that follow from base version and payload alone."""
     rows = uploads.rows
     base_versions, base_indices = np.unique(rows["base_version"], return_inverse=True)
-    formats = [policy.format_by_version.get(version) for version in base_versions.tolist()]
+    records = map(policy.record_by_version.get, base_versions.tolist())
+    formats = [PayloadFormat(record.privacy, record.weight_count) if record else None for record in records]
     format_numbers = {payload_format: number for number, payload_format in enumerate(set(formats))}
     row_numbers = np.array([format_numbers[each] for each in formats], np.intp)[base_indices]
     verdicts = np.zeros(len(rows), np.uint8)
@@ -95,6 +104,27 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = Verdict.STALE
     verdicts[is_positive & (rows["base_version"] < policy.head.expiry_floor)] = Verdict.EXPIRED
     return verdicts
+
+
+def _classify_comparisons(
+    rows: RowArray, matches: Matches, policy: Policy, verdicts: NDArray[np.uint8]
+) -> None:
+    """Refuse the new comparisons of devices that are outside the cohort, or have one in this round."""
+    first_ids: dict[bytes, bytes] = {}
+    last_base_versions = np.zeros(len(rows), np.uint32)
+    is_comparison = np.isin(matches.entries["checksum"], COMPARISON_CHECKSUMS)
+    np.maximum.at(last_base_versions, matches.row_indices, is_comparison * matches.entries["base_version"])
+    (row_indices,) = ((rows["kind"] == UploadKind.COMPARISON) & (verdicts == Verdict.ACCEPTED)).nonzero()
+    unpacked_rows = ROW_STRUCT.iter_unpack(rows[row_indices].tobytes())
+    for index, (device_id, upload_id, version, _) in zip(row_indices.tolist(), unpacked_rows, strict=True):
+        base = policy.record_by_version[version]
+        if not is_in_cohort(device_id, version, base.cohort_seed, base.cohort_fraction):
+            verdicts[index] = Verdict.MALFORMED
+        elif base.round_version and (
+            last_base_versions[index] >= base.round_version
+            or first_ids.setdefault(device_id, upload_id) != upload_id
+        ):
+            verdicts[index] = Verdict.RATE_LIMITED
 
 
 def _classify_repeated_devices(
@@ -159,5 +189,6 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
             )
             sequences[row_index] = sequence
 
+    _classify_comparisons(rows, matches, policy, verdicts)
     _classify_repeated_devices(rows, checksums, allowances, verdicts)
     return Classification(verdicts, sequences)

@@ -43,6 +43,10 @@ class VersionRecord(Message, frozen=True):
     # The records of release 0.1.0 lack these two fields.
     shape: ModelShape = ModelShape(1)
     weight_count: int = 162
+    # Those of release 0.2.0 lack these too.
+    cohort_seed: bytes = b""
+    cohort_fraction: float = 0.1
+    round_version: int = 0  # From this base version on, a device has one comparison. 0 is no limit.
 
 
 def get_record_key(version: int) -> str:

@@ -14,6 +14,7 @@ from splitrank.candidates.slates import CatalogCounts, SlateBuilder
 from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
 from splitrank.environment import get_cpu_time, get_monotonic_time
+from splitrank.model.quality_signal import is_in_cohort
 from splitrank.protocol.framing import create_frame
 from splitrank.protocol.messages import MAX_RESPONSE_BYTES, SyncRequest, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
@@ -61,16 +62,13 @@ def _encode_prefix(field_name: str, length: int) -> bytes:
 
 
 def _encode_models(model: Model) -> list[bytes]:
-    """Return the model's field for each of equally large cohorts of devices.
-
-    The first cohort sends all comparisons, so the others need not download the reference weights.
-    """
-    cohort_count = int(1 / model.comparison_fraction) if 0 < model.comparison_fraction < 1 else 1
-    comparing = replace(model, comparison_fraction=cohort_count * model.comparison_fraction)
-    training = replace(model, reference_weights=b"", comparison_fraction=0.0)
+    """Return the model's field for a device outside the cohort, and for one inside it."""
+    outside = replace(
+        model, reference_weights=b"", candidate_weights=b"", comparison_fraction=0.0, cohort_seed=b""
+    )
+    inside = replace(model, comparison_fraction=float(bool(model.reference_weights)))
     return [
-        encode_fields(SyncResponse, model_version=model.version, model=each)
-        for each in (comparing, *[training] * (cohort_count - 1))
+        encode_fields(SyncResponse, model_version=model.version, model=each) for each in (outside, inside)
     ]
 
 
@@ -223,8 +221,10 @@ class CandidateIndex:
         )
         model_fields = self._version_field
         if not has_space or request.model_version < model.version:
-            cohort = int.from_bytes(claims.device_id[12:], "little") + model.version
-            model_fields = self._model_fields[cohort % len(self._model_fields)]
+            is_asked = is_in_cohort(
+                claims.device_id, model.version, model.cohort_seed, model.comparison_fraction
+            )
+            model_fields = self._model_fields[is_asked]
         fields = [
             model_fields,
             region_fields,

@@ -3,6 +3,7 @@
 Only item numbers and the boundaries of sequences are stored: no visitor, buyer or time.
 """
 
+import asyncio
 from typing import Literal, get_args
 
 import numpy as np
@@ -10,10 +11,13 @@ from numpy.typing import NDArray
 
 from splitrank.catalog.segments import Segment, create_table
 from splitrank.catalog.view import DEFAULT_REGION, HELD_OUT, SINGLE_KEY, CatalogView
+from splitrank.environment import get_unix_time
 from splitrank.model.arrays import MaskArray, count_earlier_occurrences
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.tables import NO_SLOT
+from splitrank.store.interface import Store
+from splitrank.versions.validation_records import read_validation_head, save_validation_set
 from splitrank.versions.validation_set import ValidationSet
 
 Source = Literal["views", "orders"]  # The first that has sequences validates.
@@ -21,6 +25,7 @@ Source = Literal["views", "orders"]  # The first that has sequences validates.
 HELD_OUT_FRACTION = 0.2
 MIN_SEQUENCE_COUNT = 100  # Fewer could not show a gain.
 MAX_SEQUENCE_COUNT = 4000
+_REFRESH_INTERVAL_SECONDS = 86400.0
 _MAX_SEQUENCE_LENGTH = 1 + MAX_RETRIEVAL_LIST_COUNT
 
 
@@ -67,3 +72,16 @@ def build_validation_set(view: CatalogView, feature_space: bytes) -> ValidationS
             items = view.get_records(plan, feature_space)
             return ValidationSet(source, feature_space, items.tobytes(), related_slots.tobytes(), sequences)
     return None
+
+
+async def refresh_validation_set(
+    store: Store, view: CatalogView, feature_space: bytes, time_scale: float
+) -> None:
+    """Replace the stored set after an import or a re-encoding, and otherwise daily."""
+    if not (revision := view.get_max_revision(HELD_OUT)):
+        return
+    head = await read_validation_head(store)
+    is_due = abs(get_unix_time() - head.created_at) * time_scale > _REFRESH_INTERVAL_SECONDS
+    if is_due or (head.feature_space, head.held_out_revision) != (feature_space, revision):
+        validation_set = await asyncio.to_thread(build_validation_set, view, feature_space)
+        await save_validation_set(store, validation_set, feature_space, revision)

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
 from splitrank.catalog.compaction import find_compaction_start
 from splitrank.catalog.head import HEAD_KEY, REBUILD_LEASE_KEY, decode_head, read_head
+from splitrank.catalog.held_out import refresh_validation_set
 from splitrank.catalog.view import AVAILABILITIES, ITEMS, POPULARITY_OFFSETS, PRIORS
 from splitrank.catalog.writer import CatalogWriter
 from splitrank.config.node import NodeConfig
@@ -166,6 +167,7 @@ class _Indexer:
         if abs(get_unix_time() - head.new_item_period_start) > NEW_ITEM_PERIOD_SECONDS / self._time_scale:
             await self._writer.start_new_item_period()
         await self._plan_libraries(view.get_max_revision(AVAILABILITIES, ITEMS, PRIORS))
+        await refresh_validation_set(self._store, view, manifest.model.feature_space, self._time_scale)
         if get_monotonic_time() >= self._pages_due_at:
             weights = convert_weights(decode_manifest_weights(manifest), manifest.shape, DEFAULT_SHAPE)
             await self._writer.apply_model(manifest.model.feature_space, weights)

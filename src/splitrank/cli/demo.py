@@ -24,6 +24,7 @@ def start_demo(
     catalog_path: Annotated[Path | None, typer.Option("--catalog", help="A shop's own catalog file.")] = None,
     is_web: Annotated[bool, typer.Option("--web", help="Serve a feed for a browser until Ctrl-C.")] = False,
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port of --web; 0 picks a free one.")] = 0,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of the simulated shop and shoppers.")] = 1,
     *,
     catalog_options: CatalogOptions,
 ) -> None:
@@ -42,5 +43,7 @@ def start_demo(
 
         asyncio.run(run_until_terminated(run_web_demo(console, show_progress, node_count, shop_items, port)))
         return
-    has_passed = asyncio.run(run_until_terminated(run_demo(console, show_progress, node_count, shop_items)))
+    has_passed = asyncio.run(
+        run_until_terminated(run_demo(console, show_progress, node_count, shop_items, seed))
+    )
     raise typer.Exit(0 if has_passed else 1)

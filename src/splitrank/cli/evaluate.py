@@ -138,7 +138,7 @@ def evaluate_log(
     rows = [
         (name, hit_rate, evaluation.ndcg_at_10[name]) for name, hit_rate in evaluation.hit_rate_at_10.items()
     ]
-    for name in ("initial_weights", "shuffled_identifiers"):
+    for name in ("initial_weights", "training_weights", "shuffled_identifiers"):
         rows.append((f"returning_device, {name}", report[name]["hit_rate_at_10"], report[name]["ndcg_at_10"]))
     held = {name: f"{fraction:.1%}" for name, fraction in evaluation.target_on_device_fraction.items()}
     print_table(
@@ -157,6 +157,7 @@ def evaluate_log(
     if evaluation.tap_auc:
         print_table(["ranker", "tap_auc"], [(name, f"{auc:.4f}") for name, auc in evaluation.tap_auc.items()])
         console.print()
+    console.print(f"validated_by: {evaluation.validated_by or 'nothing, so the initial weights rank'}")
     for name, count in evaluation.counts.items():
         console.print(f"{name}: {count}")
     for reason, count in log.ignored_counts.items():

@@ -41,6 +41,9 @@ def _print_status(status: "ClusterStatus") -> None:
     if status.catalog is not None:
         console.print(f"Catalog   {status.catalog.item_count} items, revision {status.catalog.revision}")
         console.print(f"Model     version {status.latest_version}")
+        for latest in status.recent_versions[-1:]:
+            evidence = f", validated by {latest.accepted_by}" if latest.accepted_by else ""
+            console.print(f"Ranking   with the weights of version {latest.validated_version}{evidence}")
         console.print(f"Buffer    {status.pending_upload_count} of {status.buffer_size} uploads")
     if (trend := status.quality_trend) and (recent := trend.recent):
         console.print(

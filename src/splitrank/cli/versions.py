@@ -35,7 +35,7 @@ def _print_publication(manifest: "Manifest", as_json: bool) -> None:
     else:
         console.print(
             f"Published version {summary.version}: {summary.counted_upload_count} uploads counted, "
-            f"{summary.stale_upload_count} stale."
+            f"{summary.stale_upload_count} stale. It serves the weights of {summary.validated_version}."
         )
 
 
@@ -56,7 +56,7 @@ def list_versions(
     if as_json:
         return print_json(summaries)
     return print_table(
-        ["version", "kind", "published (UTC)", "counted", "stale", "space", "weights"],
+        ["version", "kind", "published (UTC)", "counted", "stale", "space", "weights", "gate"],
         (
             [
                 summary.version,
@@ -66,6 +66,7 @@ def list_versions(
                 summary.stale_upload_count,
                 summary.feature_space[:8],
                 summary.weights_digest[:8],
+                summary.accepted_by if summary.validated_version == summary.version else "-",
             ]
             for summary in summaries
         ),

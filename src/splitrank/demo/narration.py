@@ -28,10 +28,10 @@ _BAR_WIDTH = 30
 _MIN_GAIN_ITEM_COUNT = 300
 
 
-def create_demo_workload(node_count: int = 1) -> schema.Workload:
+def create_demo_workload(node_count: int = 1, seed: int = 1) -> schema.Workload:
     """Many short visits by different shoppers, since each may upload only twice a day."""
     return schema.Workload(
-        run=schema.RunConfig(warmup_s=1, duration_s=36, drain_s=6, time_scale=30),
+        run=schema.RunConfig(warmup_s=1, duration_s=36, drain_s=6, time_scale=30, seed=seed),
         server=schema.ServerConfig(machine_count=node_count),
         population=schema.PopulationConfig(
             registered_count=1_000_000, scrolling_count=320, full_client_count=32, activity_zipf_exponent=0.3
@@ -167,11 +167,15 @@ class _Narrator:
 
 
 async def run_demo(
-    console: Console, show_progress: ShowProgress, node_count: int, shop_items: Sequence[CatalogItem] | None
+    console: Console,
+    show_progress: ShowProgress,
+    node_count: int,
+    shop_items: Sequence[CatalogItem] | None,
+    seed: int,
 ) -> bool:
     """Run and print the demo, and return whether all of its checks passed."""
-    workload = create_demo_workload(node_count)
-    items = create_demo_items() if shop_items is None else list(shop_items)
+    workload = create_demo_workload(node_count, seed)
+    items = create_catalog(workload).create_items() if shop_items is None else list(shop_items)
     groups = choose_groups(items)
     expects_gain = len(items) >= _MIN_GAIN_ITEM_COUNT and len({item.category for item in items}) > 1
     narrator = _Narrator(console, *groups, expects_gain=expects_gain)
@@ -179,6 +183,7 @@ async def run_demo(
     console.print(f"SplitRank demo: {len(items):,} products, {store}, in a temporary directory", style="bold")
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
+        imports_views=True,
         holdout_session_count=500,
         max_sessions_per_held_out_user=6 if expects_gain else 1,
         curve_point_count=4,
@@ -197,6 +202,7 @@ async def run_demo(
             f"  {workload.population.scrolling_count} phones scroll for {workload.run.duration_s:g} s, "
             f"at {workload.run.time_scale:g}x speed. "
             "2% of responses are lost, and 2% of uploads sent again.\n"
+            "  Phones rank with new weights once those win on held-out views from the shop's web site.\n"
         )
         with show_progress() as report_progress:
             report = await simulation.run(report_progress)

@@ -9,9 +9,11 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from splitrank.catalog.held_out import build_validation_set
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.evaluation.dataset import Dataset, Target
 from splitrank.evaluation.federation import Federation
+from splitrank.evaluation.gating import Cohorts, replay_gate
 from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
 from splitrank.evaluation.projection import plan_buffers, sample_examples
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
@@ -23,12 +25,15 @@ from splitrank.evaluation.scoring import (
     rank_by_item_knn,
 )
 from splitrank.evaluation.sequences import Span, UserSequences
+from splitrank.model.arrays import IndexArray
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
 from splitrank.model.history import EventKind
 from splitrank.model.training import score_batch, train_session
 from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.versions import PrivacyParameters
+from splitrank.versions.gate import Gate, get_cohort_fraction
+from splitrank.versions.validation_set import Validator
 
 # The latest training sessions upload, up to about this many taps. The learning curve is nearly flat by then.
 MAX_TRAINING_TAP_COUNT = 150_000
@@ -51,6 +56,8 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     ndcg_at_10: dict[str, float]
     target_on_device_fraction: dict[str, float]
     initial_weights: dict[str, float]  # `returning_device` with the untrained model.
+    training_weights: dict[str, float]  # `returning_device` without the gate.
+    validated_by: str  # "views", "orders" or "comparisons". Empty if the gate accepted no training.
     shuffled_identifiers: dict[str, float]  # `returning_device` without the signal in the shop's numbering.
     learning_curve: list[CurvePoint]  # `returning_device` on earlier versions, with the final slates.
     # How often a tapped impression outscores an untapped one in the same list of 8. It is empty for a log
@@ -93,19 +100,24 @@ class Evaluator:
         has_impressions = not dataset.activity["is_tap"].all()
         return UserSequences(dataset, fleet, has_history=self.has_user_history or has_impressions)
 
-    def train_model(self, dataset: Dataset, server: Server) -> Federation:
-        """Train on the uploads of the training sessions, and publish the last version."""
+    def train_model(self, dataset: Dataset, server: Server) -> tuple[Federation, dict[int, Gate]]:
+        """Train on the uploads of the training sessions, and publish the last validated weights."""
         federation = Federation(self.privacy, self.buffer_size, Random(self.seed))
-        if self.projected_upload_count:
-            self._project_uploads(dataset, server, federation, self.projected_upload_count)
-        else:
-            self._replay_uploads(dataset, server, federation)
-        server.publish_weights(federation.weights)
-        return federation
-
-    def _replay_uploads(self, dataset: Dataset, server: Server, federation: Federation) -> None:
         sequences = self.create_sequences(dataset, Fleet(server))
-        uploads = sequences.training_uploads
+        validation_set = build_validation_set(server.catalog.view, server.catalog.feature_space)
+        validator = Validator(validation_set) if validation_set else None
+        cohorts = Cohorts(sequences, validator, self.seed)
+        if self.projected_upload_count:
+            delta_count = round(self.projected_upload_count * (1 - get_cohort_fraction(validator)))
+            self._project_uploads(sequences, federation, delta_count)
+        else:
+            self._replay_uploads(sequences, federation, sequences.training_uploads[~cohorts.is_comparison])
+        self.report_progress("Validating", 0)
+        gates = replay_gate(federation, cohorts, validator)
+        server.publish_weights(gates[federation.version].weights)
+        return federation, gates
+
+    def _replay_uploads(self, sequences: UserSequences, federation: Federation, uploads: IndexArray) -> None:
         event_costs = np.where(sequences.events["kind"] == EventKind.VIEW, 1, _IMPRESSION_COST)
         costs = np.diff(np.concatenate([[0], event_costs.cumsum()])[uploads[:, 1:]]).ravel()
         upload_count = (
@@ -119,8 +131,7 @@ class Evaluator:
             federation.upload_delta(delta, federation.version)
         federation.publish_version()
 
-    def _project_uploads(self, dataset: Dataset, server: Server, federation: Federation, count: int) -> None:
-        sequences = self.create_sequences(dataset, Fleet(server))
+    def _project_uploads(self, sequences: UserSequences, federation: Federation, count: int) -> None:
         self.report_progress("Sampling sessions", 0)
         sample = sample_examples(sequences, federation.random)
         for size in self._track_progress("Training", plan_buffers(count, self.buffer_size)):
@@ -173,7 +184,8 @@ class Evaluator:
 
     def evaluate_returning_device(self, dataset: Dataset, targets: Sequence[Target]) -> dict[str, float]:
         server = self.create_server(dataset)
-        weights = self.train_model(dataset, server).weights
+        federation, gates = self.train_model(dataset, server)
+        weights = gates[federation.version].weights
         return compute_metrics(self.rank_targets(Fleet(server), targets, [weights])[0][0])
 
     def evaluate_dataset(self, dataset: Dataset, max_target_count: int) -> Evaluation:
@@ -183,10 +195,13 @@ class Evaluator:
         fleet, weights = Fleet(server), create_initial_weights()
         (initial_ranks,), _ = self.rank_targets(fleet, targets, [weights])
         tap_auc = self.score_impressions(dataset, fleet, max_target_count, "initial_weights", weights)
-        federation = self.train_model(dataset, server)
-        weights, new_fleet, fleet = federation.weights, Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
+        federation, gates = self.train_model(dataset, server)
+        weights, _, validation = gates[federation.version]
+        new_fleet, fleet = Fleet(server, NEW_DEVICE_SYNC_COUNT), Fleet(server)
         (server_ranks, new_ranks), new_held_fraction = self.rank_targets(new_fleet, targets, [None, weights])
-        (ranks,), held_fraction = self.rank_targets(fleet, targets, [weights])
+        (ranks, training_ranks), held_fraction = self.rank_targets(
+            fleet, targets, [weights, federation.weights]
+        )
         ranks_by_ranker = {
             "best_sellers": list(rank_best_sellers(dataset, targets)),
             "server_order": server_ranks,
@@ -197,14 +212,14 @@ class Evaluator:
         }
         versions = sorted(set(map(round, np.geomspace(1, federation.version, _MAX_CURVE_POINT_COUNT))))
         curve_targets = dataset.sample_targets(min(max_target_count, MAX_CURVE_TARGET_COUNT), self.seed)
-        curve_ranks, _ = self.rank_targets(
-            fleet, curve_targets, [federation.weights_by_version[each] for each in versions]
-        )
+        curve_ranks, _ = self.rank_targets(fleet, curve_targets, [gates[each].weights for each in versions])
         return Evaluation(
             hit_rate_at_10={name: compute_hit_rate(each) for name, each in ranks_by_ranker.items()},
             ndcg_at_10={name: compute_ndcg(each) for name, each in ranks_by_ranker.items()},
             target_on_device_fraction={"new_device": new_held_fraction, "returning_device": held_fraction},
             initial_weights=compute_metrics(initial_ranks),
+            training_weights=compute_metrics(training_ranks),
+            validated_by=validation.accepted_by,
             shuffled_identifiers=shuffled_metrics,
             learning_curve=[
                 CurvePoint(version, federation.upload_counts[version], **compute_metrics(each))

@@ -54,19 +54,19 @@ class Server:
     ) -> None:
         self.items = items
         orders = [(str(buyer), items[item].item_id) for buyer, item in purchases]
-        self._catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
+        self.catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
         self.item_numbers = self.get_records()["item_number"].copy()
         self._model = self._create_model(1, create_initial_weights())
 
     def get_records(self) -> ItemArray:
-        return self._catalog.get_records(item.item_id for item in self.items)
+        return self.catalog.get_records(item.item_id for item in self.items)
 
     def publish_weights(self, weights: Weights) -> None:
         self._model = self._create_model(self._model.version + 1, weights)
-        self._catalog.apply_model(self._model)
+        self.catalog.apply_model(self._model)
 
     def _create_model(self, version: int, weights: Weights) -> Model:
-        encoded, tag = encode_weights(weights), self._catalog.feature_space
+        encoded, tag = encode_weights(weights), self.catalog.feature_space
         return Model(
             version, tag, FEATURE_SCHEMA, encoded, compute_digest(encoded), DEFAULT_PRIVACY, 0, b"", 0.0
         )
@@ -85,7 +85,7 @@ class Server:
             max_block_count=max(max_block_count, MIN_BLOCK_COUNT),
             max_feature_schema=FEATURE_SCHEMA,
         )
-        body = self._catalog.answer_sync(request, claims, self._model, unix_time=0)
+        body = self.catalog.answer_sync(request, claims, self._model, unix_time=0)
         return apply_sync_response(cache, decode_sync_body(body), 0.0)
 
 

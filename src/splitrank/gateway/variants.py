@@ -96,6 +96,8 @@ def _create_frozen_model(manifest: Manifest, feature_space: bytes) -> Model:
         weights_digest=compute_digest(encoded),
         reference_version=0,
         reference_weights=b"",
+        training_weights=b"",
+        candidate_weights=b"",
     )
 
 

@@ -1,14 +1,17 @@
 """Recomputing a version from the uploads in the log, without trusting the seals."""
 
+import asyncio
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from splitrank.aggregation.log import MissingBatchError, ShardLog
 from splitrank.aggregation.sums import Totals, sum_uploads
 from splitrank.aggregation.uploads import ROW_DTYPE, RowArray, compute_device_keys
-from splitrank.aggregation.version_records import RecordCache
+from splitrank.aggregation.version_records import RecordCache, VersionError
+from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.shapes import convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
 from splitrank.model.weights import carry_over_weights, encode_weights
@@ -17,7 +20,10 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_totals
+from splitrank.versions.gated_manifests import apply_fold, carry_over_training, decode_training_weights
+from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
+from splitrank.versions.validation_records import load_validator
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,7 +34,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     counted_upload_count: int
     stale_upload_count: int
     max_uploads_per_device: int
-    published_digest: str
+    published_digest: str  # Of the training weights, like the next.
     recomputed_digest: str
 
 
@@ -50,13 +56,43 @@ async def _recompute_weights(
         case VersionKind.INITIAL:
             weights = layout.priors
         case VersionKind.FEATURE_SPACE:
-            weights = carry_over_weights(decode_manifest_weights(parent), layout.specs)
+            weights = carry_over_weights(decode_training_weights(parent), layout.specs)
         case VersionKind.ROLLBACK | VersionKind.SHAPE:
             source = await require_manifest(store, manifest.source_version or manifest.parent_version)
             weights = convert_weights(decode_manifest_weights(source), source.shape, manifest.shape)
         case VersionKind.OVERRIDE:
-            weights = decode_manifest_weights(manifest)
+            weights = decode_training_weights(manifest)
     return FoldResult(weights, INITIAL_OPTIMIZER_STATE)
+
+
+async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, training: FoldResult) -> bool:
+    """Return whether the model and the recorded decision follow from `training`."""
+    if isinstance(manifest.training_state, bytes):  # Earlier releases served every fold.
+        return True
+    kind, validation, validator = manifest.kind, manifest.training.validation, None
+    if validation.set_name and not (validator := await load_validator(store, validation.set_name)):
+        raise VersionError(
+            f"cannot audit version {manifest.model.version}: later validation sets have replaced its own"
+        )
+    predecessor = None if kind is VersionKind.INITIAL else parent
+    expected = create_manifest(
+        AggregationConfig(), predecessor, kind, manifest.model.feature_space, training.weights, manifest.shape
+    )
+    model = replace(expected.model, version=manifest.model.version, privacy=manifest.model.privacy)
+    expected = replace(expected, model=model, tallies=manifest.tallies)
+    if kind in (VersionKind.FOLD, VersionKind.RESTORE):
+        ends_round = validation.round_version == manifest.model.version
+        expected = await asyncio.to_thread(
+            apply_fold, expected, parent, training, validator, ends_round=ends_round
+        )
+    elif kind is VersionKind.FEATURE_SPACE:
+        expected = carry_over_training(expected, parent)
+    # These two depend on the machine's linear algebra library in their last digits.
+    measurements = {"gain": validation.gain, "standard_error": validation.standard_error}
+    return (
+        expected.model == manifest.model
+        and replace(expected.training.validation, **measurements) == validation
+    )
 
 
 async def audit_version(
@@ -88,9 +124,10 @@ async def audit_version(
     result = await _recompute_weights(stores.control, manifest, parent, totals, records)
     weights = encode_weights(result.weights, get_layout(manifest.shape).weight_count)
     checks = {
-        "the weights differ": weights == manifest.model.weights,
-        "the weights digest differs": compute_digest(weights) == manifest.model.weights_digest,
-        "the optimizer state differs": result.optimizer_state == manifest.optimizer_state,
+        "the weights differ": weights == manifest.training.weights,
+        "the weights digest differs": compute_digest(manifest.model.weights) == manifest.model.weights_digest,
+        "the optimizer state differs": result.optimizer_state == manifest.training.optimizer_state,
+        "the validation differs": await _check_gate(stores.control, manifest, parent, result),
         "the tallies differ": totals.list_tallies() == manifest.tallies,
         f"{duplicate_count} uploads appear more than once": duplicate_count == 0,
     }
@@ -102,6 +139,6 @@ async def audit_version(
         counted_upload_count=upload_count - stale_count,
         stale_upload_count=stale_count,
         max_uploads_per_device=max_device_count,
-        published_digest=manifest.model.weights_digest.hex(),
+        published_digest=compute_digest(manifest.training.weights).hex(),
         recomputed_digest=compute_digest(weights).hex(),
     )

@@ -16,19 +16,25 @@ from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
-from splitrank.model.shapes import convert_delta_sum, decode_manifest_weights, has_item_reports
+from splitrank.model.quality_signal import QUALITY_WINDOW
+from splitrank.model.shapes import DEFAULT_SHAPE, convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
 from splitrank.privacy.randomizer import compute_delta_scale
 from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
+from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
+from splitrank.versions.gated_manifests import apply_fold, decode_training_weights
 from splitrank.versions.lineage import Draft, Version, create_manifest
-from splitrank.versions.quality import list_reports
+from splitrank.versions.manifests import read_manifests
+from splitrank.versions.quality import list_reports, read_quality_signal
+from splitrank.versions.validation_records import load_validator, read_validation_head
+from splitrank.versions.validation_set import Validator
 
 logger = logging.getLogger(__name__)
 
 
 async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, records: RecordCache) -> FoldResult:
-    """Return the weights after `parent`, leaving out the uploads below its `min_base_version`."""
+    """Return the training weights after `parent`, without the uploads below its `min_base_version`."""
     delta_sums = []
     for total in totals.list_sums():
         if parent.min_base_version <= total.base_version <= parent.model.version:
@@ -37,15 +43,38 @@ async def fold_totals(totals: Totals, parent: Manifest, rule: UpdateRule, record
             lag = parent.model.version - base.version
             has_reports = has_item_reports(base.shape, base.privacy)
             scale = compute_delta_scale(base.privacy, has_item_reports=has_reports)
-            delta_sums.append(DeltaSum(lag, total.delta_count, integer_sum, scale))
-    weights = decode_manifest_weights(parent)
-    return fold_deltas(weights, parent.optimizer_state, delta_sums, rule, parent.shape)
+            validated_count = total.delta_count - total.training_delta_count
+            delta_sums.append(DeltaSum(lag, total.delta_count, integer_sum, scale, validated_count))
+    weights, optimizer_state = decode_training_weights(parent), parent.training.optimizer_state
+    return fold_deltas(
+        weights, optimizer_state, delta_sums, rule, parent.shape, decode_manifest_weights(parent)
+    )
+
+
+async def _read_gate_inputs(
+    settings: AggregationConfig, store: Store, parent: Version, records: RecordCache
+) -> tuple[Validator | None, bool]:
+    """Return the validator for the successor of `parent`, and whether that version ends a round."""
+    (manifest, record), head, validator = parent, await read_validation_head(store), None
+    if manifest.shape != DEFAULT_SHAPE:
+        return None, False
+    if head.set_name and (
+        head.feature_space != manifest.model.feature_space
+        or not (validator := await load_validator(store, head.set_name))
+    ):
+        return None, False  # Catalog maintenance replaces the set.
+    round_start = await records.require_record(manifest.training.validation.round_version)
+    ends_round = record.cluster_time - round_start.cluster_time >= settings.comparison_round_seconds
+    if ends_round and manifest.model.reference_weights:
+        window = await read_manifests(store, record.version - QUALITY_WINDOW + 1, QUALITY_WINDOW)
+        ends_round = (await read_quality_signal(store, window)).evidence == 0
+    return validator, ends_round
 
 
 async def fold_logs(
     settings: AggregationConfig, stores: Stores, parent: Version, heads: Sequence[Head | None]
 ) -> Draft:
-    """Return the version that covers each readable log up to its head."""
+    """Return the version that covers each readable log up to its head. A restore validates nothing."""
     records = RecordCache(stores.control)
     log_ends, upload_counts = list(parent.record.log_ends), list(parent.record.upload_counts)
 
@@ -67,10 +96,12 @@ async def fold_logs(
     manifest = create_manifest(
         settings, parent.manifest, VersionKind.FOLD, parent.manifest.model.feature_space, result.weights
     )
-    manifest = replace(
-        manifest,
-        log_ends=tuple(log_ends),
-        tallies=totals.list_tallies(),
-        optimizer_state=result.optimizer_state,
+    manifest = replace(manifest, log_ends=tuple(log_ends), tallies=totals.list_tallies())
+    is_restore = any(head and head.epoch > parent.record.epoch for head in heads)
+    validator, ends_round = (
+        (None, False) if is_restore else await _read_gate_inputs(settings, stores.control, parent, records)
+    )
+    manifest = await asyncio.to_thread(
+        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round
     )
     return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))

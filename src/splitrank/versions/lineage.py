@@ -21,17 +21,20 @@ from splitrank.aggregation.version_records import (
 )
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.environment import get_unix_time
+from splitrank.model.quality_signal import COMPARISON_FRACTION
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, create_update_rule
 from splitrank.model.weights import encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest
-from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, VersionKind
+from splitrank.protocol.versions import Manifest, Mechanism, Model, ModelShape, TrainingState, VersionKind
 from splitrank.store.fencing import RESTORING_KEY
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.versions.clock import CLOCK_KEY, ClusterTime
+from splitrank.versions.gate import open_gate
+from splitrank.versions.gated_manifests import create_cohort_seed
 from splitrank.versions.manifests import get_manifest_key, require_manifest
-from splitrank.versions.quality import attach_reference, get_reports_key, list_expired_ranges
+from splitrank.versions.quality import get_reports_key, list_expired_ranges
 
 # Returns a commit condition that holds only while the catalog has a feature space; None if it lacks it.
 SpaceConditionReader = Callable[[Store, bytes], Awaitable[Mapping[str, bytes | None] | None]]
@@ -67,10 +70,14 @@ def create_manifest(
     weights: NDArray[np.floating],
     shape: ModelShape | None = None,
 ) -> Manifest:
-    """Return the successor of `parent` with an empty log range, which needs no shard to be available."""
+    """Return the successor of `parent` that serves `weights`. Its log range is empty."""
     version = 1 if parent is None else parent.model.version + 1
     shape = shape or (parent.shape if parent else DEFAULT_SHAPE)
-    encoded_weights = encode_weights(weights, get_layout(shape).weight_count)
+    training_weights, gate = (
+        encode_weights(weights, get_layout(shape).weight_count),
+        open_gate(version, weights.astype(np.float32)),
+    )
+    encoded_weights = encode_weights(gate.weights, len(weights))
     raises_floor = kind in (VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
     min_base_version = version if parent is None or raises_floor else parent.min_base_version
     model = Model(
@@ -87,7 +94,16 @@ def create_manifest(
         reference_weights=b"",
         comparison_fraction=0.0,
         reset_version=min_base_version,
+        cohort_seed=create_cohort_seed(version, training_weights),
     )
+    if parent and kind is VersionKind.OVERRIDE:  # Devices compare it with the last weights that were trusted.
+        is_monitored = bool(parent.model.reference_weights)
+        model = replace(
+            model,
+            reference_version=parent.model.reference_version if is_monitored else parent.model.version,
+            reference_weights=parent.model.reference_weights or parent.model.weights,
+            comparison_fraction=COMPARISON_FRACTION,
+        )
     return Manifest(
         model=model,
         kind=kind,
@@ -98,7 +114,7 @@ def create_manifest(
         log_ends=(0,) * settings.shard_count if parent is None else parent.log_ends,
         tallies=(),
         update_rule=create_update_rule(settings.buffer_size),
-        optimizer_state=INITIAL_OPTIMIZER_STATE,
+        training_state=TrainingState(INITIAL_OPTIMIZER_STATE, training_weights, gate.validation),
         published_at=get_unix_time(),
     )
 
@@ -153,6 +169,9 @@ def _create_record(
         expired_log_ends=parent.expired_log_ends if parent else zeros,
         shape=manifest.shape,
         weight_count=get_layout(manifest.shape).weight_count,
+        cohort_seed=manifest.model.cohort_seed,
+        cohort_fraction=manifest.model.comparison_fraction,
+        round_version=manifest.training.validation.round_version if manifest.model.candidate_weights else 0,
     )
 
 
@@ -167,7 +186,7 @@ async def commit_version(
 
     The catalog never drops the latest version's feature space. Any other needs `read_space_condition`.
     """
-    manifest = await attach_reference(store, draft.manifest)
+    manifest = draft.manifest
     version, feature_space = manifest.model.version, manifest.model.feature_space
     is_restore = manifest.kind is VersionKind.RESTORE
     records = RecordCache(store)

@@ -6,25 +6,21 @@ They are kept apart from the manifests, which are public, and only for the signa
 from collections.abc import Collection, Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.uploads import compute_device_keys, convert_device_ids
 from splitrank.aggregation.version_records import MAX_VERSION
 from splitrank.environment import get_random
 from splitrank.model.quality_signal import (
-    COMPARISON_FRACTION,
     QUALITY_WINDOW,
     REPORT_DTYPE,
     QualitySignal,
     assess_quality,
-    select_reference_version,
 )
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import Manifest
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
-from splitrank.versions.manifests import read_manifests, require_manifest
 
 # A larger version is not listed. The per-device quota already keeps a few devices to a small share of it.
 _MAX_LISTED_REPORT_COUNT = 512
@@ -89,21 +85,3 @@ async def read_packed_reports(store: Store, manifests: Sequence[Manifest]) -> by
 async def read_quality_signal(store: Store, manifests: Sequence[Manifest]) -> QualitySignal:
     """Return the signal of the last of `manifests`, which are the latest QUALITY_WINDOW."""
     return assess_quality(manifests, await read_packed_reports(store, manifests))
-
-
-async def attach_reference(store: Store, manifest: Manifest) -> Manifest:
-    """Return `manifest` with the known-good version that devices compare it with, if it has one."""
-    first_version = max(manifest.parent_version - QUALITY_WINDOW + 1, 1)
-    window = await read_manifests(store, first_version, QUALITY_WINDOW)
-    reference_version = select_reference_version(
-        manifest.kind, window, await read_packed_reports(store, window)
-    )
-    if not reference_version:
-        return manifest
-    model = replace(
-        manifest.model,
-        reference_version=reference_version,
-        reference_weights=(await require_manifest(store, reference_version)).model.weights,
-        comparison_fraction=COMPARISON_FRACTION,
-    )
-    return replace(manifest, model=model)

@@ -19,10 +19,10 @@ from splitrank.model.shapes import (
     decode_manifest_weights,
     get_layout,
 )
-from splitrank.model.weights import carry_over_weights
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
+from splitrank.versions.gated_manifests import carry_over_training
 from splitrank.versions.lineage import (
     Draft,
     SpaceConditionReader,
@@ -87,8 +87,10 @@ async def publish_feature_space(
     """Move to `feature_space`. Uploads on earlier versions that are not yet folded become stale."""
 
     def create_successor(parent: Manifest) -> Manifest:
-        weights = carry_over_weights(decode_manifest_weights(parent), get_layout(parent.shape).specs)
-        return create_manifest(config.aggregation, parent, VersionKind.FEATURE_SPACE, feature_space, weights)
+        kind, weights = VersionKind.FEATURE_SPACE, decode_manifest_weights(parent)
+        return carry_over_training(
+            create_manifest(config.aggregation, parent, kind, feature_space, weights), parent
+        )
 
     return await _publish_successor(config, stores, create_successor, read_space_condition)
 
@@ -112,7 +114,7 @@ async def publish_weights(config: NodeConfig, stores: Stores, weights: NDArray[n
 async def roll_back(
     config: NodeConfig, stores: Stores, version: int, read_space_condition: SpaceConditionReader | None = None
 ) -> Manifest:
-    """Publish the weights and the feature space of `version` under a new number."""
+    """Publish the validated weights and the feature space of `version` under a new number."""
     source = await require_manifest(stores.control, version)
     shape = DEFAULT_SHAPE
     weights = convert_weights(decode_manifest_weights(source), source.shape, shape)

@@ -165,7 +165,7 @@ class Process:
         aggregator = ShardAggregator(config.aggregation, ShardLog(stores, shard), VersionFollower(stores))
         uploads = [
             create_upload(base_version, device_id=device_id, payload=b"\1", kind=kind)
-            for kind in (UploadKind.DELTA, UploadKind.COMPARISON)
+            for kind in (UploadKind.DELTA, UploadKind.TRAINING_DELTA)
         ]
         positions = {}
         task = create_task(aggregator.run())

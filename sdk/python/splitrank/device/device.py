@@ -248,8 +248,10 @@ class Device:
                 feature_space=examples.feature_space, log=examples.extend_log()
             )
         if self.client.can_train():
+            is_trial = self.client.uploader.is_trial_due(self.client.cache.model)
+            log = self._learning.log.count_upload(is_trial=is_trial)
             # Stored before the upload, so that no crash leads to training on these events again.
-            self._replace_learning(self._learning._replace(log=self._learning.log.count_upload()))
+            self._replace_learning(self._learning._replace(log=log))
         self.client.end_session(examples)
 
     def _replace_learning(self, learning: LearningState, *, must_replace: bool = False) -> None:

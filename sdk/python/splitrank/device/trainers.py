@@ -8,8 +8,9 @@ from typing import NamedTuple, Protocol, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.examples import Session
+from splitrank.model.examples import Session, build_examples
 from splitrank.model.history import EventArray, History, join_events
+from splitrank.model.rank_quality import MAX_COMPARED_TARGET_COUNT, compare_rankings
 from splitrank.model.retrieval import EMPTY_POOL, Pool
 from splitrank.model.training import compare_models, train_session
 from splitrank.model.training_log import TrainingLog
@@ -33,6 +34,8 @@ class Trainer(Protocol):
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float: ...
 
+    def compare_candidate(self, candidate: Weights, weights: Weights, model: Model) -> float: ...
+
 
 @dataclass(slots=True, eq=False)
 class SessionExamples:
@@ -52,12 +55,18 @@ class SessionExamples:
             return 0.0
         return compare_models(weights, reference_weights, self._create_session())
 
+    def compare_candidate(self, candidate: Weights, weights: Weights, model: Model) -> float:
+        if model.feature_space != self.feature_space:
+            return 0.0
+        examples = build_examples(self._create_session(is_trial=True), MAX_COMPARED_TARGET_COUNT)
+        return compare_rankings(candidate, weights, examples)
+
     def extend_log(self) -> TrainingLog:
         return self.log.add_events(join_events(*self.events))
 
-    def _create_session(self) -> Session:
+    def _create_session(self, *, is_trial: bool = False) -> Session:
         session = Session(history=self.history, events=join_events(*self.events), pool=self.pool)
-        return self.log.extend_session(session)
+        return self.log.extend_session(session, is_trial=is_trial)
 
 
 class TimeLimitedTrainer(NamedTuple):
@@ -71,6 +80,9 @@ class TimeLimitedTrainer(NamedTuple):
 
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return self._run_with_timeout(lambda: self.trainer.compare_weights(weights, reference_weights, model))
+
+    def compare_candidate(self, candidate: Weights, weights: Weights, model: Model) -> float:
+        return self._run_with_timeout(lambda: self.trainer.compare_candidate(candidate, weights, model))
 
     def _run_with_timeout(self, train: Callable[[], ResultT]) -> ResultT:
         executor = ThreadPoolExecutor(1, "splitrank-training")

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from random import Random
 
 import numpy as np
@@ -14,7 +15,7 @@ from splitrank.device.records import read_record
 from splitrank.device.storage import BUDGET_KEY, Changes
 from splitrank.device.trainers import ResultT, Trainer
 from splitrank.device.uploads import UPLOADS_KEY, PendingReceipt, QueuedUpload, UploadQueue
-from splitrank.model.weights import FEATURE_SCHEMA, decode_weights
+from splitrank.model.weights import FEATURE_SCHEMA, FLOAT16, decode_weights
 from splitrank.privacy.budget import PrivacyBudget, PrivacyLimits, create_exhausted_budget
 from splitrank.privacy.randomizer import (
     clip_delta,
@@ -24,6 +25,7 @@ from splitrank.privacy.randomizer import (
 )
 from splitrank.protocol.framing import ProtocolError, encode_frame
 from splitrank.protocol.messages import UPLOAD_ID_SIZE, Outcome, OutcomeStatus, UploadKind
+from splitrank.protocol.versions import Model
 
 _logger = logging.getLogger(__name__)
 
@@ -94,22 +96,33 @@ class Uploader:
             return False
         return self.budget.can_spend(model.privacy.epsilon, self._limits)
 
+    def is_trial_due(self, model: Model | None) -> bool:
+        """Return whether the next upload compares the candidate of `model`."""
+        return bool(model and model.candidate_weights and model.cohort_seed != self.queue.cohort_seed)
+
     def queue_session(self, trainer: Trainer, cache: Cache) -> None:
         """Queue one upload, after `can_queue_session`. Only its payload depends on `trainer`."""
         model, weights = cache.model, cache.weights
         assert model is not None and weights is not None
-        is_comparison = self._random.random() < model.comparison_fraction and model.reference_version > 0
+        queue, compare = self.queue, None
         try:
             validate_privacy(model.privacy)
-            reference_weights = (
-                decode_weights(model.reference_weights, len(weights)) if is_comparison else None
-            )
+            if self.is_trial_due(model):
+                queue = replace(queue, cohort_seed=model.cohort_seed)
+                candidate = decode_weights(model.candidate_weights, dtype=FLOAT16)
+                compare = partial(trainer.compare_candidate, candidate, weights, model)
+            elif self._random.random() < model.comparison_fraction and model.reference_version > 0:
+                compare = partial(
+                    trainer.compare_weights, weights, decode_weights(model.reference_weights), model
+                )
+            elif model.training_weights:
+                weights = decode_weights(model.training_weights, dtype=FLOAT16)
         except ProtocolError:
             return
-        if reference_weights is None:
-            kind = UploadKind.DELTA
+        if compare is None:
+            kind = UploadKind.TRAINING_DELTA if model.training_weights else UploadKind.DELTA
             unclipped = _train_or_default(
-                lambda: trainer.compute_delta(weights, model), np.zeros(len(weights))
+                partial(trainer.compute_delta, weights, model), np.zeros(len(weights))
             )
             delta = clip_delta(unclipped, model.privacy.clip_norm)
             payload = randomize_delta(
@@ -117,13 +130,11 @@ class Uploader:
             )
         else:
             kind, delta = UploadKind.COMPARISON, None
-            difference = _train_or_default(
-                lambda: trainer.compare_weights(weights, reference_weights, model), 0.0
-            )
+            difference = _train_or_default(compare, 0.0)
             payload = randomize_comparison(difference, model.privacy, self._secret_random)
         upload = QueuedUpload(self._secret_random.randbytes(UPLOAD_ID_SIZE), model.version, kind, payload)
         budget = self.budget.add_debit(model.privacy.epsilon, self._clock.get_unix_time())
-        self.save(self.queue.add_upload(upload), budget)
+        self.save(queue.add_upload(upload), budget)
         self._observer.on_train(upload, cache, delta)
 
     def apply_sync(

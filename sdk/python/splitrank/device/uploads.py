@@ -29,6 +29,7 @@ class UploadQueue(Message, frozen=True):
     device_id: bytes
     queued: tuple[QueuedUpload, ...] = ()
     receipts: tuple[PendingReceipt, ...] = ()
+    cohort_seed: bytes = b""  # Of the latest comparison of a candidate.
 
     @property
     def is_full(self) -> bool:

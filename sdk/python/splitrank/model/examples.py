@@ -70,14 +70,14 @@ def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
     return indexes[np.sort(np.unique(events["item"]["item_number"][indexes], return_index=True)[1])]
 
 
-def build_examples(session: Session) -> Examples:
+def build_examples(session: Session, max_target_count: int = MAX_RETRIEVAL_LIST_COUNT) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
     is_view = events["kind"] == EventKind.VIEW
     if (is_view | (events["kind"] == EventKind.TAP)).all():
-        return _build_retrieval_lists(session, events, np.ones_like(is_view))
+        return _build_retrieval_lists(session, events, np.ones_like(is_view), max_target_count)
     return [
         _build_impression_lists(session, events, _find_first_events(events, np.flatnonzero(~is_view))),
-        *_build_retrieval_lists(session, events, is_view),
+        *_build_retrieval_lists(session, events, is_view, max_target_count),
     ]
 
 
@@ -103,7 +103,9 @@ def _build_impression_lists(session: Session, events: EventArray, tile_indexes: 
     )
 
 
-def _build_retrieval_lists(session: Session, events: EventArray, is_eligible: MaskArray) -> Examples:
+def _build_retrieval_lists(
+    session: Session, events: EventArray, is_eligible: MaskArray, max_target_count: int
+) -> Examples:
     """Compare each target with what retrieval would have offered just before it.
 
     A target that retrieval misses forms no list. Adding it would teach that whatever causes an item to
@@ -114,7 +116,7 @@ def _build_retrieval_lists(session: Session, events: EventArray, is_eligible: Ma
     interest_counts = len(session.history.interests) + np.cumsum(events["strength"] > 0)
     is_eligible, lists = is_eligible & (interest_counts > 1), []
     first_indexes = _find_first_events(events, np.flatnonzero(item_numbers != NO_ITEM_NUMBER))
-    for index in first_indexes[is_eligible[first_indexes]][:MAX_RETRIEVAL_LIST_COUNT]:
+    for index in first_indexes[is_eligible[first_indexes]][:max_target_count]:
         history = session.history.add_events(events[:index])
         candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():

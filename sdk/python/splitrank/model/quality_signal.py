@@ -1,6 +1,6 @@
-"""The private quality signal: an alert rule and the choice of the reference version.
+"""The private quality signal: the cohort that compares weights, and the alert on an operator's weights.
 
-Both are pure functions of the latest manifests, so every process reaches the same verdict without state.
+The alert is a pure function of the latest manifests, so every process reaches the same verdict.
 Their `packed_reports` name the devices behind some of the tallied reports, as rows of REPORT_DTYPE from
 oldest to newest. Only a device's last report counts, so an alert needs reports from at least 76 devices.
 """
@@ -12,10 +12,11 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.versions import Manifest
 
 QUALITY_WINDOW = 256  # The number of latest manifests to pass to the functions of this module.
-COMPARISON_FRACTION = 0.1  # For a version that has a reference; otherwise 0.
+COMPARISON_FRACTION = 0.1  # For a version that has reference weights.
 REPORT_DTYPE = np.dtype([("device_key", "<u4"), ("base_version", "<u4"), ("is_win", "?")])
 
 # Page's CUSUM test between these win rates. At the first, false alerts are over e**12 reports apart.
@@ -24,8 +25,6 @@ _DEGRADED_WIN_RATE = 0.32
 _ALERT_THRESHOLD = 12.0
 _WIN_EVIDENCE = math.log(_DEGRADED_WIN_RATE / _HEALTHY_WIN_RATE)
 _LOSS_EVIDENCE = math.log((1 - _DEGRADED_WIN_RATE) / (1 - _HEALTHY_WIN_RATE))
-_PROMOTION_Z_SCORE = 3.5
-_MIN_PROMOTION_REPORT_COUNT = math.ceil(_ALERT_THRESHOLD / _LOSS_EVIDENCE)  # As many as an alert needs.
 
 
 class QualityAlert(msgspec.Struct, frozen=True):
@@ -41,6 +40,13 @@ class QualitySignal(msgspec.Struct, frozen=True, kw_only=True):
     win_count: int
     evidence: float  # Of degradation, as a fraction of the alert threshold.
     alert: QualityAlert | None
+
+
+def is_in_cohort(device_id: bytes, version: int, cohort_seed: bytes, fraction: float) -> bool:
+    """Return whether the server asks a device for comparisons on `version`."""
+    if not cohort_seed:  # A version of release 0.2.0.
+        return fraction > 0 and (int.from_bytes(device_id[12:], "little") + version) % 10 == 0
+    return int.from_bytes(compute_digest(cohort_seed + device_id)[:4], "little") < fraction * 2**32
 
 
 def count_reports(
@@ -69,7 +75,7 @@ def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -
     reference_version = manifests[-1].model.reference_version
     reports = count_reports(manifests, packed_reports, reference_version)
     evidence, first_degraded_version = 0.0, 0
-    for version, report_count, win_count in reports:
+    for version, report_count, win_count in reports if manifests[-1].model.reference_weights else ():
         if evidence == 0:
             first_degraded_version = version
         evidence = max(
@@ -84,29 +90,3 @@ def assess_quality(manifests: Sequence[Manifest], packed_reports: bytes = b"") -
         if evidence >= _ALERT_THRESHOLD
         else None,
     )
-
-
-def select_reference_version(
-    kind: VersionKind, manifests: Sequence[Manifest], packed_reports: bytes = b""
-) -> int:
-    """Return the reference for a new version of `kind` whose parent is the last of `manifests`; 0 for none.
-
-    The reference advances only to a version that, with its successors, beat it significantly. So a slow
-    decline accumulates against one reference and cannot hide in small steps.
-    """
-    if kind not in (VersionKind.FOLD, VersionKind.OVERRIDE) or not manifests:
-        return 0
-    parent = manifests[-1].model
-    if parent.reference_version == 0:
-        return parent.version
-    total_report_count = total_win_count = 0
-    for version, report_count, win_count in reversed(
-        count_reports(manifests, packed_reports, parent.reference_version)
-    ):
-        total_report_count += report_count
-        total_win_count += win_count
-        z_score = (2 * total_win_count - total_report_count) / math.sqrt(total_report_count)
-        if z_score >= _PROMOTION_Z_SCORE and total_report_count >= _MIN_PROMOTION_REPORT_COUNT:
-            is_healthy = assess_quality(manifests, packed_reports).evidence == 0
-            return version if is_healthy else parent.reference_version
-    return parent.reference_version

@@ -27,6 +27,7 @@ class DeltaSum(NamedTuple):
     delta_count: int
     integer_sum: NDArray[np.int64]
     scale: float  # `compute_delta_scale` of the base version's privacy parameters.
+    validated_count: int = 0  # The deltas that were trained from the validated weights.
 
 
 class FoldResult(NamedTuple):
@@ -39,13 +40,13 @@ def create_update_rule(buffer_size: int) -> UpdateRule:
     size_factor = min(buffer_size / _FULL_STEP_UPLOAD_COUNT, 1.0)
     return UpdateRule(
         learning_rate=3.0 * size_factor,
-        weight_decay=0.018 * size_factor,
+        weight_decay=0.006 * size_factor,
         buffer_size=buffer_size,
-        annealing_rate=0.05 * size_factor,
+        annealing_rate=0.015 * size_factor,
         max_step_divisor=5.0,
         lag_tolerance=3.0,
         max_step_size=0.0035,  # What the noise of 1,000 uploads causes after annealing.
-        max_network_step_size=0.014,
+        validated_decay=0.2 * size_factor,
     )
 
 
@@ -68,22 +69,27 @@ def fold_deltas(
     delta_sums: Iterable[DeltaSum],
     rule: UpdateRule,
     shape: ModelShape = DEFAULT_SHAPE,
+    validated_weights: Weights | None = None,
 ) -> FoldResult:
-    """Return the successor of the parent's `weights`. `delta_sums` has one entry per base version."""
+    """Return the next training `weights`. `delta_sums` has one entry per base version."""
     (step_divisor,) = _STEP_DIVISOR.unpack(optimizer_state) if optimizer_state else (1.0,)
     total = np.zeros(len(weights))
-    delta_count, weighted_count = 0, 0.0
+    delta_count, weighted_count, validated_count = 0, 0.0, 0.0
     for delta_sum in sorted(delta_sums, key=lambda delta_sum: delta_sum.lag):
         staleness_weight = compute_staleness_weight(delta_sum.lag, step_divisor, rule)
         total += staleness_weight * delta_sum.scale * delta_sum.integer_sum
         delta_count += delta_sum.delta_count
         weighted_count += (staleness_weight if rule.lag_tolerance else 1) * delta_sum.delta_count
+        validated_count += staleness_weight * delta_sum.validated_count
     if delta_count == 0:
         return FoldResult(weights, optimizer_state)
     upload_divisor = max(delta_count, rule.buffer_size)
     parent, layout = weights.astype(np.float64), get_layout(shape)
     # The gain lengthens the decay too, or it would let colluding devices move a weight that much further.
     step = rule.learning_rate * total - rule.weight_decay * weighted_count * (parent - layout.priors)
+    if validated_weights is not None and rule.validated_decay:
+        # Deltas of the validated weights do not shrink as training proceeds, so alone they would overshoot.
+        step -= rule.validated_decay * validated_count * (parent - validated_weights)
     max_gain = weighted_count * step_divisor / (_FULL_STEP_UPLOAD_COUNT * rule.max_step_divisor)
     for part, max_size in (
         (step[:WEIGHT_COUNT], rule.max_step_size),

@@ -11,6 +11,7 @@ from splitrank.protocol.framing import ProtocolError
 
 FEATURE_SCHEMA = 2  # Covers the features, priors and bounds: a fold depends on them, so an audit does too.
 MAX_WEIGHT_MAGNITUDE = 64.0
+FLOAT16 = "<f2"
 
 Weights = NDArray[np.float32]
 
@@ -94,11 +95,18 @@ def encode_weights(weights: NDArray[np.floating], weight_count: int = WEIGHT_COU
     return encoded
 
 
-def decode_weights(encoded: bytes, weight_count: int = WEIGHT_COUNT) -> Weights:
-    """Return the read-only weights in `encoded`, after checking their count and magnitude."""
-    if len(encoded) != 4 * weight_count:
-        raise ProtocolError(f"weights must be {weight_count} float32 values, got {len(encoded)} bytes")
-    weights = np.frombuffer(encoded, "<f4")
+def round_weights(weights: NDArray[np.floating]) -> Weights:
+    """Return the nearest values that are exact in float16."""
+    return weights.astype(FLOAT16).astype(np.float32)
+
+
+def decode_weights(encoded: bytes, weight_count: int = WEIGHT_COUNT, dtype: str = "<f4") -> Weights:
+    """Return the weights in `encoded`, after checking their count and magnitude."""
+    if len(encoded) != np.dtype(dtype).itemsize * weight_count:
+        raise ProtocolError(
+            f"weights must be {weight_count} {np.dtype(dtype)} values, got {len(encoded)} bytes"
+        )
+    weights = np.frombuffer(encoded, dtype).astype(np.float32, copy=False)
     if not (np.abs(weights) <= MAX_WEIGHT_MAGNITUDE).all():
         raise ProtocolError(f"weights must be finite and of magnitude at most {MAX_WEIGHT_MAGNITUDE:g}")
     return weights

@@ -69,7 +69,7 @@ def randomize_comparison(difference: float, privacy: PrivacyParameters, random: 
 
 def validate_payload(kind: UploadKind, payload: bytes, privacy: PrivacyParameters, dimension: int) -> None:
     """Raise ProtocolError unless the randomizer can produce `payload` for `dimension` weights."""
-    is_dense = kind == UploadKind.DELTA and privacy.mechanism == Mechanism.GAUSSIAN
+    is_dense = kind != UploadKind.COMPARISON and privacy.mechanism == Mechanism.GAUSSIAN
     expected_size = dimension if is_dense else 1
     if len(payload) != expected_size:
         raise ProtocolError(f"payload must have {expected_size} bytes, got {len(payload)}")
@@ -79,7 +79,7 @@ def validate_payload(kind: UploadKind, payload: bytes, privacy: PrivacyParameter
         if norm > max_norm:
             raise ProtocolError(f"payload norm must be at most {max_norm:.0f}, got {norm:.0f}")
         return
-    value_count = codebook.compute_codeword_count(privacy.epsilon) if kind == UploadKind.DELTA else 2
+    value_count = codebook.compute_codeword_count(privacy.epsilon) if kind != UploadKind.COMPARISON else 2
     if payload[0] >= value_count:
         raise ProtocolError(f"payload byte must be below {value_count}")
 

@@ -122,8 +122,9 @@ class SyncResponse(Message, frozen=True, kw_only=True):
 
 
 class UploadKind(IntEnum):
-    DELTA = 0
-    COMPARISON = 1  # One randomized bit: did the base version beat its reference version on this session?
+    DELTA = 0  # Trained from the validated weights.
+    COMPARISON = 1  # One randomized bit: did the newer of the base version's compared weights do better?
+    TRAINING_DELTA = 2  # Trained from the training weights.
 
 
 class UploadRequest(Message, frozen=True):

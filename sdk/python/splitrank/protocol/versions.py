@@ -1,6 +1,9 @@
 """Model versions: the model that devices receive and the manifest that publishes it."""
 
 from enum import IntEnum, StrEnum
+from typing import Annotated
+
+import msgspec
 
 from splitrank.protocol.framing import Message, UInt32
 
@@ -33,15 +36,19 @@ class Model(Message, frozen=True):
     version: UInt32
     feature_space: bytes  # The compatibility tag: a model ranks only items that carry an equal tag.
     feature_schema: UInt32  # Identifies the feature code. A device falls back on a schema that it lacks.
-    weights: bytes  # Little-endian float32.
+    weights: bytes  # The validated weights, in little-endian float32.
     weights_digest: bytes
     privacy: PrivacyParameters
     reference_version: UInt32  # The known-good version for comparison reports; 0 if there is none.
     reference_weights: bytes
-    comparison_fraction: float  # Probability that a session reports a comparison instead of a delta.
+    comparison_fraction: float  # In a manifest, the share of the devices that are in the cohort.
     # The manifests of release 0.1.0 lack these fields.
     dimensions: tuple[UInt32, ...] = ()
     reset_version: UInt32 = 0  # The manifest's `min_base_version`. Only clients of release 0.2.0 use it.
+    # Those of release 0.2.0 lack these too. The weights are little-endian float16.
+    training_weights: bytes = b""  # Empty if they equal `weights`.
+    candidate_weights: bytes = b""  # Empty without a trial.
+    cohort_seed: Annotated[bytes, msgspec.Meta(max_length=8)] = b""
 
     @property
     def shape(self) -> ModelShape:
@@ -70,6 +77,7 @@ class UpdateRule(Message, frozen=True):
     lag_tolerance: float = 0.0  # A delta has full weight while 1 + lag is at most this many step divisors.
     max_step_size: float = 0.0  # Root mean square up to which a large buffer lengthens the linear step.
     max_network_step_size: float = 0.0
+    validated_decay: float = 0.0  # Toward the validated weights, for deltas trained from those.
 
 
 class BaseTally(Message, frozen=True):
@@ -79,6 +87,29 @@ class BaseTally(Message, frozen=True):
     delta_count: int
     comparison_count: int
     comparison_win_count: int
+    training_delta_count: int = (
+        0  # The deltas, of `delta_count`, that were trained from the training weights.
+    )
+
+
+class Validation(Message, frozen=True):
+    """A version's decision on its validated weights, and what the next decision continues from."""
+
+    validated_version: UInt32  # The version that last changed the validated weights.
+    round_version: UInt32  # The first version with the current cohort.
+    trial_version: UInt32  # The first version with the current candidate.
+    accepted_by: str = ""  # What justified that change: "views", "orders", "comparisons", or none of them.
+    set_name: str = ""  # The validation set that this version used, if any.
+    gain: float = 0.0  # Of the training weights over the parent's validated weights, on that set.
+    standard_error: float = 0.0
+    report_count: int = 0  # The comparisons of the parent's trial, up to this version.
+    win_count: int = 0
+
+
+class TrainingState(Message, frozen=True):
+    optimizer_state: bytes
+    weights: bytes  # The training weights before rounding, in little-endian float32.
+    validation: Validation
 
 
 class Manifest(Message, frozen=True):
@@ -97,9 +128,16 @@ class Manifest(Message, frozen=True):
     log_ends: tuple[int, ...]
     tallies: tuple[BaseTally, ...]
     update_rule: UpdateRule
-    optimizer_state: bytes
+    training_state: TrainingState | bytes  # Before release 0.3.0, only the optimizer state.
     published_at: float  # Unix time of the publisher's clock.
 
     @property
     def shape(self) -> ModelShape:
         return self.model.shape
+
+    @property
+    def training(self) -> TrainingState:
+        if isinstance(self.training_state, TrainingState):
+            return self.training_state
+        version = self.model.version
+        return TrainingState(self.training_state, self.model.weights, Validation(version, version, version))

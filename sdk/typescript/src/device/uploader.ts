@@ -12,7 +12,13 @@ import { getUnixTime } from "./timing.js";
 import { type TrainingLog, countUpload, extendLog } from "../model/training-log.js";
 import type { Session } from "../model/training.js";
 import type { Attempt } from "./scheduler.js";
-import { MAX_UNRESOLVED_COUNT, type QueuedUpload, type UploadQueue, createUpload } from "./uploads.js";
+import {
+  MAX_UNRESOLVED_COUNT,
+  type QueuedUpload,
+  type UploadQueue,
+  createUpload,
+  isTrialDue,
+} from "./uploads.js";
 
 const MIN_TAB_SESSION_MS = 10_000; // Each reload of a page is a session.
 const MAX_RECEIPT_BYTES = 128;
@@ -94,11 +100,12 @@ export class Uploader {
     const { account } = this.state;
     if (!account.hasConsent || account.trainingId !== trainingId) return [];
     const featureSpace = hashFeatureSpace(pool.cache.featureSpace);
+    const isTrial = isTrialDue(this.state.cache, this.state.queue);
     let previous: TrainingLog = [];
     this.state.feed.changeBehaviour((behaviour) => {
       previous = behaviour.trainingId === trainingId ? behaviour.log : [];
       const log = extendLog(previous, behaviour.featureSpace === featureSpace ? events : []);
-      return { trainingId, log: hasUpload ? countUpload(log) : log };
+      return { trainingId, log: hasUpload ? countUpload(log, isTrial) : log };
     });
     return previous;
   }
@@ -110,13 +117,14 @@ export class Uploader {
     if (!privacy || !isAllowed()) return;
     const random = this.options.getRandomValues ?? globalThis.crypto?.getRandomValues?.bind(crypto);
     if (!random) throw new TypeError("training needs crypto.getRandomValues or the option getRandomValues");
-    const upload = createUpload(state.cache, session, log, state.queue.deviceId, random);
+    const { cohortSeed } = isTrialDue(state.cache, state.queue) ? state.cache.model! : state.queue;
+    const upload = createUpload(state.cache, session, log, state.queue, random);
     if (!upload) return;
     const debit = { epsilon: privacy.epsilon, deviceTime: getUnixTime(), serverTime: null };
     const update = await state.update(() =>
       isAllowed()
         ? {
-            queue: { ...state.queue, queued: [...state.queue.queued, upload] },
+            queue: { ...state.queue, cohortSeed, queued: [...state.queue.queued, upload] },
             budget: [...state.budget, debit],
           }
         : undefined,
@@ -149,7 +157,7 @@ export class Uploader {
         if (!areBytesEqual(state.queue.deviceId, deviceId)) return undefined;
         const isOther = (entry: { uploadId: Uint8Array }) => !areBytesEqual(entry.uploadId, uploadId);
         const receipts = [...state.queue.receipts.filter(isOther), ...newReceipts];
-        return { queue: { deviceId, queued: state.queue.queued.filter(isOther), receipts } };
+        return { queue: { ...state.queue, queued: state.queue.queued.filter(isOther), receipts } };
       });
       this.runner.scheduler.recordSuccess(attempt);
       this.runner.requestUploads();

@@ -1,10 +1,11 @@
 /** The persistent upload queue, and turning a session into an upload. */
 
 import type { Cache } from "./cache.js";
-import { COMPARISON_UPLOAD, DELTA_UPLOAD } from "../protocol/messages.js";
+import { COMPARISON_UPLOAD, DELTA_UPLOAD, TRAINING_DELTA_UPLOAD } from "../protocol/messages.js";
 import { type RandomSource, randomizeComparison, randomizeDelta } from "../privacy/randomizer.js";
 import {
   type Parsed,
+  type Schema,
   areBytesEqual,
   bytes,
   defineList,
@@ -15,7 +16,8 @@ import {
 import { runInFixedTime } from "./timing.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
-import { decodeWeights } from "../model/weights.js";
+import { compareRankings } from "../model/rank-quality.js";
+import { WEIGHT_COUNT, decodeWeights } from "../model/weights.js";
 
 /** At this many a session creates no upload; none is ever dropped to make room. */
 export const MAX_UNRESOLVED_COUNT = 64;
@@ -23,44 +25,63 @@ export const MAX_UNRESOLVED_COUNT = 64;
 const UPLOAD_ID_SIZE = 16;
 
 /** Oldest entries first. Payloads and receipts have a meaning only under `deviceId`. */
-export const UploadQueue = defineRecord({
+const QueueEntries = defineRecord({
   deviceId: bytes,
   queued: defineList(defineRecord({ uploadId: bytes, baseVersion: uint32, kind: uint32, payload: bytes })),
   receipts: defineList(defineRecord({ uploadId: bytes, receipt: bytes })),
 });
-export type UploadQueue = Parsed<typeof UploadQueue>;
+/** `cohortSeed` is that of the latest comparison of a candidate. Before the first, the record lacks it. */
+export type UploadQueue = Parsed<typeof QueueEntries> & { cohortSeed?: Uint8Array };
+export const UploadQueue: Schema<UploadQueue> = {
+  parse: (value) =>
+    Array.isArray(value) && value.length === 4
+      ? { ...QueueEntries.parse(value.slice(0, 3)), cohortSeed: bytes.parse(value[3]) }
+      : QueueEntries.parse(value),
+  format: (queue) => [QueueEntries.format(queue), queue.cohortSeed ?? []].flat(),
+};
 export type QueuedUpload = UploadQueue["queued"][number];
+
+/** Return whether the next upload compares the model's candidate. */
+export const isTrialDue = ({ model }: Cache, { cohortSeed = new Uint8Array() }: UploadQueue) =>
+  model !== undefined && model.candidateWeights.length > 0 && !areBytesEqual(model.cohortSeed, cohortSeed);
 
 /** Return the session's upload, if the model is usable. Only its payload depends on `session` and the `log` before it. */
 export function createUpload(
-  { model, weights }: Cache,
+  cache: Cache,
   session: Session,
   log: TrainingLog,
-  deviceId: Uint8Array,
+  queue: UploadQueue,
   random: RandomSource,
 ): QueuedUpload | undefined {
+  const { model, weights } = cache;
+  const isTrial = isTrialDue(cache, queue);
   if (!model?.privacy || !weights) return undefined;
   const { privacy, version } = model;
   const getExamples = () =>
     areBytesEqual(session.pool.cache.featureSpace, model.featureSpace)
-      ? extendSession(log, session)
+      ? extendSession(log, session, isTrial)
       : { ...session, events: [] };
-  const isComparison = model.referenceVersion > 0 && Math.random() < model.comparisonFraction;
-  const reference = isComparison
-    ? readOrSkip(() => decodeWeights(model.referenceWeights, weights.length))
-    : undefined;
-  if (isComparison && !reference) return undefined;
+  const isComparison = isTrial || (model.referenceVersion > 0 && Math.random() < model.comparisonFraction);
+  const hasTrainingWeights = model.trainingWeights.length > 0;
+  const selectedWeights = readOrSkip(() => {
+    if (isTrial) return decodeWeights(model.candidateWeights, WEIGHT_COUNT, 2);
+    if (isComparison) return decodeWeights(model.referenceWeights);
+    return hasTrainingWeights ? decodeWeights(model.trainingWeights, WEIGHT_COUNT, 2) : weights;
+  });
+  if (!selectedWeights) return undefined;
   return {
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
-    kind: reference ? COMPARISON_UPLOAD : DELTA_UPLOAD,
+    kind: isComparison ? COMPARISON_UPLOAD : hasTrainingWeights ? TRAINING_DELTA_UPLOAD : DELTA_UPLOAD,
     payload: runInFixedTime((isExpired) => {
-      if (reference) {
-        const difference = compareModels(weights, reference, getExamples(), isExpired);
+      if (isComparison) {
+        const difference = isTrial
+          ? compareRankings(selectedWeights, weights, getExamples(), isExpired)
+          : compareModels(weights, selectedWeights, getExamples(), isExpired);
         return randomizeComparison(difference, privacy.epsilon, random);
       }
-      const delta = trainSession(weights, getExamples(), isExpired);
-      return randomizeDelta(delta, privacy, deviceId, version, random);
+      const delta = trainSession(selectedWeights, getExamples(), isExpired);
+      return randomizeDelta(delta, privacy, queue.deviceId, version, random);
     }),
   };
 }

@@ -4,8 +4,8 @@ import { type BehaviourEvent, MIN_ANCHOR_STRENGTH } from "./history.js";
 
 export const CACHED_IMAGE_BONUS = 0.25;
 
-const DIVERSITY_WINDOW = 8;
-const DIVERSITY_PENALTY = 1 / 32;
+export const DIVERSITY_WINDOW = 8;
+export const DIVERSITY_PENALTY = 1 / 32;
 const RESERVED_TILE_COUNT = 3;
 const MAX_RESERVED_TILE_GAP = 3;
 

@@ -9,6 +9,8 @@ export const MAX_LOG_LENGTH = 256;
 export const EVENT_LENGTH = 2 + SCALAR_NAMES.length + VECTOR_SIZE / 4;
 
 const MAX_PENDING_COUNT = 192;
+const UPLOADED_AGE = 1;
+const COMPARED_AGE = 3;
 const STRENGTH_SCALE = 2 ** 31;
 const AGE_SHIFT = 24;
 const KINDS = ["skip", "tap", "dwell", "view"] as const;
@@ -17,7 +19,7 @@ const PADDING_EVENT = createEvent(createExternalItem("", "", "", ""), "skip", 0)
 /** The latest encoded events that were recorded with consent, oldest first. Only training decodes them. */
 export type TrainingLog = Uint32Array[];
 
-/** Return 0 unless an upload has used the event. */
+/** Return 0, UPLOADED_AGE or COMPARED_AGE. */
 const getAge = (words: Uint32Array) => words[EVENT_LENGTH - 1] >>> AGE_SHIFT;
 const getVectorBytes = ({ buffer, byteOffset }: Uint32Array) =>
   new Uint8Array(buffer, byteOffset + 4 * (1 + SCALAR_NAMES.length), VECTOR_SIZE);
@@ -47,16 +49,17 @@ export function extendLog(log: TrainingLog, events: BehaviourEvent[]): TrainingL
   return log.concat(encoded.slice(0, latest.length)).slice(-MAX_LOG_LENGTH);
 }
 
-export const countUpload = (log: TrainingLog): TrainingLog =>
+export const countUpload = (log: TrainingLog, isTrial = false): TrainingLog =>
   log.map((words) => {
     const aged = words.slice();
-    aged[EVENT_LENGTH - 1] |= 1 << AGE_SHIFT;
+    aged[EVENT_LENGTH - 1] |= (isTrial ? COMPARED_AGE : UPLOADED_AGE) << AGE_SHIFT;
     return aged;
   });
 
-/** Prepend the sessions that ended without an upload. */
-export function extendSession(log: TrainingLog, session: Session): Session {
-  const count = Math.min(log.filter((words) => getAge(words) === 0).length, MAX_PENDING_COUNT);
+/** Prepend the events that no upload has used, or for a trial those that no trial has used. */
+export function extendSession(log: TrainingLog, session: Session, isTrial = false): Session {
+  const usedAge = isTrial ? COMPARED_AGE : UPLOADED_AGE;
+  const count = Math.min(log.filter((words) => getAge(words) < usedAge).length, MAX_PENDING_COUNT);
   if (count === 0) return session;
   const events = log.map(decodeEvent);
   return {

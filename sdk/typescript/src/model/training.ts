@@ -16,7 +16,7 @@ import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
 
 export const MAX_SESSION_EVENT_COUNT = 512;
 
-const TILES_PER_LIST = 8;
+export const TILES_PER_LIST = 8;
 const MAX_RETRIEVAL_LIST_COUNT = 8;
 const LABEL_EXPONENT = 3;
 const DAMPING = 4;
@@ -31,15 +31,15 @@ export interface Session {
 }
 
 /** Every innermost array is indexed by candidate. */
-interface List {
+export interface List {
   features: Float64Array[];
-  biasIndexes: number[];
+  categories: number[];
   labels: number[];
 }
 
 const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
   features: computeFeatures(candidates, history, pool),
-  biasIndexes: Array.from(candidates.rows, (row) => getBiasIndex(candidates.columns.category[row])),
+  categories: Array.from(candidates.rows, (row) => candidates.columns.category[row]),
   labels,
 });
 
@@ -49,7 +49,11 @@ function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
 }
 
 /** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
-function* generateLists({ history, events, pool }: Session, isExpired: () => boolean): Generator<List> {
+export function* generateLists(
+  { history, events, pool }: Session,
+  isExpired: () => boolean,
+  maxTargetCount = MAX_RETRIEVAL_LIST_COUNT,
+): Generator<List> {
   const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
   const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
   const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
@@ -75,7 +79,7 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
   const targets = findFirstEvents(events).filter(
     (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
   );
-  for (const target of targets.slice(0, MAX_RETRIEVAL_LIST_COUNT)) {
+  for (const target of targets.slice(0, maxTargetCount)) {
     if (isExpired()) return;
     const { columns, isListed } = pool;
     const earlierHistory = addEvents(history, listEarlier(target));
@@ -87,10 +91,10 @@ function* generateLists({ history, events, pool }: Session, isExpired: () => boo
   }
 }
 
-const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
+export const computeSum = (values: number[]) => values.reduce((sum, value) => sum + value, 0);
 
-function computeScores(weights: number[], { features, biasIndexes }: List): number[] {
-  const scores = biasIndexes.map((biasIndex) => CATEGORY_BIAS_SCALE * weights[biasIndex]);
+export function computeScores(weights: number[], { features, categories }: List): number[] {
+  const scores = categories.map((category) => CATEGORY_BIAS_SCALE * weights[getBiasIndex(category)]);
   features.forEach((values, feature) => {
     for (let index = scores.length - 1; index >= 0; index--)
       scores[index] += weights[feature] * values[index];
@@ -125,13 +129,13 @@ export function trainSession(weights: number[], session: Session, isExpired = ()
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
   for (const list of generateLists(session, isExpired)) {
-    const { features, biasIndexes, labels } = list;
+    const { features, categories, labels } = list;
     const scores = computeScores(weights, list);
     const probabilities = computeLogProbabilities(scores).map(Math.exp);
     const labelSum = computeSum(labels);
     const expectedLabels = probabilities.map((probability) => labelSum * probability);
     const residuals = labels.map((label, index) => label - expectedLabels[index]);
-    biasIndexes.forEach((biasIndex, index) => {
+    categories.map(getBiasIndex).forEach((biasIndex, index) => {
       gradient[biasIndex] += CATEGORY_BIAS_SCALE * residuals[index];
       biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
     });

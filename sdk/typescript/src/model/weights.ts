@@ -13,10 +13,19 @@ const MAX_WEIGHT_MAGNITUDE = 64;
 const MAX_DIMENSIONS = [32, 4, 4, 1];
 const INPUT_COUNT = 12;
 
-export function decodeWeights(encoded: Uint8Array, count = WEIGHT_COUNT): number[] {
-  check(encoded.length === 4 * count, `expected ${count} weights, got ${encoded.length} bytes`);
+/** Infinity and NaN give a magnitude of at least 65,536. */
+function convertFloat16(bits: number): number {
+  const exponent = (bits >> 10) & 31;
+  const magnitude = exponent ? (1024 + (bits & 1023)) * 2 ** (exponent - 25) : (bits & 1023) * 2 ** -24;
+  return bits >> 15 ? -magnitude : magnitude;
+}
+
+export function decodeWeights(encoded: Uint8Array, count = WEIGHT_COUNT, byteCount: 2 | 4 = 4): number[] {
+  check(encoded.length === byteCount * count, `expected ${count} weights, got ${encoded.length} bytes`);
   const view = createView(encoded);
-  const weights = Array.from({ length: count }, (_, index) => view.getFloat32(4 * index, true));
+  const weights = Array.from({ length: count }, (_, index) =>
+    byteCount === 4 ? view.getFloat32(4 * index, true) : convertFloat16(view.getUint16(2 * index, true)),
+  );
   check(
     weights.every((weight) => Math.abs(weight) <= MAX_WEIGHT_MAGNITUDE),
     "a weight is out of range",

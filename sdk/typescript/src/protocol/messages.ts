@@ -28,6 +28,7 @@ export const OUTCOME_STATUSES = ["pending", "counted", "stale", "lost", "invalid
 export const MECHANISMS = ["codebook", "gaussian"] as const;
 export const DELTA_UPLOAD = 0;
 export const COMPARISON_UPLOAD = 1;
+export const TRAINING_DELTA_UPLOAD = 2;
 
 const MAX_REFUSAL_BYTES = 8192;
 const TOKEN_SIZE = 126;
@@ -59,7 +60,9 @@ export const Model = defineMessage("Model", {
   referenceWeights: [8, BYTES],
   comparisonFraction: [9, DOUBLE],
   dimensions: [10, defineRepeated(UINT32)],
-  resetVersion: [11, UINT32],
+  trainingWeights: [12, BYTES],
+  candidateWeights: [13, BYTES],
+  cohortSeed: [14, BYTES],
 });
 export type Model = Decoded<typeof Model>;
 

@@ -85,6 +85,9 @@ class SampledTrainer:
     def compare_weights(self, weights: Weights, reference_weights: Weights, model: Model) -> float:
         return 0.0
 
+    def compare_candidate(self, candidate: Weights, weights: Weights, model: Model) -> float:
+        return 0.0
+
 
 class _CountingTransport(SimulatedTransport):
     storage: SimulatedStorage

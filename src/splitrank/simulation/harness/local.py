@@ -39,6 +39,7 @@ from splitrank.simulation.workload import MisbehaviourConfig, Workload, Workload
 
 _START_MARGIN_SECONDS = 0.5
 _MEMORY_DIRECTORY = Path("/dev/shm")
+_LEARNING_METRICS = ("model_lift", "late_cohort_lift", "version_regression", "control_gain_ratio")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -49,6 +50,8 @@ class LocalOptions:
     is_pinned: bool = True
     is_pooled: bool = False
     shop_items: list[CatalogItem] | None = None
+    # A view log validates weights sooner than a round of comparisons. A bound on learning implies it.
+    imports_views: bool = False
     holdout_session_count: int | None = None
     max_sessions_per_held_out_user: int = 1
     curve_point_count: int = 2
@@ -228,6 +231,10 @@ async def open_simulation(
                 report_progress("Importing the catalog", 0.0)
                 async with faults.cluster.watch_nodes():
                     await operations.call(Operations.import_catalog, options.shop_items)
+                    if options.imports_views or any(
+                        bound.endswith(_LEARNING_METRICS) for bound in workload.bounds
+                    ):
+                        await operations.call(Operations.import_views, plan)
                 await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
                 await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
                 for older_seconds, age_seconds in itertools.pairwise(list_initial_library_ages(workload)):

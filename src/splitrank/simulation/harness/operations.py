@@ -19,9 +19,11 @@ from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.records import OfferState
 from splitrank.simulation.fleet.catalog_view import CatalogNotice
-from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
+from splitrank.simulation.fleet.plan import FleetPlan, compute_churn_rates, create_catalog
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
 from splitrank.simulation.shop.changes import CatalogEditor
+from splitrank.simulation.shop.shoppers import create_preferences
+from splitrank.simulation.shop.web_sessions import generate_views
 from splitrank.simulation.workload import Target, Workload
 from splitrank.store.sqlite import SqliteStore
 from splitrank.versions.lineage import read_parent
@@ -71,6 +73,11 @@ class Operations:
         await self.get_latest_version()  # Waits for the store.
         items = self._catalog.create_items() if shop_items is None else shop_items
         await self._retry(lambda: self._operator.import_catalog(items))
+
+    async def import_views(self, plan: FleetPlan) -> None:
+        """Change only the catalog, so that every later gain of the weights comes from uploads."""
+        views = list(generate_views(create_preferences(plan.create_inventory(), plan.workload)))
+        await self._retry(lambda: self._operator.catalog.import_sequences("views", views))
 
     async def get_latest_version(self) -> int:
         return await self._retry(self._operator.get_latest_version)

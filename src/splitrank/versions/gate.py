@@ -1,0 +1,98 @@
+"""The gate: when training weights become the validated weights that devices rank with. No I/O.
+
+A validation set decides at every fold, on the weights that it observes. A trial decides at the end of a
+round, from the comparisons of devices, on all weights but those of a decisive set. See
+journal/validated-weights.md.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.model.weights import Weights, create_initial_weights, round_weights
+from splitrank.protocol.versions import BaseTally, Validation
+from splitrank.versions.validation_set import Gain, Validator
+
+LIAR_FRACTION = 0.06  # 5%, and a reserve for honest comparisons that arrive after their round.
+_Z_SCORE = 3.0
+_MAX_LOSS = 0.002
+_MAX_TRIAL_REPORT_COUNT = 10_000
+
+
+class Gate(NamedTuple):
+    weights: Weights
+    candidate: Weights | None  # What the cohort compares with `weights`.
+    validation: Validation
+
+
+def open_gate(version: int, weights: Weights) -> Gate:
+    """Return the gate of a version that sets the weights without validation. Its round has no trial."""
+    return Gate(round_weights(weights), None, Validation(version, version, version))
+
+
+def get_cohort_fraction(validator: Validator | None) -> float:
+    return 0.1 if validator and validator.is_decisive else 0.25
+
+
+def _is_harmless(gain: Gain) -> bool:
+    return gain.mean - _Z_SCORE * gain.standard_error > -_MAX_LOSS
+
+
+def advance_gate(
+    parent: Gate,
+    version: int,
+    training_weights: Weights,
+    tallies: Iterable[BaseTally],
+    validator: Validator | None,
+    *,
+    ends_round: bool,
+) -> Gate:
+    """Return the gate of the fold `version`, which covers `tallies`."""
+    (weights, candidate, previous), training_weights = parent, round_weights(training_weights)
+    reports = [
+        each for each in tallies if candidate is not None and each.base_version >= previous.trial_version
+    ]
+    is_continued = previous.trial_version < version - 1
+    validation = Validation(
+        *(previous.validated_version, previous.round_version, previous.trial_version, previous.accepted_by),
+        set_name=validator.name if validator else "",
+        report_count=is_continued * previous.report_count + sum(each.comparison_count for each in reports),
+        win_count=is_continued * previous.win_count + sum(each.comparison_win_count for each in reports),
+    )
+
+    if ends_round:
+        validation = replace(validation, round_version=version)
+        # A liar turns an even vote into a win, so the liars add at most their number to the lead.
+        lead = 2 * validation.win_count - (1 + LIAR_FRACTION) * validation.report_count
+        if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
+            weights, validation = (
+                candidate,
+                replace(validation, validated_version=version, accepted_by="comparisons"),
+            )
+        if weights is candidate or lead <= 0 or validation.report_count >= _MAX_TRIAL_REPORT_COUNT:
+            candidate, validation = training_weights, replace(validation, trial_version=version)
+
+    if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
+        # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
+        # could still follow the set's noise, so each must also be harmless against the priors.
+        proposal = np.where(validator.is_observed, training_weights, weights)
+        gain = validator.measure_gain(proposal, weights)
+        validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
+        if (
+            gain.mean > 0
+            and _is_harmless(gain)
+            and _is_harmless(validator.measure_gain(proposal, create_initial_weights()))
+        ):
+            weights, validation = (
+                proposal,
+                replace(validation, validated_version=version, accepted_by=validator.source),
+            )
+
+    if candidate is not None and validator and validator.is_decisive:
+        candidate = np.where(validator.is_observed, weights, candidate)
+    return Gate(
+        weights, None if candidate is None or np.array_equal(candidate, weights) else candidate, validation
+    )

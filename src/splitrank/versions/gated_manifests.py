@@ -1,0 +1,97 @@
+"""How a manifest holds the training weights and the gate."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitrank.model.shapes import decode_manifest_weights, get_layout
+from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
+from splitrank.model.weights import (
+    FLOAT16,
+    Weights,
+    carry_over_weights,
+    decode_weights,
+    encode_weights,
+    round_weights,
+)
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.versions import Manifest, TrainingState
+from splitrank.versions.gate import Gate, advance_gate, get_cohort_fraction
+from splitrank.versions.validation_set import Validator
+
+
+def decode_training_weights(manifest: Manifest) -> Weights:
+    return decode_weights(manifest.training.weights, get_layout(manifest.shape).weight_count)
+
+
+def create_cohort_seed(version: int, training_weights: bytes) -> bytes:
+    """The weights hold the noise of all uploads, so nobody can pick identifiers for a cohort in advance."""
+    return compute_digest(version.to_bytes(4, "little") + training_weights)[:8]
+
+
+def _decode_gate(manifest: Manifest) -> Gate:
+    weights, encoded = round_weights(decode_manifest_weights(manifest)), manifest.model.candidate_weights
+    candidate = decode_weights(encoded, len(weights), FLOAT16) if encoded else None
+    return Gate(weights, candidate, manifest.training.validation)
+
+
+def _encode_gate(
+    manifest: Manifest, training: FoldResult, gate: Gate, cohort_seed: bytes, fraction: float
+) -> Manifest:
+    weights, has_trial = encode_weights(gate.weights, len(gate.weights)), gate.candidate is not None
+    is_validated = np.array_equal(round_weights(training.weights), gate.weights)
+    model = replace(
+        manifest.model,
+        weights=weights,
+        weights_digest=compute_digest(weights),
+        training_weights=b"" if is_validated else training.weights.astype(FLOAT16).tobytes(),
+        candidate_weights=b"" if gate.candidate is None else gate.candidate.astype(FLOAT16).tobytes(),
+        reference_version=has_trial * (gate.validation.trial_version - 1),
+        comparison_fraction=has_trial * fraction,
+        cohort_seed=cohort_seed,
+    )
+    training_weights = encode_weights(training.weights, len(training.weights))
+    return replace(
+        manifest,
+        model=model,
+        training_state=TrainingState(training.optimizer_state, training_weights, gate.validation),
+    )
+
+
+def apply_fold(
+    manifest: Manifest,
+    parent: Manifest,
+    training: FoldResult,
+    validator: Validator | None,
+    *,
+    ends_round: bool,
+) -> Manifest:
+    """Return `manifest`, which has its tallies, with `training` and the gate's decision on it."""
+    version, previous = manifest.model.version, parent.model
+    gate = advance_gate(
+        _decode_gate(parent),
+        previous.version + 1,
+        training.weights,
+        manifest.tallies,
+        validator,
+        ends_round=ends_round,
+    )
+    if ends_round:
+        cohort_seed = create_cohort_seed(version, encode_weights(training.weights))
+        return _encode_gate(manifest, training, gate, cohort_seed, get_cohort_fraction(validator))
+    manifest = _encode_gate(manifest, training, gate, previous.cohort_seed, previous.comparison_fraction)
+    if previous.reference_weights:
+        names = ("reference_version", "reference_weights", "comparison_fraction")
+        return replace(
+            manifest, model=replace(manifest.model, **{name: getattr(previous, name) for name in names})
+        )
+    return manifest
+
+
+def carry_over_training(manifest: Manifest, parent: Manifest) -> Manifest:
+    """Return `manifest` with the weights and the trial of `parent`, which has another feature space."""
+    specs, (weights, candidate, validation) = get_layout(parent.shape).specs, _decode_gate(parent)
+    training = FoldResult(carry_over_weights(decode_training_weights(parent), specs), INITIAL_OPTIMIZER_STATE)
+    candidate = None if candidate is None else carry_over_weights(candidate, specs)
+    gate = Gate(carry_over_weights(weights, specs), candidate, validation)
+    gate = advance_gate(gate, manifest.model.version, training.weights, (), None, ends_round=False)
+    return _encode_gate(manifest, training, gate, parent.model.cohort_seed, parent.model.comparison_fraction)

@@ -1,0 +1,66 @@
+"""Validation sets in the store. Earlier ones are kept for audits."""
+
+import asyncio
+from functools import lru_cache
+
+from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.environment import get_unix_time
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.framing import Message
+from splitrank.store.interface import MAX_COMMIT_BYTES, Store
+from splitrank.store.quota import wait_for_space
+from splitrank.versions.validation_set import ValidationSet, Validator
+
+_HEAD_KEY = "validation/head"
+_SET_PREFIX = "validation/sets/"
+_PART_BYTES = MAX_COMMIT_BYTES // 2
+_RETAINED_SET_COUNT = 8
+
+
+class ValidationHead(Message, frozen=True):
+    number: int = 0
+    set_name: str = ""  # Empty if the catalog has too few held-out sequences.
+    feature_space: bytes = b""
+    held_out_revision: int = 0  # The catalog revision that last replaced the sequences.
+    created_at: float = 0.0
+
+
+async def read_validation_head(store: Store) -> ValidationHead:
+    value = await store.get_value(_HEAD_KEY)
+    return ValidationHead() if value is None else decode_message(value, ValidationHead)
+
+
+async def save_validation_set(
+    store: Store, validation_set: ValidationSet | None, feature_space: bytes, held_out_revision: int
+) -> None:
+    """Make `validation_set` the one for later versions, unless another process saves one meanwhile."""
+    head_value = await store.get_value(_HEAD_KEY)
+    number, name = (await read_validation_head(store)).number + 1, ""
+    if validation_set:
+        encoded = encode_message(validation_set)
+        name = f"{number:010}-{compute_digest(encoded).hex()}"
+        await wait_for_space(store, len(encoded))
+        for offset in range(0, len(encoded), _PART_BYTES):
+            part = encoded[offset : offset + _PART_BYTES]
+            await store.commit(expected={}, puts={f"{_SET_PREFIX}{name}/{offset}": part})
+    head = ValidationHead(number, name, feature_space, held_out_revision, get_unix_time())
+    await store.commit(
+        expected={_HEAD_KEY: head_value},
+        puts={_HEAD_KEY: encode_message(head)},
+        deleted_ranges=[(_SET_PREFIX, f"{_SET_PREFIX}{max(number + 1 - _RETAINED_SET_COUNT, 0):010}")],
+    )
+
+
+@lru_cache(1)
+def _build_validator(encoded: bytes, set_name: str) -> Validator:
+    return Validator(decode_message(encoded, ValidationSet), set_name)
+
+
+async def load_validator(store: Store, set_name: str) -> Validator | None:
+    """Return None if the store no longer has the set."""
+    encoded = b""
+    while part := await store.get_value(f"{_SET_PREFIX}{set_name}/{len(encoded)}"):
+        encoded += part
+    if not set_name.endswith(compute_digest(encoded).hex()):
+        return None
+    return await asyncio.to_thread(_build_validator, encoded, set_name)

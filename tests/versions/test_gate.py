@@ -1,0 +1,207 @@
+"""Which weights the gate serves: its rules alone, and then on a store with an aggregator."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fixtures.aggregation import (
+    DAY_SECONDS,
+    FEATURE_SPACE,
+    create_cohort_ids,
+    create_comparison,
+    create_upload,
+)
+from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
+from splitrank.aggregation.encoding import encode_message
+from splitrank.aggregation.version_records import VersionError
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.held_out import build_validation_set, hold_out_sequences
+from splitrank.catalog.segments import assign_revision
+from splitrank.catalog.view import CatalogView
+from splitrank.model.shapes import decode_manifest_weights
+from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_initial_weights, round_weights
+from splitrank.protocol.messages import UploadKind
+from splitrank.protocol.receipts import LogPosition
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.versions import BaseTally
+from splitrank.versions.audit import audit_version
+from splitrank.versions.gate import advance_gate, open_gate
+from splitrank.versions.gated_manifests import decode_training_weights
+from splitrank.versions.manifests import get_manifest_key
+from splitrank.versions.releases import publish_feature_space, roll_back
+from splitrank.versions.validation_records import save_validation_set
+from splitrank.versions.validation_set import Validator
+
+PRIORS = create_initial_weights()
+SKIP_INDEX = FEATURE_INDEXES["recent_skipped_brand"]
+
+
+@cache
+def create_validation_set(source="views", sequence_count=5000):
+    catalog = LocalCatalog(ITEMS)
+    segment, _ = hold_out_sequences(source, *create_sequences(sequence_count))
+    view = CatalogView([*catalog.view.segments, assign_revision(segment, 1)])
+    return build_validation_set(view, catalog.feature_space)
+
+
+@cache
+def create_validator(*arguments):
+    return Validator(create_validation_set(*arguments))
+
+
+def finish_round(gate, weights, validator=None, report_count=0, win_count=0):
+    version = gate.validation.round_version + 1
+    tallies = [BaseTally(version - 1, 0, report_count, win_count)]
+    return advance_gate(gate, version, weights, tallies, validator, ends_round=True)
+
+
+@given(st.integers(0, 2**32), st.integers(0, 3000))
+@settings(max_examples=20)
+def test_held_out_sequences_are_whole_and_have_two_items(seed, row_count):
+    sequence_indexes, item_numbers = np.random.default_rng(seed).integers([[800], [9]], size=(2, row_count))
+    _, is_kept = hold_out_sequences("orders", sequence_indexes, item_numbers)
+    held_out = set(sequence_indexes[~is_kept])
+    assert not held_out & set(sequence_indexes[is_kept]) and len(held_out) in (0, *range(100, 161))
+    assert all(len(set(item_numbers[sequence_indexes == each])) > 1 for each in held_out)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_repeated_attempts_never_lower_the_held_out_value_or_move_unobserved_weights(seed):
+    validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, PRIORS)
+    for version in range(2, 22):
+        attempt = gate.weights + generator.normal(0, 0.02, WEIGHT_COUNT).astype(np.float32)
+        parent, gate = gate, advance_gate(gate, version, attempt, (), validator, ends_round=False)
+        assert validator.measure_gain(gate.weights, parent.weights).mean >= 0
+    assert gate.validation.accepted_by == "views" and gate.weights[SKIP_INDEX] == PRIORS[SKIP_INDEX]
+
+
+@pytest.mark.parametrize("report_count", [100, 10_000, 4_000_000])
+def test_liars_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count):
+    generator, gate = np.random.default_rng(0), open_gate(1, PRIORS)
+    for _ in range(365):
+        win_count = int(generator.binomial(report_count, 0.95 * 0.495 + 0.05))
+        gate = finish_round(gate, PRIORS / 2, None, report_count, win_count)
+    assert np.array_equal(gate.weights, PRIORS)
+
+
+@pytest.mark.parametrize(
+    ("win_counts", "is_accepted"), [([577], False), ([578], True), ([565, 565], True), ([500, 570], False)]
+)
+def test_trial_accepts_the_compared_candidate_and_not_the_newest_weights(win_counts, is_accepted):
+    gate = finish_round(open_gate(1, PRIORS), 2 * PRIORS)
+    for win_count in win_counts:
+        gate = finish_round(gate, 3 * PRIORS, None, 1000, win_count)
+    assert np.array_equal(gate.weights, 2 * PRIORS if is_accepted else PRIORS)
+
+
+@pytest.mark.parametrize(
+    ("source", "sequence_count", "is_overruled"),
+    [("views", 5000, False), ("views", 500, True), ("orders", 5000, True)],
+)
+def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, is_overruled):
+    validator, candidate = create_validator(source, sequence_count), PRIORS - NEXT_ITEM_DELTA
+    candidate[SKIP_INDEX] = -1
+    gate = finish_round(finish_round(open_gate(1, PRIORS), candidate, validator), PRIORS, validator, 100, 100)
+    assert gate.weights[SKIP_INDEX] == -1 and np.array_equal(gate.weights, candidate) == is_overruled
+
+
+async def fold_uploads(harness, base_version, delta, **options):
+    await harness.submit_all(create_directed_uploads(base_version, delta, 300, **options))
+    return await harness.publish()
+
+
+async def audit_versions(harness, latest):
+    for version in range(1, latest.model.version + 1):
+        assert (await audit_version(harness.stores, version)).mismatches == []
+
+
+async def test_colluding_devices_do_not_change_the_served_weights(start_harness):
+    harness = await start_harness()
+    assert (await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)).model.weights == PRIORS.tobytes()
+
+
+async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(start_harness):
+    harness = await start_harness()
+    config, stores = harness.config, harness.stores
+    await save_validation_set(stores.control, create_validation_set(), FEATURE_SPACE, 1)
+    accepted = await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    assert (
+        accepted.model.weights
+        == round_weights(decode_manifest_weights(accepted)).tobytes()
+        != PRIORS.tobytes()
+    )
+    rejected = await fold_uploads(harness, 2, -NEXT_ITEM_DELTA)
+    assert rejected.model.weights == accepted.model.weights and rejected.training.validation.gain < 0
+    rollback = await roll_back(config, stores, rejected.model.version)
+    assert rollback.model.weights == rollback.training.weights == accepted.model.weights
+    moved = await publish_feature_space(config, stores, b"second space tag")
+    assert (await fold_uploads(harness, 5, NEXT_ITEM_DELTA)).model.weights == moved.model.weights
+    await save_validation_set(stores.control, create_validation_set(), b"second space tag", 1)
+    latest = await harness.publish()
+    assert latest.training.validation.validated_version == 7
+    await audit_versions(harness, latest)
+
+    forged = replace(rejected, model=replace(latest.model, version=3, feature_space=FEATURE_SPACE))
+    await stores.control.commit(expected={}, puts={get_manifest_key(3): encode_message(forged)})
+    assert (await audit_version(stores, 3)).mismatches == ["the validation differs"]
+    for _ in range(7):
+        await save_validation_set(stores.control, None, FEATURE_SPACE, 1)
+    with pytest.raises(VersionError, match="later validation sets"):
+        await audit_version(stores, 2)
+
+
+async def publish_next_round(harness):
+    await harness.advance_cluster_time(DAY_SECONDS / 4)
+    await harness.publish()
+    return await harness.publish()
+
+
+async def test_each_device_of_the_cohort_has_one_vote_in_a_trial_that_outlasts_a_feature_space(start_harness):
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    device_ids = create_cohort_ids(model, 20)
+    uploads = [create_comparison(model.version, each, True) for each in 2 * device_ids]
+    answers = await harness.submit_all(uploads)
+    assert answers.count(RefusalCode.RATE_LIMITED) == 20
+    later = (await harness.publish()).model
+    await harness.restart_aggregator()
+    assert await harness.submit_all(uploads) == answers
+    assert (
+        await harness.submit(create_comparison(later.version, device_ids[0], True))
+        is RefusalCode.RATE_LIMITED
+    )
+    assert isinstance(
+        await harness.submit(create_upload(later.version, device_id=device_ids[0])), LogPosition
+    )
+    moved = (await publish_feature_space(harness.config, harness.stores, b"second space tag")).model
+    assert moved.weights == PRIORS.tobytes()
+    latest = await publish_next_round(harness)
+    assert decode_manifest_weights(latest).astype("<f2").tobytes() == moved.candidate_weights
+    await audit_versions(harness, latest)
+
+
+async def test_deltas_of_the_validated_weights_keep_training_near_those(start_harness):
+    distances = []
+    for kind in (UploadKind.DELTA, UploadKind.TRAINING_DELTA):
+        harness = await start_harness(kind.name)
+        for version in range(1, 31):
+            latest = await fold_uploads(harness, version, NEXT_ITEM_DELTA, kind=kind)
+        distances.append((decode_training_weights(latest) - PRIORS) @ NEXT_ITEM_DELTA)
+    assert 2 < distances[0] < 3.75 < 5 < distances[1]
+
+
+async def test_device_has_four_uploads_a_day_and_retries_do_not_count(start_harness):
+    harness = await start_harness()
+    uploads = [create_upload(device_id=bytes(16)) for _ in range(5)]
+    positions = [await harness.submit(upload) for upload in 2 * uploads[:4]]
+    await harness.assert_counted_once(positions[:4])
+    await harness.restart_aggregator()
+    assert [await harness.submit(upload) for upload in uploads] == [*positions[4:], RefusalCode.RATE_LIMITED]
+    await harness.advance_cluster_time(DAY_SECONDS)
+    await harness.publish()
+    assert isinstance(await harness.submit(create_upload(3, device_id=bytes(16))), LogPosition)
