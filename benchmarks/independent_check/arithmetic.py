@@ -88,25 +88,28 @@ def move_to_feature_space(model, feature_space):
 
 
 def compute_weights(manifest, manifests, deltas):
-    """Return the encoded weights and optimizer state that `manifest` must have if it counted `deltas`."""
+    """Return the training weights and optimizer state that `manifest` must have if it counted `deltas`."""
     dimensions = manifest.model.dimensions
     if manifest.kind == "initial":
         return compute_initial_weights(dimensions), b""
     if manifest.kind == "rollback":
         return manifests[manifest.source_version].model.weights, b""
     parent = manifests[manifest.parent_version]
-    weights = np.frombuffer(parent.model.weights, "<f4").astype(np.float64)
+    state = parent.training_state
+    weights = np.frombuffer(state.weights, "<f4").astype(np.float64)
     if manifest.kind == "feature_space":
-        return move_to_feature_space(parent.model, manifest.model.feature_space), b""
+        return move_to_feature_space(
+            parent.model._replace(weights=state.weights), manifest.model.feature_space
+        ), b""
     if manifest.kind == "shape":
         weights = _convert_values(weights, parent.model.dimensions, dimensions, _get_priors(dimensions))
         return weights.astype("<f4").tobytes(), b""
     if not deltas:
-        return parent.model.weights, parent.optimizer_state
+        return state.weights, state.optimizer_state
     learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule[:5]
-    lag_tolerance, *max_step_sizes = manifest.update_rule[5:]
-    (divisor,) = struct.unpack("<d", parent.optimizer_state) if parent.optimizer_state else (1.0,)
-    total, weighted_count = np.zeros(len(weights)), 0.0
+    lag_tolerance, *max_step_sizes, validated_decay = manifest.update_rule[5:]
+    (divisor,) = struct.unpack("<d", state.optimizer_state) if state.optimizer_state else (1.0,)
+    total, weighted_count, validated_count = np.zeros(len(weights)), 0.0, 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
@@ -115,9 +118,11 @@ def compute_weights(manifest, manifests, deltas):
         scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
         total += (discount * scale) * integer_sum
         weighted_count += discount * len(codewords)
+        validated_count += discount * sum(each.base_version == base and each.kind == 0 for each in deltas)
     count, step = max(len(deltas), buffer_size), learning_rate * total
     priors = np.frombuffer(compute_initial_weights(dimensions), "<f4")
     step -= (weight_decay * weighted_count) * (weights - priors)
+    step -= (validated_decay * validated_count) * (weights - np.frombuffer(parent.model.weights, "<f4"))
     for part, limit in zip(np.split(step, [_LINEAR_COUNT]), max_step_sizes, strict=True):
         if part.any():
             size = math.sqrt(math.fsum((part / (count * divisor)) ** 2) / len(part))

@@ -165,8 +165,8 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             versions.append(exchange.response.model_version)
             request = create_next_request(request, exchange.response)
         base_version = random.choice(versions) if random.random() < 0.2 else versions[-1]
-        kind = int(random.random() < 0.1)
-        payload = bytes([random.randrange(2 if kind else 16)])
+        kind = 1 if random.random() < 0.1 else random.choice((0, 2))
+        payload = bytes([random.randrange(2 if kind == 1 else 16)])
         upload = wire.UploadRequest(token, os.urandom(16), base_version, kind, payload)
         attempts, draw = [upload], random.random()
         if draw < 0.1:

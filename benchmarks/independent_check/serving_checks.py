@@ -16,12 +16,14 @@ def check_versions(evidence):
     models_by_version, references_by_version = {}, {}
     for model in filter(None, models):
         # Only the devices that are to send comparisons get the reference weights.
-        reference = model.reference_weights
-        is_sent = reference or model.comparison_fraction
+        reference = model.reference_weights, model.candidate_weights, model.cohort_seed
+        is_sent = any(reference) or model.comparison_fraction
         has_other_reference = (
             is_sent and references_by_version.setdefault(model.version, reference) != reference
         )
-        content = model._replace(reference_weights=b"", comparison_fraction=0)
+        content = model._replace(
+            reference_weights=b"", candidate_weights=b"", cohort_seed=b"", comparison_fraction=0
+        )
         if models_by_version.setdefault(model.version, content) != content or has_other_reference:
             yield f"version {model.version} has two contents"
         if hashlib.shake_128(model.weights).digest(16) != model.weights_digest:

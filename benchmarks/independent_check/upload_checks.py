@@ -1,5 +1,6 @@
 """The promises about uploads. Each check yields its violations."""
 
+import hashlib
 from collections import Counter, defaultdict
 from itertools import combinations
 
@@ -51,13 +52,21 @@ def check_retries(evidence):
             yield f"upload {key[1].hex()} was acknowledged with {count} contents"
 
 
+def _is_in_cohort(upload, model):
+    digest = hashlib.shake_128(model.cohort_seed + upload.token[2:18]).digest(4)
+    return int.from_bytes(digest, "little") < model.comparison_fraction * 2**32
+
+
 def check_refusals(evidence):
     """A permanent refusal is truthful, and nothing that was refused as invalid is acknowledged."""
     history = evidence.history
     content_counts = Counter(upload.upload_id for upload in evidence.attempts)
     published = sorted(evidence.manifests.items())
     for upload, attempts in evidence.attempts.items():
-        is_valid, name = upload.payload[0] < (2 if upload.kind else 16), _describe_upload(upload)
+        base, name = evidence.manifests.get(upload.base_version), _describe_upload(upload)
+        is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
+        if is_valid and upload.kind == 1:  # A restore may have lost the version that names the cohort.
+            is_valid = _is_in_cohort(upload, base.model) if base else upload in evidence.receipts
         codes = {each.code: each.end for each in reversed(attempts)}  # The first time of each.
         if "ok" in codes and (not is_valid or codes.keys() & {"stale", "conflict", "malformed"}):
             yield f"{name} got the answers {sorted(codes)}"
@@ -91,13 +100,19 @@ def check_erasures(evidence):
 
 
 def _count_uploads(uploads):
-    return Counter((each.base_version, each.kind, each.kind and each.payload[0]) for each in uploads)
+    return Counter((each.base_version, each.kind, each.kind == 1 and each.payload[0]) for each in uploads)
 
 
 def _count_tallies(manifest):
     counts = Counter()
-    for base, delta_count, comparison_count, win_count in manifest.tallies:
-        counts.update({(base, 0, 0): delta_count, (base, 1, 0): comparison_count - win_count})
+    for base, delta_count, comparison_count, win_count, training_count in manifest.tallies:
+        counts.update(
+            {
+                (base, 0, 0): delta_count - training_count,
+                (base, 2, 0): training_count,
+                (base, 1, 0): comparison_count - win_count,
+            }
+        )
         counts[base, 1, 1] += win_count
     return +counts
 
@@ -125,9 +140,9 @@ def check_weights(evidence):
         for extra in combinations(candidates, surplus.total()):
             uploads = [*reported, *extra]
             deltas = [
-                each for each in uploads if not each.kind and each.base_version >= manifest.min_base_version
+                each for each in uploads if each.kind != 1 and each.base_version >= manifest.min_base_version
             ]
-            published = manifest.model.weights, manifest.optimizer_state
+            published = manifest.training_state.weights, manifest.training_state.optimizer_state
             if _count_uploads(uploads) == tallies and published == compute_weights(
                 manifest, evidence.manifests, deltas
             ):

@@ -55,8 +55,9 @@ globals().update(_RECORD_CLASSES)  # Each message of the schema is a named tuple
 Manifest = namedtuple(
     "Manifest",
     "model kind parent_version source_version epoch min_base_version log_ends tallies update_rule "
-    "optimizer_state published_at",
+    "training_state published_at",
 )
+TrainingState = namedtuple("TrainingState", "optimizer_state weights validation")
 # `rows` are dictionaries with the table's columns only, by the field names of Item.
 Table = namedtuple("Table", "feature_space slots scores rows")
 Item = namedtuple(
@@ -117,7 +118,10 @@ def decode_manifest(body):
     manifest = Manifest(*msgspec.msgpack.decode(split_frames(body)[0]))
     model = _RECORD_CLASSES["Model"](*manifest.model)
     privacy = _RECORD_CLASSES["PrivacyParameters"](*model.privacy)
-    return manifest._replace(model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)))
+    return manifest._replace(
+        model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)),
+        training_state=TrainingState(*manifest.training_state),
+    )
 
 
 def get_tag(request, response):

@@ -101,17 +101,27 @@ def change_last_tally(run, delta_count_change):
     run.manifests[-1] = replace(run.manifests[-1], tallies=(tally,))
 
 
-def change_last_weights(run, weights):
-    encoded = np.asarray(weights, "<f4").tobytes()
+def change_last_training(run, **changes):
+    last = run.manifests[-1]
+    run.manifests[-1] = replace(last, training_state=replace(last.training, **changes))
+
+
+def change_last_served_weights(run, weights):
+    encoded = np.asarray(weights, "<f2").astype("<f4").tobytes()
     model = replace(run.manifests[-1].model, weights=encoded, weights_digest=compute_digest(encoded))
     run.manifests[-1] = replace(run.manifests[-1], model=model)
 
 
+def change_last_weights(run, weights):
+    change_last_training(run, weights=np.asarray(weights, "<f4").tobytes())
+    change_last_served_weights(run, weights)
+
+
 def get_last_weights(run):
-    return np.frombuffer(run.manifests[-1].model.weights, "<f4").copy()
+    return np.frombuffer(run.manifests[-1].training.weights, "<f4").copy()
 
 
-def add_rollback(run, **changes):
+def add_rollback(run, optimizer_state=b"", **changes):
     source = run.manifests[4]
     fields = {
         "model": replace(source.model, version=LAST_VERSION + 1),
@@ -120,7 +130,9 @@ def add_rollback(run, **changes):
         "source_version": source.model.version,
         "min_base_version": LAST_VERSION + 1,
         "tallies": (),
-        "optimizer_state": b"",
+        "training_state": replace(
+            source.training, optimizer_state=optimizer_state, weights=source.model.weights
+        ),
     }
     run.manifests.append(replace(run.manifests[-1], **fields | changes))
 
@@ -224,6 +236,7 @@ def test_restore_counts_what_the_backup_holds_and_loses_later_receipts(run):
     run.manifests.append(
         replace(last, kind=VersionKind.RESTORE, epoch=50, model=replace(last.model, version=50))
     )
+    change_last_training(run, validation=replace(last.training.validation, validated_version=50))
     assert list_failed_checks(run) == set()
     backup_ends = run.manifests[-2].log_ends
     run.manifests[-1] = replace(run.manifests[-1], log_ends=backup_ends, tallies=())
@@ -250,7 +263,17 @@ def test_u5_one_weight_is_off(run):
 
 @pytest.mark.parametrize("state", [b"", b"short", np.float64(1.5).tobytes()])
 def test_u5_optimizer_state_lost_or_wrong(run, state):
-    run.manifests[-1] = replace(run.manifests[-1], optimizer_state=state)
+    change_last_training(run, optimizer_state=state)
+    assert list_failed_checks(run) == {"U5"}
+
+
+def test_u5_served_weights_change_without_a_decision(run):
+    change_last_training(run, validation=run.manifests[-2].training.validation)
+    assert list_failed_checks(run) == {"U5"}
+
+
+def test_u5_served_weights_were_never_trained(run):
+    change_last_served_weights(run, get_last_weights(run) + 0.25)
     assert list_failed_checks(run) == {"U5"}
 
 

@@ -10,7 +10,16 @@ from splitrank.protocol.wire import parse_message
 def measure_response_parts(body: bytes, response: SyncResponse, feature_space: bytes) -> Counter[str]:
     """Return the byte count of each part. Raise ProtocolError for a bad frame, or a vector of another tag."""
     model, dictionary = response.model, response.display_dictionary
-    sizes = Counter(fill=len(dictionary), model=len(model.weights + model.reference_weights) if model else 0)
+    sizes = Counter(
+        fill=len(dictionary),
+        model=sum(
+            map(
+                len, (model.weights, model.reference_weights, model.training_weights, model.candidate_weights)
+            )
+        )
+        if model
+        else 0,
+    )
     start = read_frame(body)[1]
     sizes["response"] = start - sizes.total()
     new_block_count = response.block_count - response.kept_block_count  # Blocks precede overlays.

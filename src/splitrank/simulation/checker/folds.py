@@ -96,6 +96,13 @@ def _check_tally(
             "version %d tallies %d wins for version %d, but devices reported %d",
             *(version, tally.comparison_win_count, base_version, contribution.comparison_win_count),
         )
+    if contribution.delta_count and differences[0] == 0:
+        findings.expect(
+            Check.U5,
+            tally.training_delta_count == contribution.training_delta_count,
+            "version %d tallies %d deltas of the training weights of version %d, but devices sent %d",
+            *(version, tally.training_delta_count, base_version, contribution.training_delta_count),
+        )
     return not any(differences)
 
 
@@ -125,7 +132,7 @@ def _check_weights(
     manifests: Mapping[int, Manifest],
     summary: PartSummary,
 ) -> None:
-    version, weights = manifest.model.version, read_weights(manifest.model.weights)
+    version, weights = manifest.model.version, read_weights(manifest.training.weights)
     expected_weights, expected_divisor = recompute_fold(manifest, contributions, manifests)
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
     is_reproduced = np.allclose(weights, expected_weights, rtol=_RELATIVE_TOLERANCE, atol=_ABSOLUTE_TOLERANCE)

@@ -6,12 +6,19 @@ import struct
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from splitrank.model.shapes import get_layout
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.simulation.checker.findings import Check, Findings
-from splitrank.simulation.checker.reference_learning import convert_values, has_valid_weights, read_weights
+from splitrank.simulation.checker.reference_learning import (
+    convert_values,
+    has_valid_weights,
+    read_weights,
+    round_weights,
+)
 
 _RECEIPT_POSITION = struct.Struct("<IHQI")
 _RESETTING_KINDS = (VersionKind.INITIAL, VersionKind.ROLLBACK, VersionKind.FEATURE_SPACE)
@@ -88,6 +95,8 @@ def check_manifests(manifests: Mapping[int, Manifest], findings: Findings) -> No
             )
         else:
             _check_succession(previous, manifest, findings)
+        if is_finite and not isinstance(manifest.training_state, bytes):
+            _check_validated_weights(previous or manifest, manifest, findings)
         if manifest.kind == VersionKind.ROLLBACK:
             _check_rollback(manifest, manifests.get(manifest.source_version), findings)
         previous = manifest
@@ -126,7 +135,8 @@ def _check_succession(parent: Manifest, manifest: Manifest, findings: Findings) 
         layout = get_layout(manifest.shape)
         kept = convert_values(read_weights(parent.model.weights), parent.model, manifest.model, layout.priors)
         is_kept = (
-            kept.clip(layout.lower_bounds, layout.upper_bounds) == read_weights(manifest.model.weights)
+            round_weights(kept.clip(layout.lower_bounds, layout.upper_bounds))
+            == read_weights(manifest.model.weights)
         ).all()
         findings.expect(Check.U5, is_kept, "version %d loses weights in a change of shape", version)
     elif manifest.shape != parent.shape:
@@ -141,6 +151,27 @@ def _check_succession(parent: Manifest, manifest: Manifest, findings: Findings) 
         )
 
 
+def _check_validated_weights(parent: Manifest, manifest: Manifest, findings: Findings) -> None:
+    """The weights that rank change only with a recorded decision, and only to weights that were trained."""
+    model, training = manifest.model, manifest.training
+    weights, training_weights = read_weights(model.weights), round_weights(read_weights(training.weights))
+    if manifest.kind == VersionKind.FEATURE_SPACE:
+        sources = [read_weights(parent.model.weights), round_weights(get_layout(manifest.shape).priors)]
+    elif manifest.kind not in (VersionKind.FOLD, VersionKind.RESTORE):
+        sources = [training_weights]
+    else:
+        sources = [round_weights(read_weights(parent.model.weights))]
+        if training.validation.validated_version == model.version and training.validation.accepted_by:
+            sources += [training_weights, np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
+    is_explained = np.any([weights == each for each in sources if len(each) == len(weights)], axis=0).all()
+    findings.expect(Check.U5, bool(is_explained), "version %d serves unvalidated weights", model.version)
+    sent_weights = np.frombuffer(model.training_weights, "<f2") if model.training_weights else weights
+    is_sent = np.array_equal(sent_weights, training_weights)
+    findings.expect(
+        Check.U5, is_sent, "devices get other training weights than version %d has", model.version
+    )
+
+
 def _check_rollback(manifest: Manifest, source: Manifest | None, findings: Findings) -> None:
     model = manifest.model
     findings.expect(
@@ -153,7 +184,7 @@ def _check_rollback(manifest: Manifest, source: Manifest | None, findings: Findi
     )
     findings.expect(
         Check.V4,
-        manifest.min_base_version >= model.version and not manifest.optimizer_state,
+        manifest.min_base_version >= model.version and not manifest.training.optimizer_state,
         "rollback %d keeps the deltas or the optimizer state of the defective version",
         model.version,
     )

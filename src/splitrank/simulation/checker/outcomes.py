@@ -126,6 +126,7 @@ class OutcomeResolver:
             is_valid = model is not None and payload in (b"\0", b"\1")
         else:
             contribution.delta_count += 1
+            contribution.training_delta_count += kind == UploadKind.TRAINING_DELTA
             levels = model and reference.decode_payload(payload, model, device_id)
             is_valid = levels is not None
             if isinstance(levels, np.ndarray) and outcome.status == OutcomeStatus.COUNTED:

@@ -112,9 +112,13 @@ def read_weights(encoded: bytes) -> Vector:
     return np.frombuffer(encoded, "<f4").astype(np.float64)
 
 
+def round_weights(weights: NDArray[np.floating]) -> Vector:
+    return weights.astype(np.float32).astype(np.float16).astype(np.float64)
+
+
 def read_step_divisor(manifest: Manifest) -> float:
     """Return the value of the optimizer state; NaN if it is malformed."""
-    state = manifest.optimizer_state
+    state = manifest.training.optimizer_state
     return float(struct.unpack("<d", state)[0]) if len(state) == 8 else math.nan if state else 1.0
 
 
@@ -123,12 +127,12 @@ def recompute_fold(
 ) -> tuple[Vector, float]:
     """Return the weights and the step divisor of `manifest`, given its counted uploads by base version."""
     parent, rule = manifests[manifest.parent_version], manifest.update_rule
-    parent_weights, divisor = read_weights(parent.model.weights), read_step_divisor(parent)
+    parent_weights, divisor = read_weights(parent.training.weights), read_step_divisor(parent)
     delta_count = sum(contribution.delta_count for contribution in contributions.values())
     if delta_count == 0:
         return parent_weights, divisor
     layout, zeros = get_layout(parent.shape), np.zeros(len(parent_weights))
-    weighted_sum, weighted_count = zeros.copy(), 0.0
+    weighted_sum, weighted_count, validated_count = zeros.copy(), 0.0, 0.0
     for base_version, contribution in contributions.items():
         if contribution.delta_count:
             base = manifests[base_version].model
@@ -141,9 +145,12 @@ def recompute_fold(
                 scale /= 8
             weighted_sum += lag_weight * scale * integer_sum
             weighted_count += (lag_weight if rule.lag_tolerance else 1) * contribution.delta_count
+            validated_count += lag_weight * (contribution.delta_count - contribution.training_delta_count)
     fill_fraction, freshness = min(delta_count / rule.buffer_size, 1.0), weighted_count / delta_count
     step = rule.learning_rate * weighted_sum / delta_count * fill_fraction / divisor
     step -= rule.weight_decay * (parent_weights - layout.priors) * fill_fraction * freshness / divisor
+    drift = parent_weights - read_weights(parent.model.weights)
+    step -= rule.validated_decay * drift * fill_fraction * validated_count / delta_count / divisor
     is_network = np.array(["unit_" in spec.name for spec in layout.specs])
     for mask, max_size in ((~is_network, rule.max_step_size), (is_network, rule.max_network_step_size)):
         if step[mask].any():
