@@ -86,6 +86,8 @@ Both changes double the gain without any attack. Neither matters on REES46, whos
 
 ## Open
 
+Release 0.3.0 ended the reuse of events and the item reports, and added [a gate](validated-weights.md). This list is from before that.
+
 - The goal is about met only on simulated shoppers, whose sessions have hundreds of tiles. With each user's history, REES46 comes close, but
   mostly because the gain is then nine times as large: version 1 demotes revisits, and those shoppers revisit often.
 - The figures are for 5% of the uploads. The server accepts 16 uploads a day from a device, and an honest one sends 2. An attacker can also

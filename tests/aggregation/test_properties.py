@@ -3,6 +3,7 @@
 import contextlib
 import struct
 import zlib
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
 from splitrank.aggregation.uploads import ROW_DTYPE, ROW_STRUCT, UploadTable
-from splitrank.aggregation.verdicts import PayloadFormat, Policy, Quota, Verdict, classify_uploads
+from splitrank.aggregation.verdicts import Policy, Quota, Verdict, classify_uploads
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind, UploadRequest
@@ -33,7 +34,16 @@ requests = st.builds(
     st.sampled_from([b"\x00", b"\x01", b"\x00", b"\x0f", b"\x10", b""]),
 )
 batches = st.lists(st.tuples(identifiers, requests), max_size=12)
-PAYLOAD_FORMAT = PayloadFormat(DEFAULT_PRIVACY, weight_count=10)
+RECORDS = {
+    version: SimpleNamespace(
+        privacy=DEFAULT_PRIVACY,
+        weight_count=10,
+        cohort_seed=b"seed",
+        cohort_fraction=version % 2,
+        round_version=0,
+    )
+    for version in range(1, 5)
+}
 
 
 def classify_by_model(device_id, request, log, policy):
@@ -47,14 +57,18 @@ def classify_by_model(device_id, request, log, policy):
             return (Verdict.DUPLICATE, sequence) if logged == request else (Verdict.CONFLICT, None)
     if 1 <= request.base_version < head.staleness_floor:
         return Verdict.STALE, None
-    if request.base_version not in policy.format_by_version:
+    if request.base_version not in policy.record_by_version:
         return Verdict.UNKNOWN_VERSION, None
-    if len(request.payload) != 1 or request.payload[0] >= (16 if request.kind == UploadKind.DELTA else 2):
+    if len(request.payload) != 1 or request.payload[0] >= (
+        2 if request.kind == UploadKind.COMPARISON else 16
+    ):
         return Verdict.MALFORMED, None
     if policy.is_store_full:
         return Verdict.STORE_FULL, None
     if any(sum(sequence > after for sequence, _ in entries) >= limit for after, limit in policy.quotas):
         return Verdict.RATE_LIMITED, None
+    if request.kind == UploadKind.COMPARISON and not RECORDS[request.base_version].cohort_fraction:
+        return Verdict.MALFORMED, None
     log.append((head.sequence + 1, device_id, request))
     return Verdict.ACCEPTED, head.sequence + 1
 
@@ -71,7 +85,7 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             deleted_sequence = max(sequence - 5, 0)
             head = Head(0, sequence, 0, deleted_sequence, 0, round_index // 5, round_index // 10)
             quotas = (Quota(max(sequence - unfolded_count, 0), 2), Quota(deleted_sequence, 3))
-            policy = Policy(head, dict.fromkeys(range(1, 5), PAYLOAD_FORMAT), quotas, fullness == 9)
+            policy = Policy(head, RECORDS, quotas, fullness == 9)
             index.drop_through(deleted_sequence)
             table = create_table(uploads)
             classification = classify_uploads(table, index, policy)
@@ -153,7 +167,7 @@ def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, r
         )
         assert type(decoded) is type(message)
         if isinstance(decoded, AppendRequest):
-            policy = Policy(Head(), {1: PAYLOAD_FORMAT}, (Quota(0, 1),), is_store_full=False)
+            policy = Policy(Head(), RECORDS, (Quota(0, 1),), is_store_full=False)
             assert len(classify_uploads(decoded.uploads, UploadIndex(), policy).verdicts) == len(
                 decoded.uploads
             )

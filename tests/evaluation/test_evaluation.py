@@ -184,7 +184,10 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     assert hit_rates["best_sellers"] == pytest.approx(10 / 400, rel=0.01)
     for variant in ("initial_weights", "shuffled_identifiers"):
         assert hit_rates["returning_device"] > 2 * report[variant]["hit_rate_at_10"]
-    assert report["learning_curve"][-1]["upload_count"] == counts["upload_count"] == 400
+    assert (
+        report["learning_curve"][-1]["upload_count"] == counts["upload_count"] == 316
+    )  # And 84 comparisons.
+    assert report["validated_by"] == "comparisons"
     assert (counts["target_count"], counts["scored_target_count"]) == (200, 150)
 
 

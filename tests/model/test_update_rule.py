@@ -40,7 +40,7 @@ def test_a_large_buffer_lengthens_a_short_step_up_to_the_limit():
 @pytest.mark.parametrize(("lag", "delta_count"), [(0, 1000), (0, 10**6), (29, 10**6)])
 def test_constant_deltas_move_a_weight_equally_far_at_any_buffer_size_and_lag(lag, delta_count):
     weights, state = create_initial_weights(), INITIAL_OPTIMIZER_STATE
-    for _ in range(1500):
+    for _ in range(3000):
         weights, state = fold_deltas(weights, state, [create_sum(lag, delta_count, delta=0.001)], RULE)
     assert weights[-1] == pytest.approx(0.001 * RULE.learning_rate / RULE.weight_decay, rel=0.05)
 

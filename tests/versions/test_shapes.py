@@ -18,6 +18,7 @@ from splitrank.protocol.messages import Outcome, OutcomeStatus
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import ModelShape, VersionKind
 from splitrank.versions.audit import audit_version
+from splitrank.versions.gated_manifests import decode_training_weights
 from splitrank.versions.lineage import Draft, commit_version, create_reshaped_manifest, read_parent
 from splitrank.versions.publisher import publish_if_due
 from splitrank.versions.releases import publish_feature_space, roll_back
@@ -48,9 +49,9 @@ async def publish_shape(config, stores, shape):
     return await commit_version(config.aggregation, stores.control, draft, record)
 
 
-def get_weights_by_name(manifest):
+def get_weights_by_name(manifest, decode_weights=decode_manifest_weights):
     names = [spec.name for spec in get_layout(manifest.shape).specs]
-    return dict(zip(names, decode_manifest_weights(manifest).tolist(), strict=True))
+    return dict(zip(names, decode_weights(manifest).tolist(), strict=True))
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -84,7 +85,7 @@ async def test_new_shape_keeps_what_was_learned_and_counts_uploads_in_flight(sta
         assert (manifest.kind, manifest.shape) == (VersionKind.SHAPE, shape)
         assert learned.items() <= get_weights_by_name(manifest).items()
         positions += await harness.submit_all(late_uploads)
-        weights.append(get_weights_by_name(await harness.publish()))
+        weights.append(get_weights_by_name(await harness.publish(), decode_training_weights))
         await harness.assert_counted_once(positions)
     assert weights[1] != learned
     assert weights[0] == weights[1] | {f"matrix_{row}_{column}": 0.25 for row, column in np.ndindex(3, 4)}

@@ -1,0 +1,66 @@
+# Validated weights
+
+## Problem
+
+[No update rule stops 5% of colluding devices](colluding-devices.md). On KuaiRand they took the AUC from version 1's 0.525 to 0.44, and that model was served.
+
+Figures are gains over version 1 on validation sessions, after 60,000 projected uploads and with one seed. The exploratory ones had an error in the
+rank of a few targets, which the TypeScript conformance vectors later exposed.
+
+## What a held-out set measures
+
+| Gain, in standard errors, on 4,000 held-out sessions | True gain | Hit | Smooth hit | AUC against random items |
+|---|--:|--:|--:|--:|
+| REES46 with orders, honest | +0.021 | 11.3 | 17.4 | 14.0 |
+| The same, steepest attack | 0.000 | 1.6 | 4.6 | 9.0 |
+| KuaiRand, honest | +0.051 | 2.3 | 2.0 | 7.7 |
+| The same, inverted mean | -0.078 | 1.9 | 1.8 | -11.5 |
+
+The hit rate alone prefers the attacked model on KuaiRand, where retrieval finds 2% of the targets. The AUC alone misses the attack on REES46. Two separate
+tests with a tolerance each could lose a little in every step, so the gate uses one sum, which every change must raise.
+
+**Unobserved weights.** Views have no skips. Attackers who pushed only such weights cut KuaiRand's gain from 0.051 to 0.042, with no effect on the held-out
+value. Keeping those weights at their served values gives 0.050, and costs an honest run 0.0002. Trials can still change them.
+
+**Orders are weak evidence.** REES46's 201 held-out buyers show the honest gain at 1.8 standard errors, and an AUC that falls by 4.1. The first plan,
+in which orders exclude comparisons, would therefore have served version 1 forever. Now comparisons continue beside orders, and overrule them.
+
+## What a comparison measures
+
+Liars add 0.05 to the net vote, which is the share of wins minus that of losses. So a smaller honest vote can never be believed.
+
+| Net vote for the honest model, by sessions in one report | 1 | 3 | 10 |
+|---|--:|--:|--:|
+| REES46, hits | 0.03 | 0.08 | 0.22 |
+| REES46, sign of the smooth hits | 0.11 | 0.28 | 0.51 |
+| The same for an attacked model without gain | 0.04 | 0.09 | 0.18 |
+| KuaiRand, ordered pairs | 0.02 | 0.03 | 0.12 |
+
+- One session is too little. A report therefore covers the last 192 events, although they have trained a delta. An event enters only one report, so
+  its epsilon is at most 8 instead of 20. A cohort that never trains would keep it at 4, but attackers could then collect identifiers in that cohort.
+- The sign of the smooth hits rewards tiny gains. The randomizer's margin of 0.25 makes those nearly a fair bit.
+- On simulated shoppers, DCG gave -0.08 to a candidate with 16% more taps, because the served weights chose the first tile. Ordered pairs gave +0.25.
+- The first version counted a tie as the better rank. Version 1 has many ties on KuaiRand, and so won by 0.2 to 0.3.
+- A trial is tested only at the end of a day. Liars report at once and honest devices over hours, so an earlier test would hear mostly liars.
+
+A trial cannot see the scale of the weights on displayed tiles, and after its first large gain it accepts few smaller ones.
+
+## Longer steps
+
+Ending the reuse of events cut KuaiRand's gain from 0.066 to 0.050. The weight decay had been tripled against attacks, which the gate now handles.
+
+| Learning rate, decay, annealing rate | KuaiRand | REES46 | Online Retail |
+|---|--:|--:|--:|
+| 3, 0.018, 0.05 | 0.050 | 0.0213 | 0.0135 |
+| 3, 0.006, 0.05 | 0.053 | 0.0215 | 0.0136 |
+| **3, 0.006, 0.015** | 0.056 | 0.0221 | |
+| 5, 0.006, 0.005 | 0.057 | 0.0244 | 0.0150 |
+| 8, 0.012, 0.02 | 0.058 | 0.0247 | 0.0151 |
+
+No setting recovers the rest. The learning rate stays, because the weights of late uploads were fitted to it.
+
+## Clients with one set of weights
+
+A client of 0.2.0 trains from the validated weights, so its deltas do not shrink as the training weights move. Treating them as late deltas would only slow that
+drift. The fold instead pulls the training weights toward the validated ones in proportion to such deltas, which bounds their distance. Its comparison
+is the log likelihood, which attackers can raise while the hit rate falls, so it is not asked in trials.
