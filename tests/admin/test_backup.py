@@ -12,6 +12,7 @@ import pytest
 
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import open_operator
 from splitrank.aggregation.client import UploadClient
 from splitrank.cluster.launcher import LocalCluster
@@ -23,6 +24,7 @@ from splitrank.protocol.receipts import verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
+from splitrank.store.fencing import require_recovery
 from splitrank.store.interface import MAX_COMMIT_BYTES, get_prefix_range
 from splitrank.versions.audit import audit_version
 from splitrank.versions.follower import VersionFollower
@@ -192,3 +194,15 @@ async def test_backup_that_cannot_be_restored_is_not_written(tmp_path, lost_pref
         with pytest.raises(SplitRankError, match="trial restore failed"):
             await create_backup(operator, tmp_path / "backup", ignore_progress)
     assert [path.name for path in tmp_path.iterdir()] == ["cluster"]
+
+
+async def test_floor_from_before_a_recovery_restores_above_every_later_version(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "old").config) as operator:
+        await operator.import_catalog(ITEMS)
+        await require_recovery(operator.stores.control)
+        await finish_recovery(operator)
+        await create_backup(operator, tmp_path / "backup", ignore_progress)
+        lost_version = (await operator.publish()).model.version
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
+        manifest = await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+    assert manifest.model.version > lost_version > 100_000

@@ -16,6 +16,7 @@ from fixtures.aggregation import (
 from fixtures.catalog import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.epochs import finish_recovery
 from splitrank.admin.operator import Operator
 from splitrank.catalog import maintenance
 from splitrank.cluster import key_rotation
@@ -23,6 +24,7 @@ from splitrank.cluster.launcher import LocalCluster
 from splitrank.errors import SplitRankError
 from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.refusals import RefusalCode
+from splitrank.store.fencing import FencedError, require_recovery
 
 pytestmark = pytest.mark.slow
 
@@ -176,3 +178,23 @@ def test_suspended_key_rotation_does_not_replace_an_activated_key(tmp_path):
     token_keys, _ = key_rotation.update_key_files(tmp_path, add_key_after_another_rotation)
     assert activated_keys.items() <= token_keys.keys.items()
     assert key_rotation.update_key_files(tmp_path, key_rotation.activate_key)[0].keys == token_keys.keys
+
+
+@pytest.mark.parametrize(
+    "key_fragment", ["restoring/plan", "catalog/head", "shards/0000/head", "versions/latest"]
+)
+async def test_another_node_finishes_a_suspended_recovery_in_one_epoch(harness, key_fragment, monkeypatch):
+    monkeypatch.setattr("splitrank.store.leases.LEASE_TIMEOUT_SECONDS", 0)
+    positions = []
+
+    async def finish_and_serve():
+        await finish_recovery(harness.operator)
+        harness.start_aggregator()
+        positions.append(await harness.submit(create_upload(await harness.operator.get_latest_version())))
+
+    await require_recovery(harness.stores.control)
+    operator = suspend_once(harness, lambda _, keywords: is_writing(keywords, key_fragment), finish_and_serve)
+    with contextlib.suppress(FencedError):
+        await finish_recovery(operator)
+    await harness.assert_counted_once(positions)
+    assert 100_000 < (await harness.operator.publish()).epoch == positions[0].epoch < 200_000

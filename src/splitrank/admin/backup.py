@@ -182,6 +182,8 @@ async def restore_backup(
     async with SqliteStore(path, is_read_only=True) as backup:
         summary = await _verify_backup(backup, path, report_progress)
         parent = await read_parent(config.aggregation, backup)  # Raises if shard_count differs.
+        if version_floor < parent.record.epoch:  # It predates a jump, so the highest version is unknown.
+            version_floor = summary.version + _VERSION_HEADROOM
         _check_version_floor(version_floor, summary.version)
         if (stores := await start_incarnation(operator.stores, {LATEST_KEY: None})) is None:
             raise SplitRankError(_HAS_VERSIONS_MESSAGE)
