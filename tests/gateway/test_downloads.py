@@ -39,6 +39,7 @@ def test_downloads_are_refused_under_overload_and_beyond_the_egress_limit():
     with pytest.raises(RefusalError, match="shed"):
         downloads.answer_download(create_head(""), bytes(1000))
     monitor.shed_level = ShedLevel.NONE
-    assert downloads.answer_download(create_head(""), bytes(1000)).body == bytes(1000)
+    unread = [downloads.answer_download(create_head(""), bytes(1000)) for _ in range(10)]
+    unread[0].record_sent(1000)
     with pytest.raises(RefusalError, match="download_bytes_per_second"):
         downloads.answer_download(create_head(""), b"x")

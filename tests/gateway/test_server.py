@@ -244,16 +244,18 @@ async def test_slow_reader_gets_one_response_buffered_and_times_out(start_server
 @pytest.mark.slow
 async def test_slow_reader_that_progresses_outlasts_the_transfer_timeout(start_server, tls_enabled):
     echo = await start_server(tls_enabled=tls_enabled, transfer_timeout_seconds=600, idle_timeout_seconds=600)
-    connection, table, body = await echo.connect(), echo.server.table, LARGE_BODY * 64
+    connection, table, body, sizes = await echo.connect(), echo.server.table, LARGE_BODY * 64, []
     connection.writer.write(b"GET /deferred HTTP/1.1\r\nConnection: close\r\n\r\n")
-    (await wait_until(lambda: echo.deferred_responses))[0].set_result(Response(OK_HEAD, body))
+    (await wait_until(lambda: echo.deferred_responses))[0].set_result(
+        Response(OK_HEAD, body, record_sent=sizes.append)
+    )
     await connection.reader.readuntil(b"\r\n\r\n")
     sweep, table.close_overdue_connections = table.close_overdue_connections, lambda: None
     for _ in range(64):
         assert await connection.reader.readexactly(len(LARGE_BODY)) == LARGE_BODY
         with override_clock(get_monotonic_time=lambda: table.coarse_time + 20):
             sweep()
-    assert await connection.read_until_closed() == b""
+    assert await connection.read_until_closed() == b"" and sum(sizes) == len(body)
 
 
 @pytest.mark.slow

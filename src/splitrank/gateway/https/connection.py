@@ -5,7 +5,7 @@ import math
 import socket
 import ssl
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -63,6 +63,7 @@ class Connection:
         "_is_handshaking",
         "_polled_events",
         "_progress",
+        "_record_sent",
         "_socket",
         "_source_host",
         "_tls_session",
@@ -91,6 +92,7 @@ class Connection:
         self._codec: HttpCodec | WebSocketCodec = HttpCodec()
         self._unsent = b""
         self._unsent_body: bytes | memoryview = b""  # The plaintext that follows `_unsent`.
+        self._record_sent: Callable[[int], None] | None = None
         self._is_closing = False  # The last response has been encoded.
         self._is_discarding = False  # The peer may still be sending a refused request.
         context.table.connections[self.descriptor] = self
@@ -232,9 +234,15 @@ class Connection:
         if self._is_closing and self._codec.has_next_request:
             self._codec.has_next_request, self._is_discarding = False, True
         prefix, body = self._codec.encode_response(response, head.method, is_persistent=not self._is_closing)
-        if len(body) > _SLICE_BYTES:
-            self._unsent_body = memoryview(body)[_SLICE_BYTES:]
-        return prefix + body[:_SLICE_BYTES]
+        self._unsent_body, self._record_sent = body, response.record_sent
+        return prefix + self._take_body_slice()
+
+    def _take_body_slice(self) -> bytes | memoryview:
+        body = self._unsent_body
+        self._unsent_body = memoryview(body)[_SLICE_BYTES:] if len(body) > _SLICE_BYTES else b""
+        if self._record_sent:
+            self._record_sent(min(len(body), _SLICE_BYTES))
+        return body[:_SLICE_BYTES]
 
     def _queue_bytes(self, plaintext: bytes) -> None:
         tls, session = self._context.tls, self._tls_session
@@ -248,9 +256,8 @@ class Connection:
             sent_count = 0
         self._unsent = self._unsent[sent_count:]
         metrics.BYTES.counts["sent"] += sent_count
-        if (body := self._unsent_body) and not self._unsent:
-            self._unsent_body = body[_SLICE_BYTES:] or b""
-            self._queue_bytes(bytes(body[:_SLICE_BYTES]))
+        if self._unsent_body and not self._unsent:
+            self._queue_bytes(bytes(self._take_body_slice()))
             self._context.table.leave_pool(self)
             self.last_response_time = self._context.table.coarse_time
 

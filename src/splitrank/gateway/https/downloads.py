@@ -3,6 +3,8 @@
 import re
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from splitrank.environment import get_monotonic_time
 from splitrank.gateway.admission import LoadMonitor, ShedLevel
 from splitrank.gateway.https.messages import RequestHead, Response, format_head
@@ -47,14 +49,14 @@ class DownloadService:
 
     def answer_download(self, head: RequestHead, content: bytes | memoryview) -> Response:
         """Return the requested part of `content` without copying it, or raise the `overloaded` refusal."""
-        now = get_monotonic_time()
         if self._load_monitor.shed_level >= ShedLevel.UPLOADS:
             raise RefusalError(RefusalCode.OVERLOADED, "downloads are being shed", _RETRY_AFTER_MS)
-        if self._refill_time > now + _BURST_SECONDS:
+        if self._refill_time > get_monotonic_time() + _BURST_SECONDS:
             raise RefusalError(
                 RefusalCode.OVERLOADED, "downloads exceed gateway.download_bytes_per_second", _RETRY_AFTER_MS
             )
-        response = _select_range(head.byte_range, content)
-        if head.method == "GET":
-            self._refill_time = max(self._refill_time, now) + len(response.body) / self._bytes_per_second
-        return response
+        return replace(_select_range(head.byte_range, content), record_sent=self._record_sent)
+
+    def _record_sent(self, byte_count: int) -> None:
+        """Only sent bytes count, so a client cannot spend the limit on files that it never reads."""
+        self._refill_time = max(self._refill_time, get_monotonic_time()) + byte_count / self._bytes_per_second

@@ -40,6 +40,7 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     head: bytes  # From `format_head`.
     body: bytes | memoryview
     is_authenticated: bool = False  # The request had a valid token.
+    record_sent: Callable[[int], None] | None = None  # Called with the size of each slice of the body.
 
 
 # It takes the head, the body, the queueing delay and the source host. Neither it nor its future raises.
