@@ -23,6 +23,8 @@ surviving version, and at most 1,000,000.
 A log group can outlive the base versions of its uploads. Dropping only those uploads would need a new rule for outcomes, so the
 log is cut before the first such batch. That also makes such backups of release 0.2.0 restorable.
 
+At first, a later restore refused the version floor of an operator who did not know of the jump. It now treats such a floor as unknown.
+
 ## A suspended override
 
 A deadline in the command is not enough: an outage can end and another begin within it, and the request can wait in a paused
@@ -52,6 +54,9 @@ etcd issue 20418, so requiring one would exclude the documented platform.
 | Confirm the two known reads | Erasure, the order of fence and version, and a catalog change without effect rely on reads too |
 | Read from a majority | The client does not know the voters, and an external etcd may have one URL |
 | Commit an empty write before each read, on affected releases | Chosen |
+
+An idle cluster of three nodes on etcd 3.4.23 then committed 72 Raft entries a second, against 5 to 6 on 3.5.30. Confirming a watch's
+read only when it shows a change lowered that to 44 to 49.
 
 ## A suspended command on SQLite
 

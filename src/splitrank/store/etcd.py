@@ -91,9 +91,12 @@ class EtcdStore(Store):
         self._raft_term = 0
         self._compared_entries: dict[str, _Entry] = {}  # Saves the read before a chain of commits.
 
-    async def _read_range(self, request: Any) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
+    async def _read_range(
+        self, request: Any, *, may_be_stale: bool = False
+    ) -> tuple[MemberConnection, int, list[tuple[str, bytes]]]:
         async def read_from(member: MemberConnection) -> tuple[int, list[tuple[str, bytes]]]:
-            await member.prepare_read()
+            if not may_be_stale:
+                await member.prepare_read()
             response = await member.kv.Range(request, metadata=REQUIRE_LEADER)
             self._raft_term = response.header.raft_term
             return response.header.revision, [_decode_item(member, item) for item in response.kvs]
@@ -180,11 +183,13 @@ class EtcdStore(Store):
 
     async def wait_for_change(self, key: str, known_value: bytes | None, timeout: float) -> bytes | None:
         deadline = get_monotonic_time() + timeout
-        watched_member, watch = None, None
+        request, watched_member, watch = rpc.RangeRequest(key=_encode_key(key)), None, None
         try:
             while True:
-                member, revision, entries = await self._read_range(rpc.RangeRequest(key=_encode_key(key)))
+                member, revision, entries = await self._read_range(request, may_be_stale=True)
                 value = entries[0][1] if entries else None
+                if value != known_value and member.has_read_defect is not False:  # It may be an older one.
+                    value = await self.get_value(key)
                 remaining_seconds = deadline - get_monotonic_time()
                 if value != known_value or remaining_seconds <= 0:
                     return value

@@ -75,7 +75,7 @@ class MemberConnection:
         self.lease = rpc.LeaseStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
-        self._has_read_defect: bool | None = None
+        self.has_read_defect: bool | None = None
 
     async def get_status(self) -> Any:
         return await self.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_SECONDS)
@@ -86,11 +86,11 @@ class MemberConnection:
 
     async def prepare_read(self) -> None:
         """Make the next read linearizable: a member applies every earlier write before it answers a probe."""
-        if self._has_read_defect is None:
-            self._has_read_defect = has_read_defect(
+        if self.has_read_defect is None:
+            self.has_read_defect = has_read_defect(
                 (await self.maintenance.Status(rpc.StatusRequest())).version
             )
-        if self._has_read_defect:
+        if self.has_read_defect:
             await self.commit_probe()
 
 
