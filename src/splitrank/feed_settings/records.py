@@ -33,6 +33,7 @@ class FeedSettings(msgspec.Struct, kw_only=True):
     revision: int = 0
     experiments: dict[str, Experiment] = {}
     campaigns: dict[str, Campaign] = {}
+    preview_index_url: str = ""
 
     def list_running_experiments(self) -> list[Experiment]:
         return [each for each in self.experiments.values() if each.stopped_at is None]

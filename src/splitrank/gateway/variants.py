@@ -171,6 +171,7 @@ class VariantSelector:
         rules = FeedRules(
             arms=tuple(ArmAssignment(name, arm.name) for name, arm in arms.items()),
             frozen_model=_create_frozen_model(frozen, feature_space) if frozen else None,
+            preview_index_url=settings.preview_index_url,
         )
         switch_fields = encode_fields(
             SyncResponse,

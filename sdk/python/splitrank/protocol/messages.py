@@ -13,6 +13,7 @@ from splitrank.protocol.versions import Model
 
 SYNC_PATH = "/v2/sync"
 UPLOADS_PATH = "/v2/uploads"
+PACKS_PATH = "/v2/packs/"
 MODELS_PATH = "/v1/models/"
 CONTENT_TYPE = "application/x-splitrank"
 
@@ -21,6 +22,8 @@ MAX_RESPONSE_BYTES = 4 << 20
 MAX_RECEIPTS_PER_SYNC = 16
 MAX_DICTIONARY_BYTES = 1 << 15
 UPLOAD_ID_SIZE = 16
+MAX_PACK_COUNT = 32
+MAX_PACK_BYTES = 4 << 20
 
 BLOCK_SIZE = 256  # Slots in a block of the library.
 MIN_BLOCK_COUNT = 4  # The lowest `max_block_count`: a slate refers to library items.
@@ -28,6 +31,7 @@ MAX_BLOCK_COUNT = 255  # A slot fits 16 bits, and the highest value is NO_SLOT.
 
 UploadId = Annotated[bytes, msgspec.Meta(min_length=UPLOAD_ID_SIZE, max_length=UPLOAD_ID_SIZE)]
 LibraryId = Annotated[bytes, msgspec.Meta(max_length=64)]
+Continuation = Annotated[bytes, msgspec.Meta(max_length=64)]
 BlockCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_BLOCK_COUNT)]
 Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
 
@@ -48,6 +52,10 @@ class SyncRequest(Message, frozen=True, kw_only=True):
     max_feature_schema: UInt32 = 0
     rules_digest: RulesDigest = b""
     rules_revision: UInt32 = 0
+    accepts_compact: bool = False
+    continuation: Continuation = b""
+    downloaded_pack_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_PACK_COUNT)] = 0
+    max_pack_bytes: UInt32 = 0
 
 
 class OutcomeStatus(IntEnum):
@@ -93,6 +101,34 @@ class RetryParameters(Message, frozen=True, kw_only=True):
     hedge_budget_percent: UInt32 = 0
 
 
+class PackReference(Message, frozen=True):
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,128}\Z")]
+    digest: Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_PACK_BYTES)]
+
+    @property
+    def path(self) -> str:
+        return f"{PACKS_PATH}{self.name}/{self.digest.hex()}"
+
+
+class Offers(Message, frozen=True, kw_only=True):
+    unavailable_slots: bytes = b""
+    available_slots: bytes = b""
+    emptied_slots: bytes = b""
+    priced_slots: bytes = b""
+    prices: bytes = b""
+    decimal_digits: Annotated[int, msgspec.Meta(ge=0, le=9)] = 0
+    currency: Annotated[str, msgspec.Meta(pattern=r"\A([A-Z]{3})?\Z")] = ""
+    table: bytes = b""
+
+
+class SlateGroup(Message, frozen=True, kw_only=True):
+    score: Annotated[int, msgspec.Meta(ge=0, le=255)] = 0
+    slots: bytes = b""
+    score_offsets: bytes = b""
+    rows: bytes = b""
+
+
 class SyncResponse(Message, frozen=True, kw_only=True):
     """The first frame of the answer to a sync. The library's updates and the slate's groups follow it."""
 
@@ -119,6 +155,16 @@ class SyncResponse(Message, frozen=True, kw_only=True):
     catalog_age_seconds: UInt32 = 0
     rules: FeedRules | None = None
     promoted_updates: bytes = b""
+    continuation: Continuation = b""
+    hidden_block_count: BlockCount = 0
+    detail_lag: UInt53 = 0
+    applied_pack_count: UInt32 = 0
+    offers: tuple[Offers, ...] = ()
+    rows: bytes = b""
+    groups: tuple[SlateGroup, ...] = ()
+    packs: Annotated[tuple[PackReference, ...], msgspec.Meta(max_length=MAX_PACK_COUNT)] = ()
+    pack_url: str = ""
+    half_weights: bytes = b""
 
 
 class UploadKind(IntEnum):

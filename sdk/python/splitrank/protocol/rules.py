@@ -51,6 +51,7 @@ class FeedRules(Message, frozen=True, kw_only=True):
     frozen_model: Model | None = None
     campaigns: Annotated[tuple[CampaignRule, ...], Meta(max_length=MAX_RULE_COUNT)] = ()
     promoted_item_count: Annotated[int, Meta(ge=0, le=MAX_PROMOTED_ITEM_COUNT)] = 0
+    preview_index_url: str = ""
 
     def __post_init__(self) -> None:
         sizes = [len(rule.item_numbers) for rule in self.campaigns]
