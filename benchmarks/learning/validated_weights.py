@@ -14,6 +14,7 @@ from functools import cache
 from itertools import islice
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from benchmarks.learning.population import (
@@ -105,12 +106,17 @@ def main():
     def measure_gain(encoded_weights):
         return source.measure_quality([np.frombuffer(encoded_weights, np.float32)]) - initial_quality
 
-    def train_federation(attack, delta_fraction):
+    def train_federation(attack, delta_fraction, **rule_fields):
         federation = create_federation(arguments.seed)
+        federation.rule = msgspec.structs.replace(federation.rule, **rule_fields)
         buffer_sizes = [delta_fraction * size for size in plan_buffers(arguments.uploads, BUFFER_SIZE)]
         train_versions(federation, source.sample, buffer_sizes, (), attack)
         return federation
 
+    released = train_federation(None, 1, weight_decay=0.018, annealing_rate=0.05).weights
+    print_result(
+        seed=arguments.seed, version_1=initial_quality, gain_of_previous_rule=measure_gain(released.tobytes())
+    )
     honest = train_federation(None, 1).weights
     descent = compute_descent(source.probe_qualities, honest)
     for validator in create_validators(dataset, server):
