@@ -1,5 +1,8 @@
 """Which weights the gate serves: its rules alone, and then on a store with an aggregator."""
 
+from fixtures.aggregation import erase_stores
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import Operator
 from functools import cache
 
 import numpy as np
@@ -31,7 +34,7 @@ from splitrank.protocol.versions import BaseTally
 from splitrank.versions.audit import audit_version
 from splitrank.versions.gate import advance_gate, open_gate
 from splitrank.versions.gated_manifests import decode_training_weights
-from splitrank.versions.manifests import get_manifest_key
+from splitrank.versions.manifests import get_manifest_key, require_manifest
 from splitrank.versions.releases import publish_feature_space, roll_back
 from splitrank.versions.validation_records import save_validation_set
 from splitrank.versions.validation_set import Validator
@@ -152,6 +155,25 @@ async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(
         await save_validation_set(stores.control, None, FEATURE_SPACE, 1)
     with pytest.raises(VersionError, match="later validation sets"):
         await audit_version(stores, 2)
+
+
+async def test_restore_keeps_both_sets_of_weights_and_the_validation_set(start_harness, tmp_path):
+    harness = await start_harness(with_aggregator=False)
+    await erase_stores(harness.stores)
+    operator = Operator(harness.config, harness.stores)
+    await operator.import_catalog(ITEMS)
+    harness.start_aggregator()
+    trained = await fold_uploads(harness, 1, NEXT_ITEM_DELTA)
+    await save_validation_set(harness.stores.control, create_validation_set(), trained.model.feature_space, 1)
+    await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    await erase_stores(harness.stores)
+    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    latest = await harness.publish()
+    restored = await require_manifest(harness.stores.control, latest.parent_version)
+    assert (restored.model.weights, restored.training.weights) == (PRIORS.tobytes(), trained.training.weights)
+    assert latest.training.validation.validated_version == latest.model.version
+    for manifest in (restored, latest):
+        assert (await audit_version(harness.stores, manifest.model.version)).mismatches == []
 
 
 async def publish_next_round(harness):
