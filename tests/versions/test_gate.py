@@ -1,8 +1,5 @@
 """Which weights the gate serves: its rules alone, and then on a store with an aggregator."""
 
-from fixtures.aggregation import erase_stores
-from splitrank.admin.backup import create_backup, restore_backup
-from splitrank.admin.operator import Operator
 from functools import cache
 
 import numpy as np
@@ -17,14 +14,18 @@ from fixtures.aggregation import (
     create_cohort_ids,
     create_comparison,
     create_upload,
+    erase_stores,
 )
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
+from splitrank.admin.backup import create_backup, restore_backup
+from splitrank.admin.operator import Operator
 from splitrank.aggregation.encoding import encode_message
 from splitrank.aggregation.version_records import VersionError
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.held_out import build_validation_set, hold_out_sequences
 from splitrank.catalog.segments import assign_revision
 from splitrank.catalog.view import CatalogView
+from splitrank.membership.heartbeats import update_controls
 from splitrank.model.shapes import decode_manifest_weights
 from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_initial_weights, round_weights
 from splitrank.protocol.messages import UploadKind
@@ -204,6 +205,21 @@ async def test_each_device_of_the_cohort_has_one_vote_in_a_trial_that_outlasts_a
     assert moved.weights == PRIORS.tobytes()
     latest = await publish_next_round(harness)
     assert decode_manifest_weights(latest).astype("<f2").tobytes() == moved.candidate_weights
+    await audit_versions(harness, latest)
+
+
+async def test_votes_while_training_is_paused_validate_nothing(start_harness):
+    harness = await start_harness(comparison_round_seconds=DAY_SECONDS / 4)
+    await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)
+    model = (await publish_next_round(harness)).model
+    await update_controls(harness.stores.control, is_training_enabled=False)
+    await harness.submit_all(
+        [create_comparison(model.version, each, True) for each in create_cohort_ids(model, 50)]
+    )
+    await publish_next_round(harness)
+    await update_controls(harness.stores.control, is_training_enabled=True)
+    latest = await publish_next_round(harness)
+    assert latest.model.weights == PRIORS.tobytes() and latest.model.candidate_weights
     await audit_versions(harness, latest)
 
 

@@ -1,12 +1,12 @@
 """Validated weights on a running node: from an import of views, and from the comparisons of real devices."""
 
-from fixtures.aggregation import DAY_SECONDS, advance_cluster_time
 import asyncio
 import contextlib
 from itertools import count, islice
 
 import pytest
 
+from fixtures.aggregation import DAY_SECONDS, advance_cluster_time
 from fixtures.cluster import run_cluster
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
 from fixtures.waiting import wait_until
@@ -46,7 +46,9 @@ async def test_imported_views_validate_weights_also_after_a_reencoding(tmp_path)
 
         trained = await train_model(cluster, operator, 1)
         assert trained.training.validation.validated_version == 1
-        views = [(str(session), ITEMS[item].item_id) for session, item in zip(*create_sequences(600), strict=True)]
+        views = [
+            (str(session), ITEMS[item].item_id) for session, item in zip(*create_sequences(600), strict=True)
+        ]
         await operator.catalog.import_sequences("views", views)
         await wait_for_set(trained.model.feature_space)
         accepted = await operator.publish()
@@ -60,7 +62,7 @@ async def test_imported_views_validate_weights_also_after_a_reencoding(tmp_path)
 
 
 async def test_devices_of_the_cohort_validate_weights_and_the_others_train(tmp_path, monkeypatch):
-    monkeypatch.setattr("splitrank.device.client.TimeLimitedTrainer", lambda trainer, _: trainer)
+    monkeypatch.setattr("splitrank.device.runner.TRAINING_TIMEOUT_SECONDS", 120)
     async with run_cluster(tmp_path, ITEMS) as (cluster, operator):
 
         async def end_round():
@@ -77,16 +79,24 @@ async def test_devices_of_the_cohort_validate_weights_and_the_others_train(tmp_p
                 for item in ITEMS[100:106]:
                     device.record_view(item.item_id)
                 device.end_session()
-                await wait_until(lambda: device.allow_background_upload() or device.client.uploader.queue.receipts)
+                await wait_until(
+                    lambda: device.allow_background_upload() or device.client.uploader.queue.receipts
+                )
 
         def list_names(name_count, *, is_asked):
             cohort = model.version, model.cohort_seed, model.comparison_fraction
-            names = (name for name in map(str, count()) if is_in_cohort(compute_digest(name.encode()), *cohort) == is_asked)
+            names = (
+                name
+                for name in map(str, count())
+                if is_in_cohort(compute_digest(name.encode()), *cohort) == is_asked
+            )
             return islice(names, name_count)
 
         await train_model(cluster, operator, 1)
         model = (await end_round()).model
-        await asyncio.gather(*map(browse_items, [*list_names(32, is_asked=True), *list_names(2, is_asked=False)]))
+        await asyncio.gather(
+            *map(browse_items, [*list_names(32, is_asked=True), *list_names(2, is_asked=False)])
+        )
         tallied = await operator.publish()
         assert [(each.comparison_count, each.training_delta_count) for each in tallied.tallies] == [(32, 2)]
         accepted = await end_round()

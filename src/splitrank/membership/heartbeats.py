@@ -58,6 +58,10 @@ def _decode_controls(value: bytes | None) -> Controls:
     return Controls() if value is None else msgspec.msgpack.decode(value, type=Controls)
 
 
+async def read_controls(store: Store) -> Controls:
+    return _decode_controls(await store.get_value(_CONTROLS_KEY))
+
+
 async def update_controls(store: Store, **changes: bool) -> Controls:
     """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:

@@ -20,7 +20,12 @@ from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_totals
-from splitrank.versions.gated_manifests import apply_fold, carry_over_training, decode_training_weights
+from splitrank.versions.gated_manifests import (
+    apply_fold,
+    cancel_trial,
+    carry_over_training,
+    decode_training_weights,
+)
 from splitrank.versions.lineage import create_manifest
 from splitrank.versions.manifests import require_manifest
 from splitrank.versions.validation_records import load_validator
@@ -87,6 +92,8 @@ async def _check_gate(store: Store, manifest: Manifest, parent: Manifest, traini
         )
     elif kind is VersionKind.FEATURE_SPACE:
         expected = carry_over_training(expected, parent)
+    if expected.model.candidate_weights and not validation.trial_version:
+        expected = cancel_trial(expected)
     # These two depend on the machine's linear algebra library in their last digits.
     measurements = {"gain": validation.gain, "standard_error": validation.standard_error}
     return (

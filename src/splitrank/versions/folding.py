@@ -16,6 +16,7 @@ from splitrank.aggregation.sums import Totals, sum_log_range
 from splitrank.aggregation.version_records import RecordCache
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.errors import SplitRankError
+from splitrank.membership.heartbeats import read_controls
 from splitrank.model.quality_signal import QUALITY_WINDOW
 from splitrank.model.shapes import DEFAULT_SHAPE, convert_delta_sum, decode_manifest_weights, has_item_reports
 from splitrank.model.update_rule import DeltaSum, FoldResult, create_update_rule, fold_deltas
@@ -23,7 +24,7 @@ from splitrank.privacy.randomizer import compute_delta_scale
 from splitrank.protocol.versions import Manifest, UpdateRule, VersionKind
 from splitrank.store.interface import Store
 from splitrank.store.stores import Stores
-from splitrank.versions.gated_manifests import apply_fold, decode_training_weights
+from splitrank.versions.gated_manifests import apply_fold, cancel_trial, decode_training_weights
 from splitrank.versions.lineage import Draft, Version, create_manifest
 from splitrank.versions.manifests import read_manifests
 from splitrank.versions.quality import list_reports, read_quality_signal
@@ -97,11 +98,14 @@ async def fold_logs(
         settings, parent.manifest, VersionKind.FOLD, parent.manifest.model.feature_space, result.weights
     )
     manifest = replace(manifest, log_ends=tuple(log_ends), tallies=totals.list_tallies())
+    is_paused = not (await read_controls(stores.control)).is_training_enabled
     is_restore = any(head and head.epoch > parent.record.epoch for head in heads)
     validator, ends_round = (
         (None, False) if is_restore else await _read_gate_inputs(settings, stores.control, parent, records)
     )
     manifest = await asyncio.to_thread(
-        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round
+        apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round and not is_paused
     )
+    if is_paused and manifest.model.candidate_weights:
+        manifest = cancel_trial(manifest)  # Only liars would report.
     return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))

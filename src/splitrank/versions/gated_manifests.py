@@ -87,6 +87,13 @@ def apply_fold(
     return manifest
 
 
+def cancel_trial(manifest: Manifest) -> Manifest:
+    """Return `manifest` without its trial. The next one starts when the round ends."""
+    model = replace(manifest.model, candidate_weights=b"", reference_version=0, comparison_fraction=0.0)
+    validation = replace(manifest.training.validation, trial_version=0, report_count=0, win_count=0)
+    return replace(manifest, model=model, training_state=replace(manifest.training, validation=validation))
+
+
 def carry_over_training(manifest: Manifest, parent: Manifest) -> Manifest:
     """Return `manifest` with the weights and the trial of `parent`, which has another feature space."""
     specs, (weights, candidate, validation) = get_layout(parent.shape).specs, _decode_gate(parent)

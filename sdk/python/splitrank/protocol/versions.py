@@ -97,7 +97,7 @@ class Validation(Message, frozen=True):
 
     validated_version: UInt32  # The version that last changed the validated weights.
     round_version: UInt32  # The first version with the current cohort.
-    trial_version: UInt32  # The first version with the current candidate.
+    trial_version: UInt32  # The first version with the current candidate. 0 if its trial was cancelled.
     accepted_by: str = ""  # What justified that change: "views", "orders", "comparisons", or none of them.
     set_name: str = ""  # The validation set that this version used, if any.
     gain: float = 0.0  # Of the training weights over the parent's validated weights, on that set.
