@@ -32,7 +32,7 @@ async def test_drain_settles_lost_requests_and_lost_responses_with_one_gateway_d
     async with run_cluster(tmp_path) as (cluster, operator), aiohttp.ClientSession() as session:
         for device in range(DEVICE_COUNT):
             token, start_time = parse_token(operator.issue_token(f"device-{device}")), time.time()
-            kind = UploadKind.DELTA if device % 4 else UploadKind.COMPARISON
+            kind = UploadKind.DELTA if device % 4 else UploadKind.TRAINING_DELTA
             upload = UploadRequest(token, os.urandom(16), 1, kind, bytes([device if device % 4 else 1]))
             checker.record(Registration(device))
             checker.record(Train(device, start_time, upload.upload_id, kind, 1, upload.payload))

@@ -42,7 +42,6 @@ class Upload:
     refusals: dict[Content, tuple[RefusalCode, float]] | None = None
     timer: RequestTimer | None = None  # From the device's first attempt to its acknowledgment.
     initial_offline_seconds: float = 0.0
-    held_seconds: float = 0.0
 
 
 def read_refusal_code(exchange: Exchange) -> RefusalCode | None:
@@ -56,7 +55,7 @@ class UploadLedger:
     def __init__(self, summary: PartSummary, meter: ServiceMeter) -> None:
         self.uploads: dict[bytes, Upload] = {}
         self.receipt_owners: dict[bytes, bytes] = {}
-        self.reported_outcomes: dict[bytes, Outcome] = {}  # Terminal outcomes, by receipt.
+        self.reported_outcomes: dict[bytes, tuple[Outcome, ...]] = {}  # Distinct terminal ones, by receipt.
         self.max_delta_norms: dict[int, float] = {}  # By base version.
         self._summary = summary
         self._findings = summary.findings
@@ -135,13 +134,8 @@ class UploadLedger:
     def _add_outcome(self, receipt: bytes, outcome: Outcome) -> None:
         if outcome.status == OutcomeStatus.PENDING:
             return  # A gateway may lag.
-        earlier_outcome = self.reported_outcomes.setdefault(receipt, outcome)
-        self._findings.expect(
-            Check.U2,
-            outcome == earlier_outcome or outcome.status == OutcomeStatus.LOST,
-            "the receipt %s got both %s and %s",
-            *(receipt, earlier_outcome, outcome),
-        )
+        if outcome not in (outcomes := self.reported_outcomes.get(receipt, ())):
+            self.reported_outcomes[receipt] = (*outcomes, outcome)
         self._summary.counts.reported_outcome_count += 1
 
     def _add_acknowledgment(
@@ -214,7 +208,6 @@ class UploadLedger:
         if upload.timer is None:
             upload.timer = RequestTimer(exchange.intended_time)
             upload.initial_offline_seconds = device.get_offline_seconds(exchange.intended_time)
-            upload.held_seconds = exchange.held_seconds
         timer = upload.timer
         server_latency = timer.add_attempt(exchange)
         if is_settled:
@@ -223,5 +216,5 @@ class UploadLedger:
                 offline_seconds = (
                     device.get_offline_seconds(exchange.end_time) - upload.initial_offline_seconds
                 )
-                latency = exchange.end_time - timer.start_time - offline_seconds + upload.held_seconds
+                latency = exchange.end_time - timer.start_time - offline_seconds
                 self._meter.add_acknowledgment(timer.start_time, latency, server_latency)

@@ -37,6 +37,11 @@ def read_position(receipt: bytes) -> Position | None:
     )
 
 
+def list_lost_ranges(manifests: Mapping[int, Manifest]) -> list[range]:
+    """A restore discards the versions after its backup, and numbers the next one above them."""
+    return [range(m.parent_version + 1, v) for v, m in manifests.items() if m.kind == VersionKind.RESTORE]
+
+
 class Lineage:
     """`observation_times` gives the first time that a client saw each version."""
 
@@ -52,6 +57,17 @@ class Lineage:
         for version, manifest in reversed(self.manifests.items()):
             time = min(time, observation_times.get(version, math.inf))
             self.publication_times[version] = min(manifest.published_at, time)
+        self._lost_ranges = list_lost_ranges(self.manifests)
+
+    def is_version_lost(self, version: int) -> bool:
+        return any(version in lost_range for lost_range in self._lost_ranges)
+
+    def is_time_in_lost_history(self, time: float) -> bool:
+        """Return whether a restore may have discarded the version that was the latest at `time`."""
+        times = self.publication_times
+        return any(
+            times.get(each.start - 1, math.inf) <= time <= times[each.stop] for each in self._lost_ranges
+        )
 
     def derive_outcome(self, position: Position) -> Outcome:
         manifests = self._epochs.get(position.epoch, [])

@@ -43,7 +43,15 @@ class OutcomeResolver:
         self._device_counts: Counter[tuple[bytes, int]] = Counter()
         self._debits: dict[int, list[tuple[float, float]]] = defaultdict(list)
 
+    def _list_reported_outcomes(self, receipt: bytes) -> list[Outcome]:
+        outcomes = self._ledger.reported_outcomes.get(receipt, ())
+        return [each for each in outcomes if not self._lineage.is_version_lost(each.version)]
+
     def resolve_uploads(self) -> None:
+        for receipt in self._ledger.reported_outcomes:
+            outcomes = self._list_reported_outcomes(receipt)
+            is_consistent = all(each.status == OutcomeStatus.LOST for each in outcomes[1:])
+            self._findings.expect(Check.U2, is_consistent, "the receipt %s got each of %s", receipt, outcomes)
         for upload_id, upload in self._ledger.uploads.items():
             outcome = (
                 self._resolve(upload_id, upload, upload.content)
@@ -83,7 +91,7 @@ class OutcomeResolver:
         if outcome.status == OutcomeStatus.LOST:
             counts.lost_in_restore_upload_count += 1
             return outcome
-        if (reported := self._ledger.reported_outcomes.get(upload.receipt)) is not None:
+        for reported in self._list_reported_outcomes(upload.receipt)[:1]:
             findings.expect(
                 Check.U7 if reported.status == OutcomeStatus.STALE else Check.U2,
                 reported == outcome,
@@ -144,11 +152,13 @@ class OutcomeResolver:
         for content, (code, time) in (upload.refusals or {}).items():
             status = outcome.status if outcome and content == upload.content else None
             is_saved = status not in (None, OutcomeStatus.LOST)
-            if code in (RefusalCode.STALE, RefusalCode.EXPIRED):
+            # The manifests cannot show a rollback that a restore has discarded.
+            is_verifiable = not self._lineage.is_time_in_lost_history(time)
+            if code == RefusalCode.EXPIRED or (code == RefusalCode.STALE and is_verifiable):
                 is_stale = time + _CLOCK_TOLERANCE_SECONDS >= self._get_staleness_time(content.base_version)
                 findings.expect(Check.U7, is_stale, "upload %s was refused as %s too early", upload_id, code)
             if code == RefusalCode.STALE:
-                is_consistent = status != OutcomeStatus.COUNTED
+                is_consistent = status != OutcomeStatus.COUNTED or not is_verifiable
                 findings.expect(
                     Check.U3, is_consistent, "the counted upload %s was answered as stale", upload_id
                 )

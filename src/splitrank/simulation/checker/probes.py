@@ -163,7 +163,7 @@ async def summarize_part(
 
 async def _fetch_successor(client: _Client, checker: PartChecker, manifest: Manifest) -> Manifest | None:
     reported_version = max(
-        (outcome.version for outcome in checker.ledger.reported_outcomes.values()), default=0
+        (outcome.version for each in checker.ledger.reported_outcomes.values() for outcome in each), default=0
     )
     version = manifest.model.version
     return await client.fetch_manifest(version + 1) if reported_version > version else None

@@ -7,12 +7,12 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from splitrank.protocol.versions import Manifest, VersionKind
+from splitrank.protocol.versions import Manifest
 from splitrank.simulation.checker.disclosure import compute_pair_auc
 from splitrank.simulation.checker.disturbances import WindowSeries
 from splitrank.simulation.checker.findings import MAX_EXAMPLE_COUNT, Check, Findings
 from splitrank.simulation.checker.folds import check_folds
-from splitrank.simulation.checker.lineage import Lineage, check_manifests
+from splitrank.simulation.checker.lineage import Lineage, check_manifests, list_lost_ranges
 from splitrank.simulation.checker.noise import check_noise, compute_epsilon_lower_bound
 from splitrank.simulation.checker.records import Disturbance, Release
 from splitrank.simulation.checker.reference_learning import compute_lag_weight
@@ -106,8 +106,7 @@ def _check_observations(
 ) -> None:
     findings = summary.findings
     versions = summary.announced_versions | {version for version, _, _ in summary.observed_models}
-    # A restore discards the versions after its backup, and numbers the next one above them.
-    gaps = [range(m.parent_version + 1, v) for v, m in manifests.items() if m.kind == VersionKind.RESTORE]
+    gaps = list_lost_ranges(manifests)
     for version in sorted(versions.union(release.version for release in releases) - {0}):
         is_retrievable = version in manifests or any(version in gap for gap in gaps)
         findings.expect(Check.V3, is_retrievable, "version %d was announced, and is not retrievable", version)
