@@ -3,7 +3,7 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-procedures test-quick test-store test-typescript test-upgrade lint bench bench-setup etcd nginx schema
+.PHONY: install demo test test-lowest test-procedures test-quick test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
 
 install: .venv/installed
 
@@ -13,6 +13,7 @@ demo: .venv/installed
 test: .venv/installed-dev etcd
 	-@scripts/install-program promtool prometheus prometheus
 	-@$(MAKE) nginx
+	-@$(MAKE) go
 	.venv/bin/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
 
 test-quick: .venv/installed-dev etcd
@@ -33,9 +34,20 @@ schema: .venv/installed-dev
 bench: bench-setup
 	.venv/bin/python -m benchmarks.run $(ARGS)
 
-bench-setup: .venv/installed .venv-peers/installed etcd nginx
-	-@$(MAKE) .tools/release/.venv/installed
+bench-setup: .venv/installed .venv-peers/installed etcd nginx build/fleet-generator
+	-@$(MAKE) build/release-0.2.0/installed
 	@scripts/install-program wrk wrk wrk libluajit-5.1-2
+
+build/fleet-generator: $(wildcard benchmarks/fleet/generator/*) | go
+	CGO_ENABLED=0 go -C benchmarks/fleet/generator build -buildvcs=false -o $(CURDIR)/$@
+
+test-generator: go
+	CGO_ENABLED=0 go -C benchmarks/fleet/generator test -vet=all -count=1
+
+# Go 1.24 added SHAKE-128 to its standard library, and Debian 12 has 1.19.
+go:
+	@go list crypto/sha3 >/dev/null 2>&1 || \
+		DEBIAN_SUITES=trixie scripts/install-program go 'go-nocgo>=1.24' golang-go golang-1.24-go golang-1.24-src
 
 nginx:
 	@scripts/install-program nginx nginx nginx libpcre2-8-0 libnginx-mod-stream
@@ -92,12 +104,6 @@ build/release-%/installed:
 .venv/installed-dev: pyproject.toml constraints.txt | .venv/bin/pip
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@ .venv/installed
-
-# Release 0.1.0, from this repository's history.
-.tools/release/.venv/installed:
-	mkdir -p .tools/release
-	git archive c75f5ca | tar -x -C .tools/release
-	$(MAKE) -C .tools/release install
 
 .venv-peers/installed: benchmarks/peers/requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv-peers

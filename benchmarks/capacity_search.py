@@ -1,8 +1,8 @@
-"""Finds the most well-served devices per core, for this release and for release 0.1.0.
+"""Finds the most well-served devices per core, for this release and for release 0.2.0.
 
-Usage: python -m benchmarks.capacity_search --release PYTHON [--reconnect-fraction F...] [--directory PATH]
+Usage: python -m benchmarks.capacity_search --release PYTHON [--transports NAME...] [--directory PATH]
 
-A round has one trial of `benchmarks.devices_per_core` for each release and fleet. With at least 24 cores they
+A round has one trial of the `capacity` scenario for each search. With at least 24 cores they
 run at once, and the releases alternate on each set of cores; otherwise they run in turn.
 A search that has run out of time continues when it is given the same directory again.
 """
@@ -18,16 +18,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
-from benchmarks.devices_per_core import CapacityBenchmark
+from benchmarks.fleet.local import LocalBenchmark
+from benchmarks.fleet.scenarios import TRANSPORTS, Scenario
 from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
-REFERENCE_RECONNECT_FRACTION = 0.5
-# Devices per core: with all connections kept, on the reference fleet, and with none kept.
-_INITIAL_COUNTS = {"current": (48_000, 48_000, 40_000), "release": (24_000, 22_000, 18_000)}
-_CLIENT_CORE_SHARES = {"current": 7, "release": 3}
+_INITIAL_COUNTS = {"reference": 160_000, "datagram": 200_000, "fallback": 65_000, "websocket": 65_000}
+_INITIAL_HTTPS_COUNT = 43_000
 _STEP_FACTOR = 1.12
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
@@ -67,21 +64,18 @@ class CapacitySearch:
         directory: Path,
         item_count: int,
         node_count: int,
-        release_python: Path | None,
-        reconnect_fraction: float,
+        transport: str,
+        release_python: Path | None = None,
     ) -> None:
-        self.release_name = "release" if release_python else "current"
-        self.name = f"{self.release_name}-{reconnect_fraction:g}"
-        self.benchmark = CapacityBenchmark(
+        self.name = "release" if release_python else transport
+        self.benchmark = LocalBenchmark(
             directory=directory / f"{self.name}-{item_count}-{node_count}",
             node_count=node_count,
             item_count=item_count,
             release_python=release_python,
         )
-        self._reconnect_fraction = reconnect_fraction
-        self._initial_count = float(
-            np.interp(reconnect_fraction, (0, 0.5, 1), _INITIAL_COUNTS[self.release_name])
-        )
+        self._transport = transport
+        self._initial_count = _INITIAL_COUNTS.get(transport, _INITIAL_HTTPS_COUNT)
         self._trials_path = self.benchmark.directory / "trials.json"
         self.trials = json.loads(self._trials_path.read_text()) if self._trials_path.exists() else []
 
@@ -91,14 +85,16 @@ class CapacitySearch:
 
     async def run_next_trial(self) -> None:
         if count := self.next_count:
-            self.trials.append(await self.benchmark.run_trial(count, self._reconnect_fraction))
+            device_count = count * len(self.benchmark.server_cores)
+            scenario = Scenario(name="capacity", device_count=device_count, transport=self._transport)
+            self.trials.append({"devices_per_core": count} | await self.benchmark.run_scenario(scenario))
             self._trials_path.write_text(json.dumps(self.trials))
             print(self.name, json.dumps(self.trials[-1]), file=sys.stderr)
 
-    def list_results(self) -> list[tuple[int, bool, float]]:
-        """Return each trial's devices per core, verdict and slate p99 in ms. JSON has no infinity."""
+    def list_results(self) -> list[tuple[int, list[str], float]]:
+        """Return each trial's devices per core, misses and slate p99 in ms. JSON has no infinity."""
         return [
-            (each["devices_per_core"], each["is_well_served"], min(1e6, each["slate_ms"]["p99"]))
+            (each["devices_per_core"], each["misses"], min(1e6, each["p50_p99_p999_ms"]["sync"][1]))
             for each in self.trials
         ]
 
@@ -108,11 +104,10 @@ def _divide_cores(searches: Sequence[CapacitySearch]) -> bool:
     cores = get_available_cores()
     if len(cores) < max(_MIN_CONCURRENT_CORE_COUNT, _MIN_CORES_PER_TRIAL * len(searches)):
         return False
-    shares = [_CLIENT_CORE_SHARES[search.release_name] for search in searches]
     client_core_count = len(cores) - sum(search.benchmark.node_count for search in searches)
-    for search, share in zip(searches, shares, strict=True):
+    for search in searches:
         search.benchmark.server_cores = [cores.pop() for _ in range(search.benchmark.node_count)]
-        search.benchmark.client_cores = [cores.pop() for _ in range(client_core_count * share // sum(shares))]
+        search.benchmark.client_cores = [cores.pop() for _ in range(client_core_count // len(searches))]
     return True
 
 
@@ -120,16 +115,13 @@ async def search_capacities(
     directory: Path,
     item_count: int,
     release_python: Path,
-    reconnect_fractions: Sequence[float],
+    transports: Sequence[str],
     deadline: float,
     node_count: int = 4,
 ) -> list[CapacitySearch]:
-    """Return, for each fleet, the search of this release and then that of 0.1.0. `deadline` is monotonic."""
-    searches = [
-        CapacitySearch(directory, item_count, node_count, python, fraction)
-        for fraction in reconnect_fractions
-        for python in (None, release_python)
-    ]
+    """Return this release's search for each of `transports`, and then that of 0.2.0."""
+    searches = [CapacitySearch(directory, item_count, node_count, transport) for transport in transports]
+    searches.append(CapacitySearch(directory, item_count, node_count, "https", release_python))
     await asyncio.gather(*(search.benchmark.prepare_cluster() for search in searches))
     while time.monotonic() + _ROUND_SECONDS < deadline and (
         pending := [each for each in searches if each.next_count]
@@ -144,9 +136,9 @@ async def search_capacities(
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument(
-        "--release", type=Path, required=True, help="the interpreter of an installation of 0.1.0"
+        "--release", type=Path, required=True, help="the interpreter of an installation of 0.2.0"
     )
-    parser.add_argument("--reconnect-fraction", type=float, nargs="+", default=[REFERENCE_RECONNECT_FRACTION])
+    parser.add_argument("--transports", choices=TRANSPORTS, nargs="+", default=["reference"])
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--items", type=int, default=1_000_000)
     parser.add_argument("--minutes", type=float, default=43, help="the time limit")
@@ -157,7 +149,7 @@ async def main() -> None:
             (arguments.directory or Path(temporary_name)).absolute(),
             arguments.items,
             arguments.release.absolute(),
-            arguments.reconnect_fraction,
+            arguments.transports,
             time.monotonic() + 60 * arguments.minutes,
             arguments.nodes,
         )

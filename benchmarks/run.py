@@ -3,7 +3,7 @@
 Usage: make bench [ARGS="--items 1000000 --seconds 10 --rounds 3"]
 
 Every rate is per server CPU second, over plaintext keep-alive connections. A ratio is SplitRank's median
-rate divided by the peer's. The well-served devices per core are then compared with those of release 0.1.0,
+rate divided by the peer's. The well-served devices per core are then compared with those of release 0.2.0,
 on the reference fleet, for the rest of `--minutes`. A run with the same `--directory` continues that search.
 """
 
@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.capacity_search import REFERENCE_RECONNECT_FRACTION, find_bounds, search_capacities
+from benchmarks.capacity_search import find_bounds, search_capacities
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
 from benchmarks.serving.saturation import get_free_port, run_server
@@ -33,7 +33,7 @@ from splitrank.protocol.digests import compute_item_key
 
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
 _FLOWER_PYTHON = REPOSITORY / ".venv-peers" / "flower" / "bin" / "python"
-_RELEASE_PYTHON = REPOSITORY / ".tools" / "release" / ".venv" / "bin" / "python"
+_RELEASE_PYTHON = REPOSITORY / "build" / "release-0.2.0" / "venv" / "bin" / "python"
 _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
@@ -115,15 +115,10 @@ async def measure_rates(directory: Path, arguments: argparse.Namespace) -> Measu
 
 
 async def measure_capacities(directory: Path, item_count: int, deadline: float) -> dict[str, Any]:
-    searches = await search_capacities(
-        directory, item_count, _RELEASE_PYTHON, [REFERENCE_RECONNECT_FRACTION], deadline
-    )
+    searches = await search_capacities(directory, item_count, _RELEASE_PYTHON, ["reference"], deadline)
     return {
-        "download_kib_per_scroll_minute": max(
-            (trial["download_kib_per_scroll_minute"] for trial in searches[0].trials), default=None
-        ),
-        "devices_per_core": {search.release_name: find_bounds(search.trials)[0] for search in searches},
-        "trials": {search.release_name: search.list_results() for search in searches},
+        "devices_per_core": {search.name: find_bounds(search.trials)[0] for search in searches},
+        "trials": {search.name: search.list_results() for search in searches},
     }
 
 

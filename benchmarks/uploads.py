@@ -1,46 +1,44 @@
-"""Uploads through HTTP, the aggregators and three etcd members into a published version.
+"""Uploads in datagrams, through the aggregators and three etcd members into a published version.
 
 python -m benchmarks.uploads --rate 12000
-python -m benchmarks.uploads --rate 55000 --cores 4 --workers 3 --scrolling 60000
+python -m benchmarks.uploads --rate 55000 --cores 4 --workers 3
 python -m benchmarks.uploads --rate 2000 --pause-node
+
+Every upload comes from a new device, 30% are on older base versions, and 5% are sent a second time.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
-import multiprocessing
 import os
 import signal
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import psutil
 
-from benchmarks.serving.cluster import REPOSITORY, describe_machine, run_cluster
-from benchmarks.serving.history import record_history
-from benchmarks.serving.load import LoadPlan, run_load
+from benchmarks.fleet.history import check_histories, fetch_lineage
+from benchmarks.fleet.load import COMPLETION_SECONDS, LoadPlan, Surge, run_load
+from benchmarks.fleet.local import read_cpu_seconds
+from benchmarks.fleet.population import record_population
+from benchmarks.serving.cluster import REPOSITORY, create_items, describe_machine, run_cluster
 from benchmarks.serving.saturation import get_free_port
-from benchmarks.upload_load import UploadPlan, UploadResult, run_upload_load
-from splitrank.admin.operator import Operator, open_operator
+from splitrank.admin.operator import open_operator
 from splitrank.aggregation.version_records import read_latest_record
 from splitrank.cluster.launcher import LocalCluster
 from splitrank.model.weights import WEIGHT_COUNT
-from splitrank.protocol.messages import OutcomeStatus
 from splitrank.runtime.resources import get_available_cores
-from splitrank.simulation.harness.resources import get_process_role
-from splitrank.versions.audit import audit_version
-from splitrank.versions.follower import VersionFollower
+from splitrank.simulation.checker.records import RunSettings
+from splitrank.simulation.checker.verdict import evaluate_run
 
 PEAK_RATE = 12_000
 _BASE_VERSION_COUNT = 50
 _ITEM_COUNT = 20_000
-_RATE_PER_GENERATOR = 20_000
-_SCROLLING_SECONDS = 20  # Before the uploads: the first half is the ramp, the second the reference.
+_START_DELAY_SECONDS = 3
 
 
 def list_idlest_cores() -> list[int]:
@@ -49,79 +47,49 @@ def list_idlest_cores() -> list[int]:
 
 
 def get_cpu_seconds_by_role(cluster: LocalCluster) -> Counter[str]:
-    cpu_seconds: Counter[str] = Counter()
-    for node in cluster.nodes:
-        for process in node.list_processes():
-            cpu_seconds[get_process_role(process)] += sum(process.cpu_times()[:2])
+    cpu_seconds = sum(map(read_cpu_seconds, cluster.nodes), Counter())
     cpu_seconds["operator"] = sum(psutil.Process().cpu_times()[:2])  # This process runs the final fold.
     return cpu_seconds
-
-
-async def verify_outcomes(operator: Operator, result: UploadResult) -> None:
-    """Check that the versions count each acknowledged upload once, and that they pass the audit."""
-    follower = VersionFollower(operator.stores)
-    await follower.refresh()
-    for position in result.position_counts:
-        if (outcome := await follower.fetch_outcome(position)).status != OutcomeStatus.COUNTED:
-            raise RuntimeError(f"{position} has the outcome {outcome}")
-    versions = range(_BASE_VERSION_COUNT + 1, follower.latest_version + 1)
-    reports = [await audit_version(operator.stores, version) for version in versions]
-    expected_count = result.position_counts.total()
-    counted_count = sum(report.counted_upload_count for report in reports)
-    if counted_count != expected_count or not all(report.is_match for report in reports):
-        raise RuntimeError(f"expected {expected_count} counted uploads, got {reports}")
 
 
 async def measure_uploads(
     directory: Path,
     *,
     rate: float,
-    seconds: float,
+    seconds: int,
     node_core_count: int = 1,
     worker_count: int = 1,
-    scrolling_count: int = 0,
     pauses_node: bool = False,
     aggregation: dict[str, Any] | None = None,
 ) -> dict[str, Any]:
     """Count every server process of three nodes, from the first upload to the version that holds the last."""
-    settings = {"gateway": {"worker_count": worker_count}, "aggregation": aggregation or {}}
+    settings = {
+        "gateway": {"worker_count": worker_count, "tls_enabled": True},
+        "aggregation": aggregation or {},
+    }
     cores = list_idlest_cores()
     node_cores = [cores[index : 3 * node_core_count : 3] or cores[:1] for index in range(3)]
-    loop = asyncio.get_running_loop()
     async with (
         run_cluster(directory, node_cores, _ITEM_COUNT, settings) as cluster,
         open_operator(cluster.nodes[-1].config) as operator,
     ):
         while (await operator.publish()).model.version < _BASE_VERSION_COUNT:
             pass
-        history = await record_history(cluster.config)
-        generator_count = 1 + int(rate // _RATE_PER_GENERATOR)
-        preparation_seconds = 4 + rate * seconds / generator_count * 40e-6
-        start_time = time.time() + max(preparation_seconds, 3 + _SCROLLING_SECONDS * bool(scrolling_count))
-        plan = UploadPlan(
-            ports=[node.config.address.gateway_port for node in cluster.nodes[pauses_node:]],
-            secrets_directory=cluster.config.secrets_directory,
-            latest_version=_BASE_VERSION_COUNT,
-            rate=rate / generator_count,
-            seconds=seconds,
-            start_time=start_time,
-        )
-        slate_plan = LoadPlan(
-            config=cluster.config,
-            history=history,
-            item_count=_ITEM_COUNT,
-            seed=1,
-            start_time=start_time - _SCROLLING_SECONDS,
-            end=_SCROLLING_SECONDS + seconds,
+        population = await record_population(cluster.config, create_items(_ITEM_COUNT))
+        del population.gateway_urls[:pauses_node]
+        plan = LoadPlan(
             device_count=0,
-            ramp_end=0,
-            is_pooled=True,
-            surge_rate=scrolling_count / 60,
-            surge_end=_SCROLLING_SECONDS + seconds,
+            warmup_seconds=0,
+            measured_seconds=seconds,
+            udp_fraction=1.0,
+            late_upload_fraction=0.3,
+            replay_fraction=0.05,
+            surges=(Surge(0, seconds, rate, is_upload=True),),
         )
-        with ProcessPoolExecutor(generator_count + 1, multiprocessing.get_context("spawn")) as pool:
-            futures = [loop.run_in_executor(pool, run_upload_load, plan) for _ in range(generator_count)]
-            slate_future = loop.run_in_executor(pool, run_load, slate_plan) if scrolling_count else None
+        start_time = time.time() + _START_DELAY_SECONDS
+        async with run_load(
+            plan, population, start_time, directory, cores=cores[3 * node_core_count :]
+        ) as result:
             await asyncio.sleep(start_time - time.time())
             cpu_seconds_before = get_cpu_seconds_by_role(cluster)
             await asyncio.sleep(seconds / 3)
@@ -131,37 +99,28 @@ async def measure_uploads(
             await operator.publish()
             cpu_seconds = get_cpu_seconds_by_role(cluster) - cpu_seconds_before
             upload_count = sum((await read_latest_record(operator.stores.control)).upload_counts)
-            result, *others = await asyncio.gather(*futures)
-            slates = await slate_future if slate_future else None
-        for other in others:
-            result.merge(other)
+            await asyncio.sleep(COMPLETION_SECONDS)
         await operator.publish()
-        await verify_outcomes(operator, result)
-    batch_count = len({(position.shard, position.batch_sequence) for position in result.position_counts})
-    report = {
+        manifests = await fetch_lineage(population)
+    summary = check_histories(directory, RunSettings(start_time, start_time + seconds), manifests)
+    verdict = evaluate_run([summary], manifests)
+    if result.wrong_answers or verdict.metrics["safety_violation_count"]:
+        raise RuntimeError(f"the run broke a promise: {result.wrong_answers} {verdict.checks}")
+    return {
         "upload_count": upload_count,
-        "appends_per_second": round(batch_count / seconds, 1),
         "uploads_per_cpu_second": round(upload_count / cpu_seconds.total()),
         "cpu_us_per_upload": {
             role: round(1e6 * used / upload_count, 1) for role, used in cpu_seconds.items()
         },
-        "ack_ms": {
-            name: round(1000 * result.latencies.get_quantile(fraction), 1)
-            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999), ("max", 1.0))
-        },
-        "refusal_counts": result.refusal_counts,
-        "generator_lag_p99_ms": round(1000 * result.generator_lag.get_quantile(0.99), 1),
+        "ack_p50_p99_max_ms": [
+            result.get_latency_ms("upload", range(seconds), each) for each in (0.5, 0.99, 1)
+        ],
+        "counts": {event: sum(counts.values()) for event, counts in result.counts.items()},
+        "generator_lag_p99_ms": result.get_latency_ms("generator_lag", range(seconds)),
     }
-    if slates:
-        kinds = ("sync", "first_sync")
-        report["slate_p99_ms"] = {
-            "before": slates.get_latency_ms(kinds, _SCROLLING_SECONDS / 2, _SCROLLING_SECONDS, 0.99),
-            "during": slates.get_latency_ms(kinds, _SCROLLING_SECONDS, slate_plan.end, 0.99),
-        }
-    return report
 
 
-async def measure_splitrank_uploads(directory: Path, seconds: float) -> float:
+async def measure_splitrank_uploads(directory: Path, seconds: int) -> float:
     """Return the uploads saved on three replicas and folded per server CPU second, at the peak rate."""
     with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
         report = await measure_uploads(Path(temporary_directory) / "cluster", rate=PEAK_RATE, seconds=seconds)
@@ -191,11 +150,10 @@ async def measure_flower_updates(peer_python: Path, seconds: float, client_count
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--rate", type=float, default=PEAK_RATE, help="requests a second")
-    parser.add_argument("--seconds", type=float, default=15)
+    parser.add_argument("--rate", type=float, default=PEAK_RATE, help="distinct uploads a second")
+    parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--cores", type=int, default=1, help="cores of each node")
     parser.add_argument("--workers", type=int, default=1, help="gateway workers on each node")
-    parser.add_argument("--scrolling", type=int, default=0, help="devices that sync meanwhile, once a minute")
     parser.add_argument("--pause-node", action="store_true", help="stop the first node during the run")
     parser.add_argument("--aggregation", type=json.loads, default={}, help="[aggregation] settings, as JSON")
     options = parser.parse_args()
@@ -206,7 +164,6 @@ def main() -> None:
             seconds=options.seconds,
             node_core_count=options.cores,
             worker_count=options.workers,
-            scrolling_count=options.scrolling,
             pauses_node=options.pause_node,
             aggregation=options.aggregation,
         )

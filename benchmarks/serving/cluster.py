@@ -21,7 +21,7 @@ REPOSITORY = Path(__file__).parents[2]
 PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
 CLIENT_TLS_CONFIG = Path(__file__).with_name("client-openssl.cnf")
 CATEGORY_COUNT = 1000
-RELEASE_ITEM_FIELDS = ("item_id", "title", "category", "brand", "price", "image", "sales_rank")  # Of 0.1.0.
+ITEM_FIELDS = ("item_id", "title", "category", "brand", "price", "currency", "image", "url", "sales_rank")
 
 
 @cache
@@ -29,6 +29,10 @@ def create_items(item_count: int) -> list[CatalogItem]:
     return SyntheticCatalog(
         CatalogConfig(item_count=item_count, category_count=CATEGORY_COUNT), 1
     ).create_items()
+
+
+def list_items_by_rank(item_count: int) -> list[CatalogItem]:
+    return sorted(create_items(item_count), key=lambda item: item.sales_rank)
 
 
 def describe_machine() -> str:

@@ -9,17 +9,15 @@ from random import Random
 import aiohttp
 from msgspec.structs import replace
 
-from benchmarks.serving.cluster import RELEASE_ITEM_FIELDS, create_items
-from benchmarks.serving.verification import DeviceProtocol, advance_cursor, draw_token
+from benchmarks.serving.cluster import ITEM_FIELDS, list_items_by_rank
+from benchmarks.serving.verification import advance_cursor, draw_token, verify_sync_response
 from splitrank.config.node import NodeConfig
-from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
-NEW_INSTALLATION_FRACTION = 0.01
-_SESSIONS_PER_DAY = 5
-_SYNCS_PER_SESSION = 4.7
 _DAILY_CHANGE_FRACTION = 0.1
-_CHANGE_INTERVAL_SECONDS = 2.0
+CHANGE_INTERVAL_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -27,37 +25,22 @@ class CursorHistory:
     fill_cursors: list[SyncRequest]  # After each sync of a new installation, until its library is full.
     revisions: list[int]  # Evenly spread over the last day, newest first.
 
-    def draw_cursor(self, rng: Random, token: bytes) -> SyncRequest:
-        """Return the first request of a session. As many fills are in progress as new installations imply."""
-        fill_index = (rng.random() / NEW_INSTALLATION_FRACTION - 1) * _SYNCS_PER_SESSION
-        if fill_index < 0:
-            return SyncRequest(token=token)
-        cursor = self.fill_cursors[min(int(fill_index + _SYNCS_PER_SESSION / 2), len(self.fill_cursors) - 1)]
-        age = int(rng.expovariate(_SESSIONS_PER_DAY) * len(self.revisions))
-        return replace(
-            cursor,
-            token=token,
-            model_version=cursor.model_version - 1,
-            catalog_revision=self.revisions[min(age, len(self.revisions) - 1)],
-            slate_counter=rng.randrange(1, 1000),
-        )
-
 
 class CatalogChanger:
     """Reprices items through the admin API. An item's chance falls with the square root of its sales rank."""
 
     def __init__(self, config: NodeConfig, item_count: int) -> None:
         self.config = config
-        self._items = sorted(create_items(item_count), key=lambda item: item.sales_rank or math.inf)
+        self._items = list_items_by_rank(item_count)
         self._item_count = item_count
-        self._rng = Random(0)
+        self._rng = Random()
 
     async def change_prices(self, seconds: float) -> int:
         """Apply the changes of `seconds` as one revision, and return it."""
         count = int(_DAILY_CHANGE_FRACTION * self._item_count * seconds / 86400 + self._rng.random())
         ranks = {int(self._item_count * self._rng.random() ** 2) for _ in range(max(count, 1))}
         upserts = [
-            {name: getattr(item, name) for name in RELEASE_ITEM_FIELDS}
+            {name: getattr(item, name) for name in ITEM_FIELDS}
             | {"price": f"{float(item.price) * self._rng.uniform(0.8, 1.1):.2f}"}
             for item in map(self._items.__getitem__, ranks)
         ]
@@ -77,26 +60,23 @@ class CatalogChanger:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(_CHANGE_INTERVAL_SECONDS)
+            await asyncio.sleep(CHANGE_INTERVAL_SECONDS)
             with contextlib.suppress(aiohttp.ClientError):  # The store may be electing a leader.
-                await self.change_prices(_CHANGE_INTERVAL_SECONDS)
+                await self.change_prices(CHANGE_INTERVAL_SECONDS)
 
 
-async def record_history(
-    config: NodeConfig, revisions: list[int] | None = None, protocol: DeviceProtocol | None = None
-) -> CursorHistory:
+async def record_history(config: NodeConfig, revisions: list[int] | None = None) -> CursorHistory:
     """Fill one library. Without `revisions`, devices return with the current revision."""
-    protocol = protocol or DeviceProtocol()
-    url = f"{config.get_gateway_address(config.address).url}{protocol.path_prefix}sync"
+    url = f"{config.get_gateway_address(config.address).url}{SYNC_PATH}"
     token_keys, rng = load_token_keys(SecretFiles(config.secrets_directory).token_keys), Random(0)
     cursors, total_block_count = [SyncRequest(token=b"")], math.inf
     async with asyncio.timeout(120), aiohttp.ClientSession() as session:
         while cursors[-1].vector_block_count < total_block_count:
             request = replace(cursors[-1], token=draw_token(token_keys, rng, 1))
-            async with session.post(url, data=protocol.encode_request(request), ssl=False) as reply:
+            async with session.post(url, data=encode_message(request), ssl=False) as reply:
                 if reply.status != 200:  # Another worker may have been ready first.
                     continue
-                response = protocol.read_sync_response(request, await reply.read(), checks_slate=True)
+                response = verify_sync_response(request, await reply.read())
             if response.catalog_revision >= max(revisions or [0]):
                 cursors.append(advance_cursor(request, response))
                 total_block_count = response.total_block_count

@@ -1,68 +1,86 @@
 """The benchmarks' load generator against a real node. Each of its parameters must have an effect."""
 
 import asyncio
+import shutil
+import subprocess
 import time
 from collections import Counter
-from random import Random
 
 import pytest
 import pytest_asyncio
 
-from benchmarks.serving.history import CursorHistory, record_history
-from benchmarks.serving.load import Fleet, LoadPlan
-from fixtures.cluster import run_cluster
-from splitrank.device.scheduler import Scheduler
-from splitrank.protocol.messages import SyncRequest
+from benchmarks.fleet.history import check_history, fetch_lineage
+from benchmarks.fleet.load import LoadPlan, Surge, run_load
+from benchmarks.fleet.local import SOURCE_ADDRESSES
+from benchmarks.fleet.population import record_population
+from benchmarks.serving.cluster import REPOSITORY
+from fixtures.cluster import create_items, run_cluster
+from splitrank.simulation.checker.records import RunSettings
+from splitrank.simulation.checker.verdict import evaluate_run
 
-pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not shutil.which("go"), reason="`make go` installs Go")]
 
-
-@pytest_asyncio.fixture(scope="module", loop_scope="module")
-async def run_plan(tmp_path_factory):
-    settings = {"gateway": {"tls_enabled": True, "sync_interval_seconds": 1, "hedge_delay_ms": 2000}}
-    async with run_cluster(tmp_path_factory.mktemp("cluster"), settings=settings) as (cluster, _):
-        history = await record_history(cluster.config)
-
-        async def run(**options):
-            plan = LoadPlan(
-                config=cluster.config,
-                history=history,
-                item_count=1,
-                seed=1,
-                start_time=time.time(),
-                end=4,
-                **options,
-            )
-            result = await Fleet(plan).run()
-            assert not result.wrong_answers
-            return sum((Counter({event: count}) for (event, _), count in result.counts.items()), Counter())
-
-        yield run
+SETTINGS = {"gateway": {"tls_enabled": True, "sync_interval_seconds": 1, "hedge_delay_ms": 2000}}
+SECONDS = 5
 
 
-async def test_reconnecting_devices_pay_a_handshake_for_each_sync(run_plan):
-    kept, reconnecting = await asyncio.gather(
-        *(run_plan(device_count=8, reconnect_fraction=each) for each in (0, 1))
-    )
-    assert kept["handshake"] < kept["slate"] and reconnecting["handshake"] >= reconnecting["slate"] > 8
+@pytest_asyncio.fixture
+async def operator_and_population(tmp_path):
+    subprocess.run(["make", "build/fleet-generator"], cwd=REPOSITORY, check=True)
+    items = create_items(2000)
+    async with run_cluster(tmp_path / "cluster", items, settings=SETTINGS) as (cluster, operator):
+        await operator.publish()
+        yield operator, await record_population(cluster.config, items)
 
 
-async def test_surges_add_syncs_and_acknowledged_uploads(run_plan):
-    counts = await run_plan(surge_rate=20, upload_surge_rate=20, surge_end=1)
-    assert counts["slate"] > 5 and counts["upload"] > 5
+async def run_plan(population, directory, start_time, **options):
+    directory.mkdir()
+    plan = LoadPlan(**{"device_count": 10, "warmup_seconds": 1, "sync_sample_interval": 1} | options)
+    async with run_load(plan, population, start_time, directory, source_addresses=SOURCE_ADDRESSES) as result:
+        await asyncio.sleep(start_time + SECONDS - time.time())
+    assert not result.wrong_answers
+    return Counter({event: sum(counts.values()) for event, counts in result.counts.items()})
 
 
-async def test_scheduler_of_the_sdk_decides_when_a_device_sends(run_plan, monkeypatch):
-    monkeypatch.setattr(Scheduler, "get_due_time", lambda _: 1000.0)
-    assert (await run_plan(device_count=8))["slate"] == 16  # The two that the generator plans for a device.
+def test_scheduler_matches_the_vectors_and_wrong_answers_are_detected():
+    subprocess.run(["make", "test-generator"], cwd=REPOSITORY, check=True)
 
 
-async def test_one_session_in_a_hundred_starts_a_fill():
-    cursors = [SyncRequest(token=b"", model_version=1, block_count=count) for count in range(1, 48)]
-    history, rng = CursorHistory(cursors, list(range(100, 0, -1))), Random(0)
-    drawn = [history.draw_cursor(rng, b"") for _ in range(20_000)]
-    assert sum(each.block_count == 0 for each in drawn) == pytest.approx(200, rel=0.2)
-    assert sum(each.block_count < 47 for each in drawn) == pytest.approx(
-        2000, rel=0.1
-    )  # Ten sessions a fill.
-    assert len({each.catalog_revision for each in drawn}) > 90
+async def test_each_option_has_its_effect_and_the_history_passes_the_checker(
+    operator_and_population, tmp_path
+):
+    (operator, population), start_time = operator_and_population, time.time() + 1
+    plans = {
+        "datagram": {"udp_fraction": 1, "new_installation_fraction": 0},
+        "kept": {"udp_fraction": 0, "reconnect_fraction": 0},
+        "reconnecting": {"udp_fraction": 0, "reconnect_fraction": 1, "uses_web_sockets": False},
+        "websocket": {"udp_fraction": 0, "reconnect_fraction": 1, "mean_session_seconds": 4},
+        "new": {"new_installation_fraction": 1, "mean_session_seconds": 1},
+        "blocked": {"udp_fraction": 1, "udp_blocking_time": 0},
+        "surges": {
+            "device_count": 0,
+            "replay_fraction": 0.3,
+            "surges": (Surge(0, 1, 40), Surge(0, 1, 40, True)),
+        },
+    }
+    runs = (run_plan(population, tmp_path / name, start_time, **options) for name, options in plans.items())
+    datagram, kept, reconnecting, websocket, new, blocked, surges = await asyncio.gather(*runs)
+    assert datagram["slate"] > 10 and not datagram["sync_attempt_https"]
+    assert kept["handshake"] < kept["slate"] and reconnecting["handshake"] >= reconnecting["slate"] > 10
+    assert 0 < websocket["websocket"] < websocket["slate"] + websocket["upload"]
+    assert new["sync_attempt_https"] > 5
+    assert blocked["sync_attempt_datagram"] and not blocked["received_datagram"]
+    assert surges["slate"] > 5 and surges["upload"] > 5
+
+    await asyncio.sleep(1)  # For the uploads that were in flight.
+    await operator.publish()
+    manifests, settings = await fetch_lineage(population), RunSettings(start_time, start_time + SECONDS)
+
+    def evaluate_histories(names):
+        paths = (path for name in names for path in (tmp_path / name).iterdir())
+        return evaluate_run([check_history(path, settings, manifests) for path in paths], manifests)
+
+    verdict = evaluate_histories(plans)
+    assert not {name: check.examples for name, check in verdict.checks.items() if check.violation_count}
+    assert verdict.details["counted_upload_count"] > 10 and verdict.checks["S4"].checked_count > 50
+    assert evaluate_histories(plans.keys() - {"surges"}).metrics["safety_violation_count"]

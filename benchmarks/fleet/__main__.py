@@ -1,0 +1,150 @@
+"""Drives the reference fleet against a real cluster. README.md has examples.
+
+`local` runs a whole scenario on this host. The other commands are the steps of a run on separate machines.
+"""
+
+import argparse
+import asyncio
+import json
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.fleet.history import check_histories, fetch_lineage
+from benchmarks.fleet.load import COMPLETION_SECONDS, run_load
+from benchmarks.fleet.local import LocalBenchmark
+from benchmarks.fleet.population import OperatorCommands, Population, prepare_population
+from benchmarks.fleet.results import LoadResult
+from benchmarks.fleet.scenarios import Scenario, add_scenario_arguments, summarize_run
+from benchmarks.serving.cluster import describe_machine
+from benchmarks.serving.history import CatalogChanger
+from splitrank.protocol.versions import Manifest
+from splitrank.simulation.checker.records import RunSettings
+from splitrank.simulation.checker.summary import PartSummary, decode_compressed, encode_compressed
+from splitrank.simulation.checker.verdict import evaluate_run
+
+_PUBLICATION_SECONDS = 10
+_PART_FORMAT = 1
+
+
+class RunPart(msgspec.Struct):
+    """What one generator machine measured."""
+
+    scenario: Scenario
+    machine_count: int
+    result: LoadResult
+    summary: PartSummary
+    manifests: list[Manifest]
+
+
+async def run_locally(arguments: argparse.Namespace) -> None:
+    """Start a cluster on this host, run the scenario with its faults, and print the report."""
+    print(describe_machine(), file=sys.stderr)
+    with tempfile.TemporaryDirectory() as temporary_name:
+        benchmark = LocalBenchmark(
+            directory=(arguments.directory or Path(temporary_name)).absolute(),
+            item_count=arguments.items,
+            node_count=arguments.nodes,
+            release_python=arguments.release and arguments.release.absolute(),
+        )
+        await benchmark.prepare_cluster()
+        print(json.dumps(await benchmark.run_scenario(msgspec.convert(vars(arguments), Scenario))))
+
+
+async def prepare_cluster(arguments: argparse.Namespace) -> None:
+    """On a store node of an empty cluster: import the catalog, and write the file for the generators."""
+    population = await prepare_population(OperatorCommands(arguments.config), arguments.items)
+    arguments.output.write_bytes(msgspec.json.encode(population))
+
+
+async def operate_cluster(arguments: argparse.Namespace) -> None:
+    """On a store node that survives: change prices, cause the release, and publish the last uploads."""
+    scenario, commands = msgspec.convert(vars(arguments), Scenario), OperatorCommands(arguments.config)
+    changes = asyncio.create_task(CatalogChanger(commands.config, arguments.items).run())
+    if scenario.name == "capacity":
+        await asyncio.sleep(arguments.start_time + scenario.event_time - time.time())
+        await commands.run("catalog", "reencode")
+    end_time = arguments.start_time + scenario.create_plan().end_seconds + COMPLETION_SECONDS
+    await asyncio.sleep(end_time + 1 - time.time())
+    await commands.run("publish")
+    changes.cancel()
+
+
+async def generate_load(arguments: argparse.Namespace) -> None:
+    """On each generator machine: send its share of the load, and check its history."""
+    scenario, start_time = msgspec.convert(vars(arguments), Scenario), arguments.start_time
+    population = msgspec.json.decode(arguments.population.read_bytes(), type=Population)
+    population.gateway_urls = arguments.gateways or population.gateway_urls
+    plan = scenario.create_plan().divide(arguments.machines)
+    settings = RunSettings(start_time, start_time + plan.end_seconds)
+    with tempfile.TemporaryDirectory() as directory:
+        async with run_load(plan, population, start_time, Path(directory)) as result:
+            await asyncio.sleep(settings.end_time + COMPLETION_SECONDS + _PUBLICATION_SECONDS - time.time())
+        manifests = await fetch_lineage(population)
+        summary = check_histories(Path(directory), settings, manifests)
+    part = RunPart(scenario, arguments.machines, result, summary, manifests)
+    arguments.output.write_bytes(encode_compressed(part, _PART_FORMAT))
+
+
+async def print_report(arguments: argparse.Namespace) -> None:
+    """On any machine: merge the outputs of `load`."""
+    parts = [
+        decode_compressed(path.read_bytes(), RunPart, _PART_FORMAT, str(path)) for path in arguments.parts
+    ]
+    if len(parts) != parts[0].machine_count:
+        sys.exit(f"expected the outputs of {parts[0].machine_count} machines, got {len(parts)}")
+    result, plan = LoadResult(), parts[0].scenario.create_plan()
+    for part in parts:
+        result.merge(part.result)
+    verdict = evaluate_run((part.summary for part in parts), max((part.manifests for part in parts), key=len))
+    seconds = range(plan.warmup_seconds, plan.end_seconds)
+    latencies = {
+        kind: [part.result.get_latency_ms(kind, seconds) for part in parts]
+        for kind in ("sync", "generator_lag")
+    }
+    print(
+        json.dumps(
+            {"p99_ms_by_machine": latencies} | summarize_run(parts[0].scenario, result, verdict, seconds)
+        )
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands, parsers = parser.add_subparsers(required=True), []
+    for name, function in (
+        ("local", run_locally),
+        ("prepare", prepare_cluster),
+        ("operate", operate_cluster),
+        ("load", generate_load),
+        ("report", print_report),
+    ):
+        parsers.append(commands.add_parser(name, help=function.__doc__, description=function.__doc__))
+        parsers[-1].set_defaults(run=function)
+    local, prepare, operate, load, report = parsers
+    for each in (local, operate, load):
+        add_scenario_arguments(each)
+    for each in (local, prepare, operate):
+        each.add_argument("--items", type=int, default=1_000_000)
+    for each in (prepare, operate):
+        each.add_argument("--config", type=Path, required=True, help="this node's node.toml")
+    for each in (operate, load):
+        each.add_argument("--start-time", type=float, required=True, help="Unix time, equal on all machines")
+    for each in (prepare, load):
+        each.add_argument("--output", type=Path, required=True)
+    local.add_argument("--nodes", type=int, default=4, help="each has one core")
+    local.add_argument("--release", type=Path, help="the interpreter of 0.2.0, with --transport https")
+    local.add_argument("--directory", type=Path, help="keeps the prepared cluster between runs")
+    load.add_argument("--population", type=Path, required=True, help="the output of `prepare`")
+    load.add_argument("--machines", type=int, default=1, help="the number of generator machines")
+    load.add_argument("--gateways", nargs="+", help="the app's gateway URLs; default: the store nodes'")
+    report.add_argument("parts", type=Path, nargs="+")
+    arguments = parser.parse_args()
+    asyncio.run(arguments.run(arguments))
+
+
+if __name__ == "__main__":
+    main()

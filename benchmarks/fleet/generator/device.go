@@ -1,0 +1,277 @@
+package main
+
+// One session of one device, after sdk/python/splitrank/device/client.py. It keeps no items, and neither ranks nor trains.
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	messageConnection = iota
+	packConnection
+)
+
+const (
+	quietSeconds         = 0.25
+	maxCatalogAgeSeconds = 30
+)
+
+// request is one attempt with its content.
+type request struct {
+	*attempt
+	device      *device
+	gateway     *gateway
+	path, query string
+	body        []byte
+	hasReceipt  bool
+	isAnswered  bool
+	exchange    interface {
+		transmit()
+		abandon()
+	}
+}
+
+func (r *request) updateIfOpen(change func(*device)) {
+	r.device.update(func() {
+		if r.device.isOpen(r.attempt) {
+			change(r.device)
+		}
+	})
+}
+
+type device struct {
+	mutex sync.Mutex
+	scheduler
+	fleet                             *fleet
+	index                             int64
+	token, receipt, uploadID          string
+	uploadBody                        []byte
+	cursor                            cursor
+	tickets                           ticketStore
+	gateways                          gatewayList
+	hasUDP, reconnects, usesWebSocket bool
+	hasUpload, leavesAfterSync        bool
+	idleConnections                   [2]*connection
+	requests                          []*request
+	firstDueTimes                     [3]float64 // Of the unanswered request of each type; 0 if there is none.
+	lastSyncTime, endTime             float64
+	timer                             *time.Timer
+	isClosed                          bool
+}
+
+// update applies `change` at the current time, and then sends what is due.
+func (d *device) update(change func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.now = d.fleet.getTime(); d.isClosed || d.fleet.isStopped.Load() {
+		return
+	}
+	change()
+	// A session lasts until its due sync is answered, so that no latency is cut short.
+	if d.isInSession && d.now >= d.endTime && d.firstDueTimes[syncRequest] == 0 {
+		d.endSession()
+	}
+	for {
+		a := d.poll(len(d.tickets) > 0, d.cursor.featureSpace != "")
+		d.abandonClosedRequests()
+		if a == nil {
+			break
+		}
+		index := slices.IndexFunc(d.requests, func(r *request) bool { return r.attempt == a })
+		if index < 0 {
+			index, d.requests = len(d.requests), append(d.requests, d.createRequest(a))
+		}
+		d.requests[index].exchange.transmit()
+	}
+	dueTime := d.getDueTime()
+	if d.isInSession && d.firstDueTimes[syncRequest] == 0 {
+		dueTime = min(dueTime, d.endTime)
+	}
+	if dueTime == infinity {
+		d.close()
+	} else if d.timer == nil {
+		d.timer = d.fleet.callAt(dueTime, func() { d.update(func() {}) })
+	} else {
+		d.timer.Reset(toDuration(dueTime - d.now))
+	}
+}
+
+func (d *device) abandonClosedRequests() {
+	d.requests = slices.DeleteFunc(d.requests, func(r *request) bool {
+		if d.isOpen(r.attempt) && !d.isClosed {
+			return false
+		}
+		r.exchange.abandon()
+		if r.requestType == uploadRequest && !r.isAnswered {
+			d.fleet.recordExchange(r, false, nil)
+		}
+		return true
+	})
+}
+
+// close gives each request that is still unanswered an infinite latency.
+func (d *device) close() {
+	d.isClosed = true
+	d.abandonClosedRequests()
+	for index := range d.idleConnections {
+		d.setIdleConnection(index, nil)
+	}
+	for t, dueTime := range d.firstDueTimes {
+		if dueTime != 0 {
+			d.finishRequest(requestType(t), infinity)
+		}
+	}
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	d.fleet.devices.Delete(d)
+}
+
+func (d *device) setIdleConnection(index int, c *connection) {
+	if previous := d.idleConnections[index]; previous != nil {
+		previous.socket.Close()
+	}
+	d.idleConnections[index] = c
+}
+
+func (d *device) createRequest(a *attempt) *request {
+	f := d.fleet
+	r := &request{attempt: a, device: d, gateway: d.gateways.ordered[a.gatewayIndex%len(d.gateways.ordered)]}
+	if d.firstDueTimes[a.requestType] == 0 {
+		d.firstDueTimes[a.requestType] = a.dueTime
+	}
+	f.addLatency("generator_lag", a.dueTime, d.now)
+	f.addCount(requestTypeNames[a.requestType]+"_attempt_"+routeNames[a.route], 1)
+	if a.requestType == syncRequest {
+		r.path, r.body, r.hasReceipt = "/v2/sync", d.cursor.encodeSync(d.token, d.receipt), d.receipt != ""
+	} else {
+		if d.uploadBody == nil {
+			d.uploadID = string(appendRandomBytes(nil, 16))
+			d.uploadBody = encodeUpload(d.token, d.uploadID, f.drawBaseVersion())
+		}
+		r.path, r.body = "/v2/uploads", d.uploadBody
+	}
+	if a.route == datagramRoute {
+		exchange := &datagramExchange{request: r, socket: f.sockets[rand.IntN(socketCount)]}
+		if r.exchange = exchange; a.requestType == uploadRequest {
+			exchange.start(0)
+		} else {
+			exchange.start(len(d.tickets) - 1)
+		}
+		return r
+	}
+	if d.hasUDP && d.tickets.countMissing() > 0 {
+		r.query = "&datagrams=1"
+	}
+	if a.route == probeRoute {
+		r.query += "&probe=1"
+	}
+	r.query, r.exchange = strings.Replace(r.query, "&", "?", 1), &streamExchange{request: r}
+	return r
+}
+
+func (d *device) finishRequest(t requestType, endTime float64) {
+	d.fleet.addLatency(requestTypeNames[t], d.firstDueTimes[t], endTime)
+	if t == syncRequest && d.hasSessionSync {
+		d.fleet.addLatency("refresh_sync", d.firstDueTimes[t], endTime)
+		if d.lastSyncTime > 0 { // A removal just after one sync reaches the device with the next.
+			d.fleet.addLatency("removal_delay", d.lastSyncTime, endTime)
+		}
+	} else if t == syncRequest && d.hasUDP && d.cursor.featureSpace != "" {
+		d.fleet.addLatency("returning_udp_sync", d.firstDueTimes[t], endTime)
+	}
+	d.firstDueTimes[t] = 0
+}
+
+func (d *device) handleResponse(r *request, isSuccess bool, body []byte) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			d.fleet.addWrongAnswer(cause.(wrongAnswer))
+			d.recordFailure(r.attempt, retryAtOnce)
+		}
+	}()
+	r.isAnswered = true
+	d.fleet.recordExchange(r, isSuccess, body)
+	switch {
+	case !isSuccess:
+		d.handleRefusal(r, body)
+	case r.requestType == syncRequest:
+		d.install(r, body)
+	default:
+		d.receipt = verifyAcknowledgment(d.uploadID, body)
+		d.fleet.addCount("upload", 1)
+		d.finishUpload(r)
+	}
+}
+
+func (d *device) finishUpload(r *request) {
+	d.finishRequest(uploadRequest, d.now)
+	d.recordSuccess(r.attempt)
+	if d.hasUpload = rand.Float64() < d.fleet.ReplayFraction; d.hasUpload {
+		d.request(uploadRequest)
+	}
+}
+
+func (d *device) handleRefusal(r *request, body []byte) {
+	var refusal struct {
+		Code         string
+		RetryAfterMs float64 `json:"retry_after_ms"`
+	}
+	require(json.Unmarshal(body, &refusal) == nil, "a refusal is not JSON")
+	d.fleet.addCount(requestTypeNames[r.requestType]+"_refusal_"+refusal.Code, 1)
+	switch refusal.Code {
+	case "stale": // The upload has crossed a feature space change.
+		d.finishUpload(r)
+	case "retry_elsewhere":
+		d.recordFailure(r.attempt, retryAtOnce)
+	case "overloaded", "rate_limited", "unavailable":
+		d.recordFailure(r.attempt, refusal.RetryAfterMs/1000)
+	default:
+		panic(wrongAnswer("a valid " + requestTypeNames[r.requestType] + " was refused as " + refusal.Code))
+	}
+}
+
+func (d *device) install(r *request, body []byte) {
+	f, receiptCount := d.fleet, 0
+	if r.hasReceipt {
+		receiptCount = 1
+	}
+	result := verifySync(d.cursor, receiptCount, body)
+	f.addCount("slate", 1)
+	f.addCount("slate_from_"+r.gateway.authority, 1)
+	if result.intervalSeconds > f.SyncIntervalSeconds {
+		f.addCount("degraded_slate", 1)
+	}
+	if d.lastSyncTime > 0 && result.cursor.featureSpace != d.cursor.featureSpace {
+		f.addCount("adoption", 1)
+	}
+	if result.hasFinalOutcome {
+		d.receipt = ""
+	}
+	d.finishRequest(syncRequest, d.now)
+	d.cursor, d.lastSyncTime = result.cursor, d.now
+	var listed []*gateway
+	for _, each := range result.gatewayURLs {
+		listed = append(listed, f.getGateway(each))
+	}
+	d.gateways.setListed(listed, r.gateway)
+	if ordered := d.gateways.ordered; result.catalogAgeSeconds > maxCatalogAgeSeconds {
+		f.addCount("outdated_slate", 1)
+		if ordered[0] == r.gateway {
+			d.gateways.ordered = rotateGateways(ordered, 1+rand.IntN(max(len(ordered)-1, 1)))
+		}
+	}
+	d.recordSyncSuccess(r.attempt, result.intervalSeconds, result.retry)
+	f.observeSync(d)
+	if d.hasUpload {
+		d.request(uploadRequest)
+	}
+	if d.leavesAfterSync {
+		d.endTime = d.now
+	}
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+)
+
+type gateway struct {
+	authority string
+	address   netip.AddrPort
+	tlsConfig *tls.Config
+}
+
+// getGateway returns the same pointer for equal URLs.
+func (f *fleet) getGateway(gatewayURL string) *gateway {
+	known, isKnown := f.gatewaysByURL.Load(gatewayURL)
+	if !isKnown {
+		parsed := must(url.Parse(gatewayURL))
+		address := netip.MustParseAddrPort(must(net.ResolveUDPAddr("udp4", parsed.Host)).String())
+		config := &tls.Config{ServerName: parsed.Hostname(), RootCAs: f.authorities, CurvePreferences: []tls.CurveID{tls.X25519}}
+		known, _ = f.gatewaysByURL.LoadOrStore(gatewayURL, &gateway{parsed.Host, address, config})
+	}
+	return known.(*gateway)
+}
+
+// gatewayList is a port of sdk/python/splitrank/device/gateways.py.
+type gatewayList struct{ configured, listed, ordered []*gateway }
+
+func (l *gatewayList) setListed(listed []*gateway, current *gateway) {
+	previous := l.listed
+	isDropped := !slices.Contains(listed, current) && (previous == nil || slices.Contains(previous, current))
+	hasNewFirst := previous != nil && (listed == nil || previous[0] != listed[0])
+	unlisted := slices.DeleteFunc(slices.Clone(l.configured), func(each *gateway) bool { return slices.Contains(listed, each) })
+	listedCount, unlistedCount := min(len(listed), 2), min(len(unlisted), 1)
+	l.listed = listed
+	l.ordered = slices.Concat(listed[:listedCount], unlisted[:unlistedCount], listed[listedCount:], unlisted[unlistedCount:])
+	if index := slices.Index(l.ordered, current); index > 0 && !isDropped && !hasNewFirst {
+		l.ordered = slices.Insert(slices.Delete(l.ordered, index, index+1), 0, current)
+	}
+}
+
+func rotateGateways(gateways []*gateway, firstIndex int) []*gateway {
+	return slices.Concat(gateways[firstIndex:], gateways[:firstIndex])
+}

@@ -1,0 +1,3 @@
+module splitrank/generator
+
+go 1.24

@@ -1,0 +1,126 @@
+package main
+
+// The requests of a device, and the checks on every response. Field numbers are those of splitrank.proto.
+
+import (
+	"bytes"
+	"crypto/sha3"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	digestSize         = 16
+	itemKeySize        = 8
+	minSlateRowCount   = 300
+	noOrdersFraction   = 0.4
+	pendingOutcome     = 0
+	maxRegularOutcome  = 2 // Counted or stale, as opposed to lost or invalid.
+	validCodewordCount = 8 // The server's work does not depend on which codeword an upload names.
+)
+
+// cursor is what a device holds, as far as its next sync tells.
+type cursor struct {
+	modelVersion, slateCounter, catalogRevision, blockCount, vectorBlockCount uint64
+	maxBlockCount, maxFeatureSchema                                           uint64
+	featureSpace, libraryID                                                   string
+}
+
+func decodeCursor(syncRequest message) cursor {
+	fields := syncRequest.readFrame().decodeFields()
+	return cursor{
+		modelVersion: fields[2].integer, featureSpace: string(fields[3].content), slateCounter: fields[4].integer,
+		libraryID: string(fields[6].content), catalogRevision: fields[7].integer, blockCount: fields[8].integer,
+		vectorBlockCount: fields[9].integer, maxBlockCount: fields[10].integer, maxFeatureSchema: fields[11].integer,
+	}
+}
+
+func (c *cursor) encodeSync(token, receipt string) []byte {
+	return make(message, 0, 256).addBytes(1, token).addInteger(2, c.modelVersion).addBytes(3, c.featureSpace).
+		addInteger(4, c.slateCounter).addBytes(5, receipt).addBytes(6, c.libraryID).addInteger(7, c.catalogRevision).
+		addInteger(8, c.blockCount).addInteger(9, c.vectorBlockCount).addInteger(10, c.maxBlockCount).
+		addInteger(11, c.maxFeatureSchema).encodeFrame()
+}
+
+type syncResult struct {
+	cursor                             cursor
+	gatewayURLs                        []string
+	hasFinalOutcome                    bool
+	intervalSeconds, catalogAgeSeconds float64
+	retry                              retryParameters
+}
+
+// verifySync checks `body` as the response to the sync of `previous` with `receiptCount` receipts.
+func verifySync(previous cursor, receiptCount int, body message) syncResult {
+	head, next := body.readFrame(), previous
+	fields := head.decodeFields()
+	next.modelVersion, next.libraryID, next.catalogRevision = fields[1].integer, string(fields[3].content), fields[4].integer
+	next.blockCount, next.vectorBlockCount = fields[6].integer, fields[7].integer
+	next.slateCounter++
+	require(next.modelVersion >= previous.modelVersion, "the model version decreased")
+	require(next.catalogRevision >= previous.catalogRevision, "the catalog revision decreased")
+	require(fields[5].integer <= previous.blockCount, "the response keeps blocks that the device lacks")
+	if fields[2].content != nil {
+		model := fields[2].content.decodeFields()
+		require(model[1].integer == next.modelVersion, "the model has another version than the response")
+		require(bytes.Equal(sha3.SumSHAKE128(model[4].content, digestSize), model[5].content), "the weights do not match their digest")
+		next.featureSpace = string(model[2].content)
+	} else {
+		require(next.modelVersion == previous.modelVersion, "the response lacks the new model")
+	}
+	require(next.featureSpace != "", "the response has no feature space")
+	slateRowCount, updateCount := uint64(0), int(fields[9].integer)
+	for index := range updateCount + len(fields[10].content) {
+		table := body.readFrame().decodeFields()
+		require(table[6].content == nil || string(table[5].content) == next.featureSpace, "vectors are of another feature space")
+		if index >= updateCount {
+			slateRowCount += table[1].integer
+		}
+	}
+	require(slateRowCount >= minSlateRowCount, "the slate has too few rows")
+	retry := fields[17].content.decodeFields()
+	result := syncResult{
+		cursor: next, intervalSeconds: float64(fields[13].integer) / 1000, catalogAgeSeconds: float64(fields[20].integer),
+		retry: retryParameters{retry[1].integer, retry[2].integer, retry[3].integer},
+	}
+	for number, value := range head.iterateFields() {
+		if number == 11 {
+			status := value.content.decodeFields()[1].integer
+			require(status <= maxRegularOutcome, "an acknowledged upload is lost, or its receipt is invalid")
+			result.hasFinalOutcome = status != pendingOutcome
+			receiptCount--
+		} else if number == 12 {
+			result.gatewayURLs = append(result.gatewayURLs, string(value.content.decodeFields()[1].content))
+		}
+	}
+	require(receiptCount == 0, "the numbers of outcomes and receipts differ")
+	return result
+}
+
+func encodeUpload(token, uploadID string, baseVersion uint64) []byte {
+	payload := string(rune(rand.IntN(validCodewordCount)))
+	return message{}.addBytes(1, token).addBytes(2, uploadID).addInteger(3, baseVersion).addBytes(5, payload).encodeFrame()
+}
+
+// verifyAcknowledgment returns the receipt.
+func verifyAcknowledgment(uploadID string, body message) string {
+	fields := body.readFrame().decodeFields()
+	require(string(fields[1].content) == uploadID && len(fields[2].content) > 0, "an acknowledgment has another upload_id or no receipt")
+	return string(fields[2].content)
+}
+
+// drawToken returns the token of a new device with 0 to 5 orders, whose items follow Zipf's law with exponent 1.
+// sdk/python/splitrank/protocol/tokens.py defines the layout.
+func (f *fleet) drawToken() string {
+	claims := littleEndian.AppendUint32(make([]byte, 0, 80), uint32(time.Now().Unix()+86400))[:16]
+	if rand.Float64() >= noOrdersFraction {
+		claims[15] = byte(1 + rand.IntN(5))
+	}
+	for range claims[15] {
+		rank := int(math.Pow(float64(len(f.ItemKeys)/itemKeySize), rand.Float64()))
+		claims = append(claims, f.ItemKeys[(rank-1)*itemKeySize:rank*itemKeySize]...)
+	}
+	prefix := appendRandomBytes([]byte{1, f.TokenKeyID}, digestSize+nonceSize)
+	return string(f.tokenCipher.Seal(prefix, prefix[2+digestSize:], claims[:80], prefix[:2+digestSize]))
+}

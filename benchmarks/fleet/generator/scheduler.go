@@ -1,0 +1,383 @@
+package main
+
+// A port of sdk/python/splitrank/device/scheduler.py and networks.py, for one network and one clock.
+// scheduler_test.go holds it to the `schedules` conformance vectors. Times are in seconds.
+
+import (
+	"math"
+	"slices"
+)
+
+type (
+	requestType   int
+	requestKind   byte
+	route         int
+	scheduleState int
+)
+
+const (
+	syncRequest requestType = iota
+	uploadRequest
+	packRequest
+)
+
+const (
+	uploadKind requestKind = iota
+	delayedSyncKind
+	openingSyncKind
+	refreshSyncKind
+	firstSlateSyncKind
+)
+
+const (
+	datagramRoute route = iota
+	httpsRoute
+	probeRoute
+)
+
+const (
+	waiting scheduleState = iota
+	sent
+	receiving
+)
+
+const (
+	syncJitterFraction      = 0.25
+	maxBackgroundRoundCount = 6
+	maxRetransmissionCount  = 3
+	freeProbeCount          = 2
+	udpWorkingSeconds       = 2 * 86400
+	retryAtOnce             = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
+)
+
+var (
+	infinity         = math.Inf(1)
+	requestTypeNames = [...]string{"sync", "upload", "pack"}
+	routeNames       = [...]string{"datagram", "https", "probe"}
+)
+
+type attempt struct {
+	requestType                                            requestType
+	route                                                  route
+	kind                                                   requestKind
+	gatewayIndex, failureCount, index, retransmissionCount int
+	dueTime, startTime                                     float64
+	hasProgress, isTimely                                  bool
+}
+
+func (a *attempt) isFirst() bool { return a.failureCount == 0 && a.index == 0 }
+
+type schedule struct {
+	requestType                       requestType
+	state                             scheduleState
+	isRequested, isPaused, needsHTTPS bool
+	failureCount, gatewayIndex        int
+	dueTime, lateTime, deadline       float64
+	openAttempts                      []*attempt // The receiving one is last.
+	lastAttempt                       *attempt
+}
+
+func (s *schedule) endRound() { s.state, s.openAttempts, s.lastAttempt = waiting, nil, nil }
+
+func (s *schedule) removeAttempt(a *attempt) {
+	s.openAttempts = slices.DeleteFunc(s.openAttempts, func(each *attempt) bool { return each == a })
+}
+
+// udpObservation is what the device last learned about its network. The zero value means nothing.
+type udpObservation struct{ expiryTime, blockedSeconds float64 }
+
+type retryParameters struct{ initialBackoffMs, maxBackoffMs, marginMs uint64 }
+
+type scheduler struct {
+	now                                        float64 // The caller sets it before each call.
+	drawFraction                               func() float64
+	schedules                                  [3]schedule
+	isInSession, hasSessionSync, mayRetryEarly bool
+	freeProbeCount                             int
+	quietSeconds, quietUntil, probeTime        float64
+	initialBackoff, maxBackoff, margin         float64
+	roundTripSeconds                           float64
+	hasRoundTrip                               bool
+	udp                                        udpObservation
+}
+
+func newScheduler(drawFraction func() float64, quietSeconds float64) scheduler {
+	s := scheduler{
+		drawFraction: drawFraction, quietSeconds: quietSeconds, quietUntil: -infinity, probeTime: infinity,
+		mayRetryEarly: true, freeProbeCount: freeProbeCount, roundTripSeconds: 0.25,
+	}
+	for index := range s.schedules {
+		s.schedules[index] = schedule{requestType: requestType(index), dueTime: -infinity}
+	}
+	s.setParameters(retryParameters{})
+	return s
+}
+
+func (s *scheduler) getDueTime() float64 {
+	dueTime := infinity
+	for index := range s.schedules {
+		dueTime = min(dueTime, s.getEventTime(&s.schedules[index]))
+	}
+	return dueTime
+}
+
+func (s *scheduler) isOpen(a *attempt) bool {
+	return slices.Contains(s.schedules[a.requestType].openAttempts, a)
+}
+
+func (s *scheduler) startSession() {
+	s.isInSession, s.hasSessionSync, s.freeProbeCount = true, false, freeProbeCount
+	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.dueTime <= s.now {
+		syncs.dueTime, syncs.failureCount, syncs.gatewayIndex = s.now, 0, 0
+	}
+}
+
+func (s *scheduler) endSession() { s.isInSession, s.quietUntil = false, s.now+s.quietSeconds }
+
+func (s *scheduler) request(t requestType) {
+	each := &s.schedules[t]
+	if !s.isNeeded(each) {
+		each.dueTime = max(each.dueTime, s.now)
+	}
+	each.isRequested = true
+}
+
+func (s *scheduler) cancel(t requestType) {
+	s.schedules[t].isRequested = false
+	s.schedules[t].endRound()
+}
+
+// poll applies the timeouts that have expired, and returns an attempt to transmit now, or nil.
+func (s *scheduler) poll(hasTicket, hasSlate bool) *attempt {
+	for index := range s.schedules {
+		each := &s.schedules[index]
+		for dueTime := s.getEventTime(each); dueTime <= s.now; dueTime = s.getEventTime(each) {
+			if each.state == waiting {
+				each.dueTime = s.drawBackoffEnd(each, hasSlate)
+				each.deadline = each.dueTime
+				return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+			}
+			if each.deadline <= s.now {
+				s.failRound(each)
+			} else if a := s.continueRound(each, dueTime, hasTicket, hasSlate); a != nil {
+				return a
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) recordProgress(a *attempt, mustRetransmit bool) {
+	each := &s.schedules[a.requestType]
+	if !a.hasProgress && a.requestType == syncRequest && a.startTime >= s.quietUntil {
+		elapsedSeconds, lateSeconds := s.now-a.startTime, s.getLateSeconds(a.route)
+		a.isTimely = elapsedSeconds <= lateSeconds
+		s.addRoundTrip(min(elapsedSeconds, lateSeconds))
+	}
+	a.hasProgress, each.state, each.lateTime = true, receiving, infinity
+	each.removeAttempt(a)
+	each.openAttempts = append(each.openAttempts, a)
+	if a.route != datagramRoute {
+		each.deadline = s.now + 10
+		return
+	}
+	s.udp, s.probeTime = udpObservation{expiryTime: s.now + udpWorkingSeconds}, infinity
+	if each.lateTime = s.getRetransmissionTime(a); mustRetransmit {
+		each.lateTime = s.now
+	}
+	s.extendDeadline(each, a)
+}
+
+func (s *scheduler) addRoundTrip(seconds float64) {
+	if s.hasRoundTrip {
+		seconds = (s.roundTripSeconds + seconds) / 2
+	}
+	s.roundTripSeconds, s.hasRoundTrip = seconds, true
+}
+
+func (s *scheduler) recordSuccess(a *attempt) {
+	s.cancel(a.requestType)
+	each := &s.schedules[a.requestType]
+	each.failureCount, each.gatewayIndex, each.needsHTTPS, each.dueTime = 0, a.gatewayIndex, false, s.now
+}
+
+func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, parameters retryParameters) {
+	syncs := &s.schedules[syncRequest]
+	s.mayRetryEarly, s.hasSessionSync = a == syncs.lastAttempt && a.isTimely, true
+	s.setParameters(parameters)
+	if a.route == probeRoute {
+		seconds := min(max(8*s.udp.blockedSeconds, 300), 86400)
+		s.udp, s.freeProbeCount, s.probeTime = udpObservation{s.now + seconds, seconds}, freeProbeCount, infinity
+	}
+	s.recordSuccess(a)
+	startTime := max(s.now, s.quietUntil)
+	for index := range s.schedules {
+		each := &s.schedules[index]
+		if each.gatewayIndex = 0; !each.isRequested {
+			each.dueTime = max(each.dueTime, startTime+s.quietSeconds)
+		}
+	}
+	syncs.dueTime = startTime + min(max(intervalSeconds, 1), 3600)*s.drawUniform(1-syncJitterFraction, 1+syncJitterFraction)
+}
+
+func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
+	each := &s.schedules[a.requestType]
+	if a == each.openAttempts[len(each.openAttempts)-1] {
+		each.state, each.lateTime = sent, infinity
+		if (a.isFirst() || a.route == datagramRoute) && retryAfterSeconds == retryAtOnce && a == each.lastAttempt {
+			each.lateTime = s.now
+		}
+	}
+	each.removeAttempt(a)
+	if retryAfterSeconds > 0 {
+		each.dueTime = max(each.dueTime, s.now+min(retryAfterSeconds, 3600)*s.drawUniform(1, 1.5))
+	}
+	if len(each.openAttempts) == 0 && each.lateTime == infinity {
+		s.failRound(each)
+	}
+}
+
+func (s *scheduler) requireHTTPS(a *attempt) {
+	each := &s.schedules[a.requestType]
+	each.endRound()
+	each.needsHTTPS, each.gatewayIndex, each.dueTime = true, a.gatewayIndex, s.now
+}
+
+func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, hasSlate bool) *attempt {
+	last, isSync := each.lastAttempt, each.requestType == syncRequest
+	each.lateTime = infinity
+	if each.state == receiving {
+		if a := each.openAttempts[len(each.openAttempts)-1]; a.retransmissionCount < maxRetransmissionCount {
+			a.retransmissionCount++
+			each.lateTime = s.getRetransmissionTime(a)
+			return a
+		}
+	} else if s.isNeeded(each) {
+		if last.isFirst() && (len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
+			s.mayRetryEarly = s.mayRetryEarly && !isSync
+			each.gatewayIndex++
+			return s.startAttempt(each, s.selectRoute(each, hasTicket), dueTime, hasSlate)
+		}
+		isWorking := s.now < s.udp.expiryTime && s.udp.blockedSeconds == 0
+		if last.route == datagramRoute && (s.freeProbeCount > 0 && !isWorking || isSync && s.probeTime <= dueTime) {
+			s.freeProbeCount--
+			s.probeTime = s.drawProbeTime()
+			return s.startAttempt(each, probeRoute, dueTime, hasSlate)
+		}
+	}
+	if len(each.openAttempts) == 0 {
+		s.failRound(each)
+	}
+	return nil
+}
+
+func (s *scheduler) startAttempt(each *schedule, r route, dueTime float64, hasSlate bool) *attempt {
+	a := &attempt{
+		requestType: each.requestType, route: r, kind: s.getKind(each, hasSlate), gatewayIndex: each.gatewayIndex,
+		failureCount: each.failureCount, dueTime: dueTime, startTime: s.now,
+	}
+	each.lateTime = s.now + s.getLateSeconds(r)
+	if each.lastAttempt != nil {
+		a.index = each.lastAttempt.index + 1
+		each.lateTime -= 0.75 * s.margin
+	}
+	if a.requestType == uploadRequest {
+		each.lateTime++
+	}
+	each.state, each.lastAttempt, each.openAttempts = sent, a, append(each.openAttempts, a)
+	s.extendDeadline(each, a)
+	if r == datagramRoute && a.requestType == syncRequest && s.probeTime == infinity {
+		s.probeTime = s.drawProbeTime()
+	}
+	return a
+}
+
+func (s *scheduler) extendDeadline(each *schedule, a *attempt) {
+	seconds := 1.0
+	if a.route != datagramRoute {
+		seconds = 3 * float64(min(each.failureCount+1, 10))
+	} else if a.requestType == uploadRequest {
+		seconds = 2
+	}
+	each.deadline = max(each.deadline, s.now+s.getLateSeconds(a.route)+seconds)
+}
+
+func (s *scheduler) failRound(each *schedule) {
+	each.endRound()
+	each.dueTime = max(each.dueTime, s.now)
+	each.failureCount++
+	each.gatewayIndex++
+	each.isRequested = each.isRequested && each.failureCount < maxBackgroundRoundCount
+}
+
+func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
+	isBlocked := s.now < s.udp.expiryTime && s.udp.blockedSeconds > 0
+	if hasTicket && !each.needsHTTPS && each.requestType != packRequest && !isBlocked {
+		return datagramRoute
+	}
+	return httpsRoute
+}
+
+func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
+	switch {
+	case each.requestType != syncRequest:
+		return uploadKind
+	case !hasSlate:
+		return firstSlateSyncKind
+	case each.failureCount > 0 || !s.isInSession:
+		return delayedSyncKind
+	case s.hasSessionSync:
+		return refreshSyncKind
+	}
+	return openingSyncKind
+}
+
+func (s *scheduler) setParameters(parameters retryParameters) {
+	clampSeconds := func(ms, defaultMs, minMs, maxMs uint64) float64 {
+		if ms == 0 {
+			ms = defaultMs
+		}
+		return float64(min(max(ms, minMs), maxMs)) / 1000
+	}
+	s.initialBackoff = clampSeconds(parameters.initialBackoffMs, 1000, 250, 30_000)
+	s.maxBackoff = clampSeconds(parameters.maxBackoffMs, 30_000, 4000, 300_000)
+	s.margin = clampSeconds(parameters.marginMs, 40, 20, 2000)
+}
+
+func (s *scheduler) isNeeded(each *schedule) bool {
+	return (each.isRequested || each.requestType == syncRequest && s.isInSession) && !each.isPaused
+}
+
+func (s *scheduler) getEventTime(each *schedule) float64 {
+	if each.state != waiting {
+		return max(min(each.lateTime, each.deadline), s.quietUntil)
+	}
+	if s.isNeeded(each) {
+		return max(each.dueTime, s.quietUntil)
+	}
+	return infinity
+}
+
+func (s *scheduler) getLateSeconds(r route) float64 {
+	if r == datagramRoute {
+		return 1.5*s.roundTripSeconds + s.margin
+	}
+	return 3*s.roundTripSeconds + s.margin
+}
+
+func (s *scheduler) getRetransmissionTime(a *attempt) float64 {
+	return s.now + math.Ldexp(s.roundTripSeconds/2+s.margin, a.retransmissionCount)
+}
+
+func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
+	maxSeconds := s.maxBackoff
+	if each.requestType == syncRequest && !hasSlate {
+		maxSeconds = 4
+	}
+	seconds := s.initialBackoff * math.Pow(3, float64(min(each.failureCount, 8)))
+	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
+}
+
+func (s *scheduler) drawProbeTime() float64 { return s.now + s.drawUniform(5, 60) }
+
+func (s *scheduler) drawUniform(low, high float64) float64 { return low + (high-low)*s.drawFraction() }

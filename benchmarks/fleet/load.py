@@ -1,0 +1,118 @@
+"""A plan of load, and the processes of the Go generator that carry it out on this machine."""
+
+import asyncio
+import contextlib
+import math
+import os
+import signal
+import subprocess
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from benchmarks.fleet.population import Population
+from benchmarks.fleet.results import LoadResult
+from benchmarks.serving.cluster import REPOSITORY, pin_command
+
+GENERATOR_PATH = REPOSITORY / "build" / "fleet-generator"
+COMPLETION_SECONDS = 5  # The load continues for this long after the measured interval, for its last answers.
+_CONNECTIONS_PER_PROCESS = 14_000  # With room for retries and packs below an open-file limit of 20,000.
+_DEVICES_PER_PROCESS = 150_000
+_SURGE_RATE_PER_PROCESS = 6000
+
+
+class Surge(msgspec.Struct, frozen=True, rename="pascal"):
+    start_time: int
+    end_time: int
+    rate: float  # Additional sessions a second. Each ends after one sync.
+    is_upload: bool = False  # Background uploads instead of sessions.
+
+
+class LoadPlan(msgspec.Struct, frozen=True, kw_only=True, rename="pascal"):
+    """The defaults describe the reference fleet. Times are seconds since the start of the run."""
+
+    device_count: int  # Concurrent sessions. An ended session is replaced at once.
+    warmup_seconds: int = 75  # By then every device has synced, and so has its connection.
+    measured_seconds: int = 60
+    udp_fraction: float = 0.9
+    reconnect_fraction: float = 0.5  # Devices whose HTTP client keeps no connection.
+    uses_web_sockets: bool = True  # Whether those devices hold a WebSocket instead of reconnecting.
+    mean_session_seconds: float = 250.0  # With one upload a session: 12,000 a second from 3 million devices.
+    new_installation_fraction: float = 0.01
+    late_upload_fraction: float = 0.0  # Uploads on an older base version.
+    replay_fraction: float = 0.0  # Acknowledged uploads that are sent again.
+    udp_blocking_time: float = 1e9
+    round_trip_seconds: float = 0.0  # Added by the generator.
+    loss_fraction: float = 0.0  # Of datagrams, in each direction.
+    surges: tuple[Surge, ...] = ()
+    sync_sample_interval: int = 200  # The history has the syncs of one device in this many.
+
+    @property
+    def end_seconds(self) -> int:
+        return self.warmup_seconds + self.measured_seconds
+
+    def divide(self, count: int) -> "LoadPlan":
+        surges = tuple(replace(surge, rate=surge.rate / count) for surge in self.surges)
+        return replace(self, device_count=math.ceil(self.device_count / count), surges=surges)
+
+    def count_connections(self) -> float:
+        tcp_fraction = 1.0 if self.udp_blocking_time < self.end_seconds else 1 - self.udp_fraction
+        return self.device_count * tcp_fraction * (1 - self.reconnect_fraction * (not self.uses_web_sockets))
+
+
+@contextlib.asynccontextmanager
+async def run_load(
+    plan: LoadPlan,
+    population: Population,
+    start_time: float,
+    directory: Path,
+    *,
+    cores: Sequence[int] = (),
+    source_addresses: Sequence[str] = ("0.0.0.0",),
+) -> AsyncIterator[LoadResult]:
+    """Generate load from the Unix time `start_time` until the context ends, and then fill in the result.
+
+    Each process writes a history to `directory`.
+    """
+    process_count = math.ceil(
+        max(plan.count_connections() / _CONNECTIONS_PER_PROCESS, plan.device_count / _DEVICES_PER_PROCESS)
+        + max((surge.rate for surge in plan.surges), default=0) / _SURGE_RATE_PER_PROCESS
+    )
+    shared_input = msgspec.json.encode(population) + msgspec.json.encode(plan.divide(process_count))
+    result, processes = LoadResult(), []
+    try:
+        for index in range(process_count):
+            process = await asyncio.create_subprocess_exec(
+                *pin_command([GENERATOR_PATH], cores),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                env={
+                    "GOMAXPROCS": "4",
+                    "GOGC": "200",
+                    **os.environ,
+                },  # With 4, the collector has its own thread.
+            )
+            processes.append(process)
+            own_fields = {
+                "StartUnixTime": start_time,
+                "EndTime": plan.end_seconds + COMPLETION_SECONDS,
+                "SourceAddress": source_addresses[index % len(source_addresses)],
+                "HistoryPath": str(directory / f"history-{index}.jsonl"),
+            }
+            process.stdin.write(shared_input + msgspec.json.encode(own_fields))
+            process.stdin.close()
+        yield result
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                process.send_signal(signal.SIGINT)
+        for process in processes:
+            output = await process.stdout.read()
+            if await process.wait():
+                raise RuntimeError(f"the load generator exited with code {process.returncode}")
+            result.merge(msgspec.json.decode(output, type=LoadResult))
+    finally:
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()

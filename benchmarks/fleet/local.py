@@ -1,0 +1,165 @@
+"""Runs a scenario on this host. Each node, etcd included, has its own core, and the generator the others."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+import signal
+import sys
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.fleet.history import check_histories, fetch_lineage
+from benchmarks.fleet.load import COMPLETION_SECONDS, LoadPlan, run_load
+from benchmarks.fleet.population import OperatorCommands, Population, prepare_population, run_command
+from benchmarks.fleet.scenarios import POWER_LOSS_SECONDS, WINDOW_SECONDS, Scenario, summarize_run
+from benchmarks.serving.cluster import get_memory_mib, pin_command
+from benchmarks.serving.history import CatalogChanger
+from splitrank.cluster.launcher import LocalCluster, LocalNode
+from splitrank.runtime.resources import get_available_cores, raise_open_file_limit
+from splitrank.simulation.checker.records import RunSettings
+from splitrank.simulation.checker.verdict import evaluate_run
+from splitrank.simulation.harness.resources import get_process_role
+
+SOURCE_ADDRESSES = [f"127.0.1.{octet}" for octet in range(1, 255)]
+_START_DELAY_SECONDS = 6
+_LOSS_DELAY_SECONDS = 5
+_FAILOVER_SECONDS = 77  # By then every device has synced, and those of the lost node have reconnected.
+_CREATE_CLUSTER = """
+import sys, pathlib
+from splitrank.cluster.launcher import LocalCluster
+settings = {"gateway": {"tls_enabled": True, "niceness": 10}}  # As `splitrank cluster init` sets them.
+LocalCluster.create(pathlib.Path(sys.argv[1]), node_count=int(sys.argv[2]), settings=settings)
+"""
+
+
+def read_cpu_seconds(node: LocalNode) -> Counter[str]:
+    cpu_seconds: Counter[str] = Counter()
+    for process in node.list_processes():
+        cpu_seconds[get_process_role(process)] += sum(process.cpu_times()[:4])
+    return cpu_seconds
+
+
+async def measure_utilizations(nodes: Sequence[LocalNode], seconds: float) -> list[dict[str, float]]:
+    """Return the cores that each node's processes keep busy, by role."""
+    initial_counts = list(map(read_cpu_seconds, nodes))
+    await asyncio.sleep(seconds)
+    return [
+        {role: round(used / seconds, 2) for role, used in (read_cpu_seconds(node) - counts).items()}
+        for node, counts in zip(nodes, initial_counts, strict=True)
+    ]
+
+
+@dataclass(kw_only=True)
+class LocalBenchmark:
+    """Prepares one cluster, and starts each run from a copy of it."""
+
+    directory: Path
+    item_count: int = 1_000_000
+    node_count: int = 4
+    release_python: Path | None = None  # The interpreter of another release, to measure that instead.
+
+    def __post_init__(self) -> None:
+        cores = get_available_cores()[::-1]
+        # On a small machine the nodes share cores, so that the generator keeps up.
+        core_count = min(self.node_count, max(len(cores) // 2, 1))
+        self.server_cores, self.client_cores = cores[:core_count], cores[core_count:] or cores
+        self._population_path = self.directory / "population.json"
+        self._python = self.release_python or Path(sys.executable)
+
+    def _open_cluster(self, name: str) -> LocalCluster:
+        cluster = LocalCluster(self.directory / name)
+        for index, node in enumerate(cluster.nodes):
+            cores = [self.server_cores[index % len(self.server_cores)]] if name == "run" else []
+            # The shell replaces the interpreter that the launcher appends.
+            node.command_prefix = pin_command(["sh", "-c", 'shift; exec "$0" "$@"', self._python], cores)
+        return cluster
+
+    async def prepare_cluster(self) -> None:
+        """Do nothing if `directory` already has a prepared cluster."""
+        if self._population_path.exists():
+            return
+        shutil.rmtree(template_directory := self.directory / "template", ignore_errors=True)
+        self.directory.mkdir(parents=True, exist_ok=True)
+        await run_command(self._python, "-P", "-c", _CREATE_CLUSTER, template_directory, self.node_count)
+        async with self._open_cluster("template") as cluster:
+            commands = OperatorCommands(cluster.nodes[0].config_path, self._python)
+            population = await prepare_population(commands, self.item_count)
+            await cluster.wait_until_ready(timeout=600)
+        self._population_path.write_bytes(msgspec.json.encode(population))
+
+    def _copy_template(self, plan: LoadPlan) -> None:
+        """Give each node one worker, or as many as this host's open-file limit requires after a loss."""
+        connection_count = plan.count_connections() / max(self.node_count - 1, 1)
+        worker_count = min(max(math.ceil(connection_count / (0.85 * raise_open_file_limit())), 1), 8)
+        shutil.rmtree(self.directory / "run", ignore_errors=True)
+        shutil.copytree(self.directory / "template", self.directory / "run")
+        for path in (self.directory / "run").glob("*/node.toml"):
+            path.write_text(path.read_text().replace("worker_count = 1", f"worker_count = {worker_count}"))
+
+    async def run_scenario(self, scenario: Scenario) -> dict[str, Any]:
+        plan, directory = scenario.create_plan(), self.directory / "run"
+        population = msgspec.json.decode(self._population_path.read_bytes(), type=Population)
+        await asyncio.to_thread(self._copy_template, plan)
+        async with self._open_cluster("run") as cluster:
+            changer = CatalogChanger(cluster.config, self.item_count)
+            await cluster.wait_until_ready(timeout=600)
+            start_time = time.time() + _START_DELAY_SECONDS
+            options = {"cores": self.client_cores, "source_addresses": SOURCE_ADDRESSES}
+            async with (
+                run_load(plan, population, start_time, directory, **options) as result,
+                asyncio.TaskGroup() as tasks,
+            ):
+                changes = tasks.create_task(changer.run())
+                survivors = list(cluster.nodes)
+                seconds, usage = await self._cause_events(scenario, survivors, start_time, changer)
+                await asyncio.sleep(COMPLETION_SECONDS)
+                changes.cancel()
+            await OperatorCommands(survivors[0].config_path, self._python).run("publish")
+            population.gateway_urls = [cluster.gateway_urls[cluster.nodes.index(node)] for node in survivors]
+            manifests = await fetch_lineage(population)
+            for node in cluster.nodes:
+                node.send_signal(signal.SIGKILL)
+        settings = RunSettings(start_time, start_time + seconds.stop)
+        summary = await asyncio.to_thread(check_histories, directory, settings, manifests)
+        return usage | summarize_run(scenario, result, evaluate_run([summary], manifests), seconds)
+
+    async def _cause_events(
+        self, scenario: Scenario, nodes: list[LocalNode], start_time: float, changer: CatalogChanger
+    ) -> tuple[range, dict[str, Any]]:
+        """Return the measured seconds and the nodes' resource use. A lost node is removed from `nodes`."""
+        plan = scenario.create_plan()
+        start, end = plan.warmup_seconds, plan.end_seconds
+        await asyncio.sleep(start_time + start - time.time())
+        steady = await measure_utilizations(nodes, scenario.event_time - start)
+        if scenario.name == "capacity":
+            commands = OperatorCommands(nodes[0].config_path, self._python, self.server_cores)
+            with contextlib.suppress(TimeoutError, RuntimeError):  # The run then misses the adoption.
+                await asyncio.wait_for(commands.run("catalog", "reencode"), plan.measured_seconds / 2)
+            # The verdict covers a fixed time around the release, so that a slow re-encoding cannot dilute it.
+            release_second = int(time.time() - start_time)
+            start = max(start, release_second - 2 * WINDOW_SECONDS)
+            end = end if scenario.seconds else release_second + _LOSS_DELAY_SECONDS + _FAILOVER_SECONDS
+            await asyncio.sleep(_LOSS_DELAY_SECONDS)
+        if scenario.name in (
+            "capacity",
+            "site-loss",
+        ):  # A paused node neither answers nor closes connections.
+            totals = [sum(each.values()) for each in steady]
+            nodes.pop(totals.index(max(totals))).send_signal(signal.SIGSTOP)
+            changer.config = nodes[0].config
+        elif scenario.name == "power-loss":
+            await asyncio.gather(asyncio.sleep(POWER_LOSS_SECONDS), *(node.kill() for node in nodes))
+            await asyncio.gather(*(node.start() for node in nodes))
+        usage = {
+            "utilization_before": steady,
+            "utilization_after": await measure_utilizations(nodes, start_time + end - time.time()),
+            "memory_mib_per_node": get_memory_mib(nodes[0].list_processes()[:1]),
+        }
+        return range(start, end), usage
