@@ -20,7 +20,7 @@ from splitrank.device import BackgroundRunner, Device, MemoryStorage
 from splitrank.errors import SplitRankError
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import Outcome, OutcomeStatus, UploadKind, UploadRequest
-from splitrank.protocol.receipts import verify_receipt
+from splitrank.protocol.receipts import LogPosition, verify_receipt
 from splitrank.protocol.refusals import RefusalError
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
 from splitrank.simulation.workload import CatalogConfig
@@ -205,4 +205,6 @@ async def test_floor_from_before_a_recovery_restores_above_every_later_version(t
         lost_version = (await operator.publish()).model.version
     async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
         manifest = await restore_backup(operator, tmp_path / "backup", 100, ignore_progress)
+        await (versions := VersionFollower(operator.stores)).refresh()
+        assert versions.get_outcome(LogPosition(0, 0, 1, 1)).status == OutcomeStatus.LOST
     assert manifest.model.version > lost_version > 100_000

@@ -236,7 +236,8 @@ async def test_retention_keeps_the_log_flat_and_old_receipts_resolvable(start_ha
         await audit_version(harness.stores, 2)
 
 
-async def test_outcome_of_an_uncached_version_is_pending_until_it_is_loaded(start_harness):
+async def test_outcome_of_an_uncached_version_is_pending_until_it_is_loaded(start_harness, monkeypatch):
+    monkeypatch.setattr("splitrank.versions.follower._PRELOADED_VERSION_COUNT", 1)
     harness = await start_harness(shard_count=1)
     position = await harness.submit(create_upload())
     await harness.publish()

@@ -47,16 +47,28 @@ class VersionFollower(KeyFollower):
         if record is None or record.version <= self.latest_version:
             return
         manifest = await require_manifest(self._store, record.version)
-        first_version = max(self.latest_version, record.version - _PRELOADED_VERSION_COUNT)
-        records = self.records
+        records, known_version = self.records, self.latest_version
         if self.latest_record and self.latest_record.epoch != record.epoch:
-            records = RecordCache(self._store)  # The old one may hold versions that the restore lost.
-        for page_index in range(first_version // PAGE_LENGTH, record.version // PAGE_LENGTH + 1):
-            await records.load_page(page_index * PAGE_LENGTH)
+            records, known_version = RecordCache(self._store), 0  # The old one may hold lost versions.
+        await self._preload_records(records, record, known_version)
         if record.version > self.latest_version:
             self.latest, self.latest_record, self.records = manifest, record, records
             self._changed.set()
             self._changed = asyncio.Event()
+
+    async def _preload_records(self, records: RecordCache, record: VersionRecord, known_version: int) -> None:
+        """Load the latest versions from `known_version` to `record`, also across the gap before an epoch."""
+        remaining_count = _PRELOADED_VERSION_COUNT
+        while True:
+            first_version = max(known_version, record.epoch, record.version - remaining_count)
+            for page_index in range(first_version // PAGE_LENGTH, record.version // PAGE_LENGTH + 1):
+                await records.load_page(page_index * PAGE_LENGTH)
+            remaining_count -= max(record.version - first_version, PAGE_LENGTH)
+            if remaining_count <= 0 or record.epoch <= known_version:
+                return
+            record = await records.require_record(
+                (await require_manifest(self._store, record.epoch)).parent_version
+            )
 
     async def wait_for_version(self, version: int) -> Manifest:
         """Return `latest` once it is at least `version`."""
