@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 
 from fixtures.aggregation import create_table, create_upload
 from splitrank.aggregation import index as index_module
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
@@ -146,13 +146,13 @@ MESSAGES = [
 @given(st.data())
 @pytest.mark.slow
 def test_corruption_is_always_detected(message, data):
-    encoded = bytearray(encode_message(message))
-    assert decode_message(bytes(encoded), type(message)) == message
+    encoded = bytearray(encode_versioned(message))
+    assert decode_versioned(bytes(encoded), type(message)) == message
     offset = data.draw(st.integers(0, len(encoded) - 1))
     encoded[offset] ^= data.draw(st.integers(1, 255))
     for corrupted in (encoded, encoded[:offset]):
         with pytest.raises(ProtocolError):
-            decode_message(bytes(corrupted), type(message))
+            decode_versioned(bytes(corrupted), type(message))
 
 
 @pytest.mark.parametrize("message", MESSAGES, ids=lambda message: type(message).__name__)
@@ -162,7 +162,7 @@ def test_mutation_under_a_valid_checksum_is_refused_or_usable(message, offset, r
     body = msgspec.msgpack.encode(message)
     body = body[:offset] + inserted + body[offset + removed_count :]
     with contextlib.suppress(ProtocolError):
-        decoded = decode_message(
+        decoded = decode_versioned(
             b"\x01" + struct.pack("<II", len(body), zlib.crc32(body)) + body, type(message)
         )
         assert type(decoded) is type(message)
@@ -180,4 +180,4 @@ def test_no_two_one_byte_payloads_share_a_checksum():
 
 def test_unknown_format_version_names_the_remedy():
     with pytest.raises(ProtocolError, match=r"format 0x02.*same SplitRank release"):
-        decode_message(b"\x02" + encode_message(Head())[1:], Head)
+        decode_versioned(b"\x02" + encode_versioned(Head())[1:], Head)

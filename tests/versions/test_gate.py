@@ -19,7 +19,7 @@ from fixtures.aggregation import (
 from fixtures.validation import ITEMS, NEXT_ITEM_DELTA, create_directed_uploads, create_sequences
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.operator import Operator
-from splitrank.aggregation.encoding import encode_message
+from splitrank.aggregation.encoding import encode_versioned
 from splitrank.aggregation.version_records import VersionError
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.held_out import build_validation_set, hold_out_sequences
@@ -150,7 +150,7 @@ async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(
     await audit_versions(harness, latest)
 
     forged = replace(rejected, model=replace(latest.model, version=3, feature_space=FEATURE_SPACE))
-    await stores.control.commit(expected={}, puts={get_manifest_key(3): encode_message(forged)})
+    await stores.control.commit(expected={}, puts={get_manifest_key(3): encode_versioned(forged)})
     assert (await audit_version(stores, 3)).mismatches == ["the validation differs"]
     for _ in range(7):
         await save_validation_set(stores.control, None, FEATURE_SPACE, 1)

@@ -18,7 +18,7 @@ from fixtures.aggregation import (
     erase_stores,
 )
 from fixtures.waiting import wait_until
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.log import MissingBatchError, Seal, ShardLog
 from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
@@ -104,9 +104,9 @@ async def test_seals_give_the_same_versions_as_decoding_and_the_audit_detects_a_
         await harness.submit_all([create_upload() for _ in range(3000)])
     await harness.submit(create_upload())
     key, value = (await read_entries(harness.stores.control, "shards/0000/seals/")).popitem()
-    seal = decode_message(value, Seal)
+    seal = decode_versioned(value, Seal)
     seal.base_sums[0].integer_sum[0] += 1000
-    await harness.stores.control.commit(expected={}, puts={key: encode_message(seal)})
+    await harness.stores.control.commit(expected={}, puts={key: encode_versioned(seal)})
     report = await audit_version(harness.stores, (await harness.publish()).model.version)
     assert not report.is_match
     assert "the weights differ" in report.mismatches
@@ -215,7 +215,7 @@ async def test_version_of_another_feature_schema_is_neither_continued_nor_audite
     harness = await start_harness(with_aggregator=False)
     manifest = await harness.publish()
     manifest = replace(manifest, model=replace(manifest.model, feature_schema=99))
-    await harness.stores.control.commit(expected={}, puts={get_manifest_key(2): encode_message(manifest)})
+    await harness.stores.control.commit(expected={}, puts={get_manifest_key(2): encode_versioned(manifest)})
     for action in (harness.publish(), audit_version(harness.stores, 2)):
         with pytest.raises(ShapeError, match="feature schema 99"):
             await action
@@ -254,7 +254,7 @@ async def restore_backup(harness, shard_entries, version_floor, version_entries=
     entries = {**shard_entries, **(version_entries or await read_entries(store, "versions/"))}
     await erase_stores(harness.stores)
     stores = await start_incarnation(harness.stores, {})
-    record = decode_message(entries.pop(LATEST_KEY), VersionRecord)
+    record = decode_versioned(entries.pop(LATEST_KEY), VersionRecord)
     await store.commit(expected={}, puts=entries)
     parent = Version(await require_manifest(store, record.version), record)
     head = await ShardLog(stores, 0).start_epoch(version_floor + 1, record)

@@ -13,7 +13,7 @@ import msgspec
 from splitrank.access.credentials import suspend_credentials
 from splitrank.access.revocations import list_erased_devices
 from splitrank.admin.operator import Operator
-from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.version_records import LATEST_KEY, RecordCache, VersionRecord
 from splitrank.catalog.blobs import get_cache_directory
@@ -87,7 +87,7 @@ async def _start_recovered_epoch(operator: Operator) -> None:
     if encoded_plan := expected[RECOVERY_PLAN_KEY]:
         plan = msgspec.json.decode(encoded_plan, type=_Plan)
     elif encoded_record := expected[LATEST_KEY]:
-        plan = _Plan(decode_message(encoded_record, VersionRecord).version)
+        plan = _Plan(decode_versioned(encoded_record, VersionRecord).version)
     else:
         await start_incarnation(stores, expected)
         raise SplitRankError("no version has survived; restore a backup, or erase every data directory")

@@ -8,12 +8,12 @@ AGGREGATION_FORMAT = 1
 _FORMAT_BYTE = bytes([AGGREGATION_FORMAT])
 
 
-def encode_message(message: msgspec.Struct) -> bytes:
+def encode_versioned(message: msgspec.Struct) -> bytes:
     """Return the format version followed by the checksummed frame of `message`."""
     return _FORMAT_BYTE + encode_frame(message)
 
 
-def decode_message(encoded: bytes, message_type: type[MessageT]) -> MessageT:
+def decode_versioned(encoded: bytes, message_type: type[MessageT]) -> MessageT:
     if encoded[:1] != _FORMAT_BYTE:
         raise ProtocolError(
             f"{message_type.__name__} has aggregation format 0x{encoded[:1].hex()}, but this release reads "

@@ -6,7 +6,7 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.aggregation.encoding import encode_message
+from splitrank.aggregation.encoding import encode_versioned
 from splitrank.aggregation.log import Segment, ShardLog
 from splitrank.aggregation.sums import sum_uploads
 from splitrank.aggregation.uploads import (
@@ -37,7 +37,7 @@ async def _erase_rows(segment: Segment, row_indices: NDArray[np.intp], records: 
     for indices in groups.values():
         group = concatenate_tables([uploads.slice_rows(index, index + 1) for index in indices])
         (base_sum,) = await sum_uploads(group, records)
-        payloads[indices[0]] = encode_message(base_sum)
+        payloads[indices[0]] = encode_versioned(base_sum)
     return Segment(segment.first_sequence, segment.batch_sizes, UploadTable(rows.tobytes(), payloads))
 
 
@@ -77,7 +77,7 @@ class LogEraser:
         if segment is None or not len(row_indices := self._find_rows(segment)):
             return segment.last_sequence if segment else through
         erased = await _erase_rows(segment, row_indices, self._records)
-        if len(encode_message(erased)) > _MAX_SEGMENT_BYTES:
+        if len(encode_versioned(erased)) > _MAX_SEGMENT_BYTES:
             first, last = segment.first_sequence, segment.last_sequence
             if first == last:
                 raise SplitRankError(

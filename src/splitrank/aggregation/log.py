@@ -11,7 +11,7 @@ from itertools import accumulate
 
 import msgspec
 
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.uploads import UploadTable, concatenate_tables
 from splitrank.aggregation.version_records import VersionRecord
 from splitrank.environment import get_random
@@ -136,7 +136,7 @@ class ShardLog:
 
     async def read_head(self) -> Head:
         value = await self.store.get_value(self._head_key)
-        return EMPTY_HEAD if value is None else decode_message(value, Head)
+        return EMPTY_HEAD if value is None else decode_versioned(value, Head)
 
     async def read_segments(self, after: int, through: int) -> AsyncIterator[Segment]:
         """Yield exactly the batches in (after, through], even while they are being sealed."""
@@ -147,7 +147,7 @@ class ShardLog:
             start_key = self._get_segment_key(after + 1)
             entries = await self.store.get_range(start_key, self._get_segment_key(end + 1), page_length)
             for _, value in entries or [(start_key, b"")]:
-                segment = decode_message(value, Segment) if value else None
+                segment = decode_versioned(value, Segment) if value else None
                 if segment is None or segment.first_sequence > after + 1:
                     raise MissingBatchError(
                         f"batch {after + 1} of shard {self.shard} is no longer in the log"
@@ -160,7 +160,7 @@ class ShardLog:
 
     async def _read_next_segments(self, after: int, limit: int) -> list[Segment]:
         keys = self._get_segment_key(after + 1), self._get_segment_key(_SEQUENCE_END)
-        return [decode_message(value, Segment) for _, value in await self.store.get_range(*keys, limit)]
+        return [decode_versioned(value, Segment) for _, value in await self.store.get_range(*keys, limit)]
 
     async def read_next_segment(self, after: int) -> Segment | None:
         """Return the whole stored segment that holds the first retained batch after `after`."""
@@ -183,7 +183,7 @@ class ShardLog:
 
     async def read_erasures(self) -> Erasures:
         value = await self.store.get_value(self._erasures_key)
-        return Erasures() if value is None else decode_message(value, Erasures)
+        return Erasures() if value is None else decode_versioned(value, Erasures)
 
     async def replace_segment(
         self, head: Head, barrier: bytes | None, erasures: Erasures, parts: Sequence[Segment]
@@ -198,13 +198,13 @@ class ShardLog:
         ranges = (*erasures.latest_ranges, (after, through))[-_MAX_ERASURE_RANGE_COUNT:]
         expected = {
             self._barrier_key: barrier,
-            self._erasures_key: encode_message(erasures) if erasures.count else None,
+            self._erasures_key: encode_versioned(erasures) if erasures.count else None,
         }
-        puts = {self._get_segment_key(part.last_sequence): encode_message(part) for part in parts}
-        puts[self._erasures_key] = encode_message(Erasures(erasures.count + 1, ranges))
+        puts = {self._get_segment_key(part.last_sequence): encode_versioned(part) for part in parts}
+        puts[self._erasures_key] = encode_versioned(Erasures(erasures.count + 1, ranges))
         if through > head.sealed_sequence:
-            expected[self._head_key] = encode_message(head)
-            puts[self._head_key] = encode_message(msgspec.structs.replace(head, sealed_sequence=through))
+            expected[self._head_key] = encode_versioned(head)
+            puts[self._head_key] = encode_versioned(msgspec.structs.replace(head, sealed_sequence=through))
         return await self.store.commit(expected=expected, puts=puts)
 
     async def read_seals(self, after: int, through: int) -> AsyncIterator[Seal]:
@@ -212,7 +212,7 @@ class ShardLog:
         start_key, end_key = self._get_seal_key(after + 1), self._get_seal_key(through + 1)
         while start_key < end_key and (entries := await self.store.get_range(start_key, end_key, 32)):
             for _, value in entries:
-                seal = decode_message(value, Seal)
+                seal = decode_versioned(value, Seal)
                 if seal.first_sequence > after:
                     yield seal
             start_key = self._get_seal_key(seal.last_sequence + 1)
@@ -229,8 +229,8 @@ class ShardLog:
         if next_head.deleted_sequence > head.deleted_sequence:
             deleted_ranges = deleted_ranges + self._get_key_ranges(0, next_head.deleted_sequence)
         is_committed = await self.store.commit(
-            expected={self._head_key: None if head == EMPTY_HEAD else encode_message(head), **expected},
-            puts={self._head_key: encode_message(next_head), **puts},
+            expected={self._head_key: None if head == EMPTY_HEAD else encode_versioned(head), **expected},
+            puts={self._head_key: encode_versioned(next_head), **puts},
             deleted_ranges=deleted_ranges,
         )
         return next_head if is_committed else None
@@ -248,7 +248,9 @@ class ShardLog:
             next_head = msgspec.structs.replace(
                 next_head, sequence=sequence, upload_count=head.upload_count + len(uploads)
             )
-            puts[self._get_segment_key(sequence)] = encode_message(Segment(sequence, [len(uploads)], uploads))
+            puts[self._get_segment_key(sequence)] = encode_versioned(
+                Segment(sequence, [len(uploads)], uploads)
+            )
         elif next_head == head:
             return head if await self.read_head() == head else None
         return await self._commit(head, next_head, puts, [], {self._barrier_key: barrier})
@@ -256,8 +258,8 @@ class ShardLog:
     async def seal_segment(self, head: Head, segment: Segment, base_sums: list[BaseSum]) -> Head | None:
         """Replace the batches of `segment` by `segment`, and store its totals."""
         first, last = segment.first_sequence, segment.last_sequence
-        puts = {self._get_segment_key(last): encode_message(segment)}
-        seal = encode_message(Seal(first, last, base_sums))
+        puts = {self._get_segment_key(last): encode_versioned(segment)}
+        seal = encode_versioned(Seal(first, last, base_sums))
         if len(seal) <= _MAX_SEAL_BYTES:  # Without a seal, the publisher decodes the segment.
             puts[self._get_seal_key(last)] = seal
         replaced_ranges = (
@@ -284,12 +286,12 @@ class ShardLog:
                     break
         next_head = Head(epoch, end, end, end, upload_count, epoch, epoch)
         if (last := await self.read_next_segment(end)) and last.first_sequence <= end:
-            puts = {self._get_segment_key(end): encode_message(last.slice_batches(0, end))}
+            puts = {self._get_segment_key(end): encode_versioned(last.slice_batches(0, end))}
         else:
             puts = {}
         await self.store.commit(
             expected={},
-            puts={self._head_key: encode_message(next_head), **puts},
+            puts={self._head_key: encode_versioned(next_head), **puts},
             deleted_ranges=self._get_key_ranges(end, _SEQUENCE_END - 1),
         )
         return next_head

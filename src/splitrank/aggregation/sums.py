@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from operator import add
 
-from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.log import BaseSum, ShardLog
 from splitrank.aggregation.uploads import ERASED_KIND, ROW_STRUCT, UploadTable
 from splitrank.aggregation.version_records import RecordCache
@@ -40,7 +40,7 @@ async def sum_uploads(uploads: UploadTable, records: RecordCache) -> list[BaseSu
             BaseSum(base_version, len(deltas), len(comparisons), win_count, integer_sum, len(training_deltas))
         )
         base_sums += [
-            decode_message(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
+            decode_versioned(total, BaseSum) for _, total in groups[base_version, ERASED_KIND] if total
         ]
     return base_sums
 

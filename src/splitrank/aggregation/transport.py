@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.uploads import UploadTable
 from splitrank.config.node import NodeAddress, NodeConfig
 from splitrank.errors import SplitRankError
@@ -110,7 +110,7 @@ def list_aggregators(config: NodeConfig, shard: int) -> list[NodeAddress]:
 
 
 def write_message(writer: asyncio.StreamWriter, message: msgspec.Struct) -> None:
-    encoded = encode_message(message)
+    encoded = encode_versioned(message)
     writer.write(len(encoded).to_bytes(4, "little") + encoded)
 
 
@@ -120,7 +120,7 @@ async def read_message(reader: asyncio.StreamReader, message_type: type[MessageT
         raise ProtocolError(
             f"{message_type.__name__} must have at most {MAX_MESSAGE_BYTES} bytes, got {length}"
         )
-    return decode_message(await reader.readexactly(length), message_type)
+    return decode_versioned(await reader.readexactly(length), message_type)
 
 
 class AggregatorConnector:

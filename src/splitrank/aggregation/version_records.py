@@ -10,7 +10,7 @@ from bisect import bisect_left
 from collections import OrderedDict
 from typing import Protocol
 
-from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.encoding import decode_versioned
 from splitrank.errors import SplitRankError
 from splitrank.protocol.framing import Message
 from splitrank.protocol.versions import ModelShape, PrivacyParameters
@@ -55,7 +55,7 @@ def get_record_key(version: int) -> str:
 
 async def read_latest_record(store: StoreReader, key: str = LATEST_KEY) -> VersionRecord | None:
     value = await store.get_value(key)
-    return None if value is None else decode_message(value, VersionRecord)
+    return None if value is None else decode_versioned(value, VersionRecord)
 
 
 class RecordCache:
@@ -82,7 +82,7 @@ class RecordCache:
             entries = await self._store.get_range(
                 start_key, get_record_key(MAX_VERSION + 1), PAGE_LENGTH - len(page)
             )
-            page = page + [decode_message(value, VersionRecord) for _, value in entries]
+            page = page + [decode_versioned(value, VersionRecord) for _, value in entries]
             if len(page) > len(self._pages.get(page_index, ())):
                 self._pages[page_index] = page
             if len(self._pages) > _MAX_CACHED_PAGE_COUNT:

@@ -4,7 +4,7 @@ A process advances it by compare-and-set, and only by the monotonic time for whi
 unchanged. So it never runs faster than real time, whatever any wall clock says, and it survives restarts.
 """
 
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.framing import Message
 from splitrank.store.interface import Store
@@ -38,9 +38,9 @@ class ClockDriver:
         if not await self.observe_clock() or self._observed_value is None:
             return None
         now = get_monotonic_time()
-        observed = decode_message(self._observed_value, ClusterTime)
+        observed = decode_versioned(self._observed_value, ClusterTime)
         seconds = observed.seconds + min(now - self._observed_at, _MAX_STEP_SECONDS) * self._time_scale
-        value = encode_message(ClusterTime(seconds, observed.version))
+        value = encode_versioned(ClusterTime(seconds, observed.version))
         if not await self._store.commit(expected={CLOCK_KEY: self._observed_value}, puts={CLOCK_KEY: value}):
             return None
         self._observed_value, self._observed_at = value, now

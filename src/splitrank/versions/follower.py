@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from bisect import bisect_left
 
-from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.version_records import LATEST_KEY, PAGE_LENGTH, RecordCache, VersionRecord
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
@@ -43,7 +43,7 @@ class VersionFollower(KeyFollower):
                 task.cancel()
 
     async def _adopt_value(self, value: bytes | None) -> None:
-        record = None if value is None else decode_message(value, VersionRecord)
+        record = None if value is None else decode_versioned(value, VersionRecord)
         if record is None or record.version <= self.latest_version:
             return
         manifest = await require_manifest(self._store, record.version)

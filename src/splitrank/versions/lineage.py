@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.aggregation import metrics
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.aggregation.heads import check_shard_count
 from splitrank.aggregation.version_records import (
     LATEST_KEY,
@@ -193,7 +193,7 @@ async def commit_version(
     while True:
         # The stored bytes are compared, because a record of an earlier release has fewer fields.
         latest_value = await store.get_value(LATEST_KEY)
-        latest = None if latest_value is None else decode_message(latest_value, VersionRecord)
+        latest = None if latest_value is None else decode_versioned(latest_value, VersionRecord)
         if latest != (None if is_restore else parent):
             return None
         space_condition = await read_space_condition(store, feature_space) if read_space_condition else {}
@@ -203,15 +203,15 @@ async def commit_version(
                 "re-encodings superseded it; `splitrank versions` shows each version's space"
             )
         clock_value = await store.get_value(CLOCK_KEY)
-        clock_seconds = 0.0 if clock_value is None else decode_message(clock_value, ClusterTime).seconds
+        clock_seconds = 0.0 if clock_value is None else decode_versioned(clock_value, ClusterTime).seconds
         cluster_time = max(clock_seconds, parent.cluster_time if parent else 0.0)
         record = _create_record(manifest, parent, draft.upload_counts, cluster_time)
         record = await _advance_floors(record, cluster_time - settings.staleness_limit_seconds, records)
         puts = {
-            LATEST_KEY: encode_message(record),
-            CLOCK_KEY: encode_message(ClusterTime(cluster_time, version)),
-            get_record_key(version): encode_message(record),
-            get_manifest_key(version): encode_message(manifest),
+            LATEST_KEY: encode_versioned(record),
+            CLOCK_KEY: encode_versioned(ClusterTime(cluster_time, version)),
+            get_record_key(version): encode_versioned(record),
+            get_manifest_key(version): encode_versioned(manifest),
         }
         if draft.packed_reports:
             puts[get_reports_key(version)] = draft.packed_reports

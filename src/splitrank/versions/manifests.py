@@ -1,6 +1,6 @@
 """Reading the manifests of published versions from the store."""
 
-from splitrank.aggregation.encoding import decode_message
+from splitrank.aggregation.encoding import decode_versioned
 from splitrank.aggregation.version_records import MAX_VERSION, VersionError
 from splitrank.protocol.versions import Manifest
 from splitrank.store.interface import StoreReader
@@ -12,7 +12,7 @@ def get_manifest_key(version: int) -> str:
 
 async def read_manifest(store: StoreReader, version: int) -> Manifest | None:
     value = await store.get_value(get_manifest_key(version))
-    return None if value is None else decode_message(value, Manifest)
+    return None if value is None else decode_versioned(value, Manifest)
 
 
 async def require_manifest(store: StoreReader, version: int) -> Manifest:
@@ -28,4 +28,4 @@ async def read_manifests(store: StoreReader, first_version: int, limit: int) -> 
     entries = await store.get_range(
         get_manifest_key(max(first_version, 1)), get_manifest_key(MAX_VERSION + 1), limit
     )
-    return [decode_message(value, Manifest) for _, value in entries]
+    return [decode_versioned(value, Manifest) for _, value in entries]

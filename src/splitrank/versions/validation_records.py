@@ -3,7 +3,7 @@
 import asyncio
 from functools import lru_cache
 
-from splitrank.aggregation.encoding import decode_message, encode_message
+from splitrank.aggregation.encoding import decode_versioned, encode_versioned
 from splitrank.environment import get_unix_time
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message
@@ -27,7 +27,7 @@ class ValidationHead(Message, frozen=True):
 
 async def read_validation_head(store: Store) -> ValidationHead:
     value = await store.get_value(_HEAD_KEY)
-    return ValidationHead() if value is None else decode_message(value, ValidationHead)
+    return ValidationHead() if value is None else decode_versioned(value, ValidationHead)
 
 
 async def save_validation_set(
@@ -37,7 +37,7 @@ async def save_validation_set(
     head_value = await store.get_value(_HEAD_KEY)
     number, name = (await read_validation_head(store)).number + 1, ""
     if validation_set:
-        encoded = encode_message(validation_set)
+        encoded = encode_versioned(validation_set)
         name = f"{number:010}-{compute_digest(encoded).hex()}"
         await wait_for_space(store, len(encoded))
         for offset in range(0, len(encoded), _PART_BYTES):
@@ -46,14 +46,14 @@ async def save_validation_set(
     head = ValidationHead(number, name, feature_space, held_out_revision, get_unix_time())
     await store.commit(
         expected={_HEAD_KEY: head_value},
-        puts={_HEAD_KEY: encode_message(head)},
+        puts={_HEAD_KEY: encode_versioned(head)},
         deleted_ranges=[(_SET_PREFIX, f"{_SET_PREFIX}{max(number + 1 - _RETAINED_SET_COUNT, 0):010}")],
     )
 
 
 @lru_cache(1)
 def _build_validator(encoded: bytes, set_name: str) -> Validator:
-    return Validator(decode_message(encoded, ValidationSet), set_name)
+    return Validator(decode_versioned(encoded, ValidationSet), set_name)
 
 
 async def load_validator(store: Store, set_name: str) -> Validator | None:
