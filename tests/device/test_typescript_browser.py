@@ -7,7 +7,9 @@ import pytest_asyncio
 
 from fixtures.browser import launch_chromium
 from fixtures.cluster import run_cluster
+from fixtures.waiting import wait_until
 from splitrank.demo.storefront.server import serve_storefront
+from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 
@@ -40,7 +42,10 @@ MEASURE_PAUSE = """async (tapCount) => {
 async def site(tmp_path_factory):
     async with (
         launch_chromium() as browser,
-        run_cluster(tmp_path_factory.mktemp("cluster")) as (cluster, operator),
+        run_cluster(tmp_path_factory.mktemp("cluster"), settings={"gateway": {"hedge_delay_ms": 2000}}) as (
+            cluster,
+            operator,
+        ),
         serve_storefront(operator, cluster.gateways) as url,
     ):
         yield browser, url, {"gateways": cluster.gateway_urls, "token": operator.issue_token("browser")}
@@ -50,10 +55,17 @@ async def site(tmp_path_factory):
 async def open_tab(site):
     browser, url, identity = site
 
-    async def open_tab(**options):
+    async def open_tab(script="", **options):
+        def record_frame(payload):
+            tab.sent_urls.append(f"ws:{(SYNC_PATH, UPLOADS_PATH)[payload[0]]}")
+
         tab = await context.new_page()
+        tab.sent_urls, tab.sockets = [], []
+        tab.on("request", lambda request: tab.sent_urls.append(request.url))
+        tab.on("websocket", lambda socket: (tab.sockets.append(socket), socket.on("framesent", record_frame)))
         tab.set_default_timeout(120_000)
         await tab.goto(url + "storefront.css")  # Any document of the origin that runs no script.
+        await tab.evaluate(f"() => {{ {script} }}")
         await tab.evaluate(OPEN_DEVICE, {"isNotified": True, "hasConsent": True, **identity, **options})
         await tab.wait_for_function("device.modelVersion > 0")
         return tab
@@ -73,8 +85,6 @@ async def test_tabs_each_get_a_feed_and_share_one_budget(open_tab, is_notified):
 @pytest.mark.parametrize("is_notified", [True, False])
 async def test_withdrawal_in_one_tab_stops_the_uploads_of_another(open_tab, is_notified):
     tab = await open_tab(isNotified=is_notified)
-    urls = []
-    tab.on("request", lambda request: urls.append(request.url))
     assert await tab.evaluate(RUN_SESSIONS, 1) == 1
     await open_tab(hasConsent=False)
     await tab.evaluate("device.allowBackgroundUpload()")
@@ -82,7 +92,7 @@ async def test_withdrawal_in_one_tab_stops_the_uploads_of_another(open_tab, is_n
     assert await tab.evaluate(RUN_SESSIONS, 1) == 1
     await tab.evaluate("events.length = 0, device.allowBackgroundUpload(), device.requestSync()")
     await tab.wait_for_function("events.includes('install')")
-    assert not any(url.endswith("/uploads") for url in urls)
+    assert not any(url.endswith("/uploads") for url in tab.sent_urls)
 
 
 async def test_hidden_items_reach_an_idle_tab_and_survive_every_sync(open_tab):
@@ -113,6 +123,26 @@ async def test_storage_is_erased_and_written_after_the_browser_closed_its_connec
     await next_tab.wait_for_function("events.includes('install')")
     shown_ids = await next_tab.evaluate("device.getNextTiles(1000).map((tile) => tile.itemId)")
     assert [item_id in shown_ids for item_id in item_ids] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_scheme"),
+    [
+        ("", "ws"),
+        ("WebSocket = class extends WebSocket { constructor(url) { super(url + '-missing') } }", "http"),
+    ],
+)
+async def test_session_uses_one_websocket_or_else_post(open_tab, script, expected_scheme):
+    tab = await open_tab(script)
+    tab.sent_urls.clear()
+    for _ in range(2):
+        await tab.evaluate("events.length = 0, device.requestSync()")
+        await tab.wait_for_function("events.includes('install')")
+    await tab.evaluate("device.endSession(), device.allowBackgroundUpload()")
+    await tab.wait_for_function("events.includes('acknowledged')")
+    assert {url.partition(":")[0] for url in tab.sent_urls if "/v2/" in url} == {expected_scheme}
+    [socket] = tab.sockets
+    await wait_until(socket.is_closed)
 
 
 async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):

@@ -159,6 +159,7 @@ export class ProtocolClient {
     this.poll();
     return this.runner.enqueue(async () => {
       this.state.close();
+      this.runner.transport.closeIdleConnection();
       await this.runner.saveHistory();
     });
   }
@@ -231,7 +232,13 @@ export class ProtocolClient {
         if (!runner.retransmit(attempt)) this.startAttempt(attempt);
         return this.poll();
       }
-      this.cancelTimer = startTimer(() => this.poll(), scheduler.getDueTime(), !scheduler.isInSession);
+      const dueTime = scheduler.getDueTime();
+      if (dueTime < Infinity)
+        this.cancelTimer = startTimer(() => this.poll(), dueTime, !scheduler.isInSession);
+      // Closing the connection during the quiet period would reveal how long the session's commits took.
+      else if (getMonotonicTime() < scheduler.quietUntil)
+        this.cancelTimer = startTimer(() => this.poll(), scheduler.quietUntil);
+      else runner.transport.closeIdleConnection();
     }
     this.waiters.forEach((check) => check());
   }

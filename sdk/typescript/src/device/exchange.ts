@@ -12,6 +12,7 @@ export interface GatewayRequest {
   url: string;
   body: Uint8Array<ArrayBuffer>;
   datagram?: DatagramAttempt;
+  session?: { gatewayUrl: string; mayConnect: boolean }; // Set if a WebSocket may replace the POST.
   signal: AbortSignal;
   onProgress: () => void; // Called whenever a part of the response has arrived.
 }

@@ -3,6 +3,7 @@
 import {
   MAX_REQUEST_MESSAGE_BYTES,
   PROBE_QUERY,
+  RequestKind,
   TICKETS_QUERY,
   splitTickets,
 } from "../protocol/datagrams.js";
@@ -12,7 +13,7 @@ import { SYNC_PATH, UPLOADS_PATH, decodeBase64, decodeRefusal } from "../protoco
 import { createNodePlatform } from "./node.js";
 import type { DeviceEvent, DeviceOptions } from "./options.js";
 import { ProtocolError } from "../protocol/framing.js";
-import { type Attempt, Scheduler } from "./scheduler.js";
+import { type Attempt, Scheduler, isFirst } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
 import { SYSTEM_CLOCK } from "./timing.js";
 import { Transport } from "./transport.js";
@@ -39,7 +40,11 @@ export class Runner {
   ) {
     // An app that passes its own `fetch` expects it to see every request.
     const platform = options.datagrams ?? (!options.fetch && createNodePlatform());
-    this.transport = new Transport(options.fetch ?? fetch, platform || undefined);
+    this.transport = new Transport(
+      options.fetch ?? fetch,
+      !options.fetch && typeof WebSocket === "function",
+      platform || undefined,
+    );
     this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
     this.gateways = new GatewayList(options.gateways);
     this.gateways.setListed(state.cache.cursor.gateways.map(({ url }) => url));
@@ -115,8 +120,12 @@ export class Runner {
     if (isDatagram && !(body.length <= MAX_REQUEST_MESSAGE_BYTES && tickets.hasTicket()))
       return scheduler.requireHttps(attempt);
     const [gatewayUrl] = this.gateways.rotate(attempt.gatewayIndex);
+    const [baseUrl, query] = [gatewayUrl.replace(/\/$/, ""), isDatagram ? "" : this.formatQuery(attempt)];
     const path = attempt.requestType === "sync" ? SYNC_PATH : UPLOADS_PATH;
-    const url = gatewayUrl.replace(/\/$/, "") + path + (isDatagram ? "" : this.formatQuery(attempt));
+    const url = baseUrl + path + query;
+    // A WebSocket carries no query, and reports no progress, which a first slate or a retry may need.
+    const mayConnect = attempt.kind === RequestKind.openingSync || attempt.kind === RequestKind.refreshSync;
+    const session = query || !isFirst(attempt) ? undefined : { gatewayUrl: baseUrl, mayConnect };
     const datagram = isDatagram
       ? new DatagramAttempt(transport.platform!, tickets, attempt.kind, body)
       : undefined;
@@ -124,7 +133,7 @@ export class Runner {
       scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.isUnsent);
     const controller = new AbortController();
     const onProgress = () => (recordProgress(), this.onChange());
-    const request = { url, body, datagram, signal: controller.signal, onProgress };
+    const request = { url, body, datagram, session, signal: controller.signal, onProgress };
     this.requests.set(attempt, [request, controller]);
     const response = await transport.send(request).then(
       (response) => (recordProgress(), response),

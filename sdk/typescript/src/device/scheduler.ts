@@ -47,7 +47,7 @@ export interface PollInput {
   hasSlate: boolean;
 }
 
-const isFirst = ({ failureCount, index }: Attempt) => failureCount + index === 0;
+export const isFirst = ({ failureCount, index }: Attempt) => failureCount + index === 0;
 const clamp = (value: number, low: number, high: number) => Math.min(Math.max(value, low), high);
 
 /** Hold a server's values to bounds within which a device neither floods nor stays away for long. */

@@ -1,9 +1,10 @@
-/** One attempt over HTTPS or datagrams. It has no timeout: the caller aborts it. */
+/** One attempt over HTTPS, a WebSocket or datagrams. It has no timeout: the caller aborts it. */
 
 import { sendPost } from "./connection.js";
 import type { DatagramCrypto } from "../protocol/datagrams.js";
 import type { GatewayRequest, GatewayResponse } from "./exchange.js";
 import { parseEndpoint } from "./gateways.js";
+import { SessionSocket } from "./websocket.js";
 
 /** A UDP socket with its own source port, connected to one gateway. */
 export interface DatagramSocket {
@@ -26,16 +27,19 @@ export interface DatagramPlatform extends DatagramCrypto {
 
 export class Transport {
   private readonly sockets = new WeakMap<GatewayRequest, DatagramSocket>();
+  private sessionSocket?: SessionSocket;
 
   constructor(
     private readonly fetchResponse: typeof fetch,
+    private usesWebSocket: boolean,
     readonly platform?: DatagramPlatform,
   ) {}
 
   /** The caller aborts `request.signal` after the response too, which closes its socket. */
   send(request: GatewayRequest): Promise<GatewayResponse> {
     const { datagram: attempt, signal } = request;
-    if (!attempt) return sendPost(request, this.fetchResponse);
+    if (!attempt)
+      return this.acquireSessionSocket(request)?.send(request) ?? sendPost(request, this.fetchResponse);
     return new Promise((resolve, reject) => {
       const handleDatagram = (datagram: Uint8Array) => {
         try {
@@ -57,5 +61,24 @@ export class Transport {
   /** Send the next datagram of `request`, from the same socket. */
   retransmit(request: GatewayRequest): void {
     this.sockets.get(request)?.send(request.datagram!.createDatagram());
+  }
+
+  closeIdleConnection(): void {
+    this.sessionSocket?.close();
+    this.sessionSocket = undefined;
+  }
+
+  /** After a failure, such as at a proxy or a gateway of 0.2.0, requests use POST until `closeIdleConnection`. */
+  private acquireSessionSocket({ session }: GatewayRequest): SessionSocket | undefined {
+    const current = this.sessionSocket;
+    if (!session || !this.usesWebSocket || current?.hasFailed) return undefined;
+    if (current?.gatewayUrl === session.gatewayUrl && !current.isClosed) return current;
+    this.closeIdleConnection();
+    try {
+      if (session.mayConnect) this.sessionSocket = new SessionSocket(session.gatewayUrl);
+    } catch {
+      this.usesWebSocket = false; // The page's content security policy forbids it.
+    }
+    return this.sessionSocket;
   }
 }
