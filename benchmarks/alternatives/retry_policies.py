@@ -26,18 +26,19 @@ FAULT_TIME = 10
 
 @dataclass(frozen=True)
 class Scenario:
+    load_factor: float = 0.7  # The steady load, in capacities.
     fault_seconds: float = 60
     round_trip_seconds: float = 0.008
     loss_fraction: float = 0  # Each way.
     dead_gateway_count: int = 0
-    surge_factor: float = 0  # New sessions during the fault, in capacities. The steady load is 0.7.
+    surge_factor: float = 0  # New sessions during the fault, in capacities.
     is_udp_blocked: bool = False
 
 
 SCENARIOS = {
     "60 ms, 2% loss": Scenario(round_trip_seconds=0.06, loss_fraction=0.02),
     "one gateway lost": Scenario(dead_gateway_count=1),
-    "half of them lost": Scenario(dead_gateway_count=GATEWAY_COUNT // 2),
+    "half of them lost": Scenario(load_factor=0.4, dead_gateway_count=GATEWAY_COUNT // 2),
     "all down for 15 s": Scenario(fault_seconds=15, dead_gateway_count=GATEWAY_COUNT),
     "3x overload": Scenario(surge_factor=2.3),
     "UDP blocked": Scenario(fault_seconds=120, is_udp_blocked=True),
@@ -97,18 +98,24 @@ class FleetModel:
     def poll(self, scheduler, gateways, sync):
         while sync[1] == math.inf and (attempt := scheduler.poll(has_ticket=True, has_slate=True)):
             self.counts[attempt.route] += self.is_faulty
-            if self.is_served(attempt, gateways[attempt.gateway_index % len(gateways)]):
+            gateway = gateways[attempt.gateway_index % len(gateways)]
+            if self.is_lost(attempt, gateway):
+                continue
+            if self.is_served(attempt, gateway):
                 seconds = self.scenario.round_trip_seconds * (1 if attempt.route is Route.DATAGRAM else 3)
                 self.call_at(self.clock.now + seconds, self.receive_response, scheduler, attempt, sync)
+            elif attempt.route is not Route.DATAGRAM:
+                scheduler.record_failure(attempt)
         if sync[1] == math.inf:
             self.call_at(scheduler.get_due_time(), self.poll, scheduler, gateways, sync)
 
-    def is_served(self, attempt, gateway):
+    def is_lost(self, attempt, gateway):
         scenario, is_datagram = self.scenario, attempt.route is Route.DATAGRAM
         is_unreachable = gateway < scenario.dead_gateway_count or (is_datagram and scenario.is_udp_blocked)
-        if (self.is_faulty and is_unreachable) or self.random.random() > (1 - scenario.loss_fraction) ** 2:
-            return False
-        cost, reserve = (1, RESERVES[attempt.kind]) if is_datagram else (5, RESERVES[0])
+        return (self.is_faulty and is_unreachable) or self.random.random() > (1 - scenario.loss_fraction) ** 2
+
+    def is_served(self, attempt, gateway):
+        cost, reserve = (1, RESERVES[attempt.kind]) if attempt.route is Route.DATAGRAM else (5, RESERVES[0])
         level, update_time = self.buckets[gateway]
         level = min(level + (self.clock.now - update_time) * CAPACITY / GATEWAY_COUNT, BUCKET_SIZE)
         self.buckets[gateway] = level - cost * (1 if level > reserve else 0.02), self.clock.now
@@ -123,7 +130,7 @@ class FleetModel:
     def measure(self):
         end_time = self.fault_end_time + 60
         for factor, time, last_time, scrolling_fraction in [
-            (0.7, 0, end_time - 5, 0.76),
+            (self.scenario.load_factor, 0, end_time - 5, 0.76),
             (self.scenario.surge_factor, FAULT_TIME, self.fault_end_time, 0),
         ]:
             while factor and (time := time + self.random.expovariate(factor * CAPACITY)) < last_time:

@@ -11,7 +11,7 @@ from splitrank.cluster.certificates import generate_cluster_secrets, write_node_
 from splitrank.config.node import NodeAddress
 from splitrank.device import Device, MemoryStorage
 from splitrank.device.connection import Connection
-from splitrank.device.exchange import Request
+from splitrank.device.exchange import Download, Request
 from splitrank.device.runner import ClientRunner
 from splitrank.device.transport import Transport, TransportError, create_tls_context
 from splitrank.gateway.https.tls import create_gateway_tls_context
@@ -39,7 +39,9 @@ class StubServer:
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
                 head = await reader.readuntil(b"\r\n\r\n")
-                self.requests.append(head + await reader.readexactly(int(head.split()[-1])))
+                self.requests.append(
+                    head + await reader.readexactly(int(head.split()[-1]) if head.startswith(b"POST") else 0)
+                )
                 await self.is_answering.wait()
                 writer.write(self.response)
                 await writer.drain()
@@ -118,6 +120,20 @@ async def test_response_reports_progress_and_tickets_and_may_close_the_connectio
     for _ in range(2):
         assert (await send_request(transport, server.address, lambda: progress.append(1))).tickets == tickets
     assert server.connection_count == 2 and len(progress) >= 2
+
+
+async def test_downloads_share_a_connection_and_resume_from_an_offset(start_server):
+    server, transport, chunks = await start_server(), Transport(), []
+    download = Download(7, lambda status, chunk: chunks.append(chunk))
+    await transport.send(
+        Request(path="/a", body=b"", gateways=(server.address,), download=download), lambda: None
+    )
+    assert b"".join(chunks) == await transport.download(f"{server.address.url}/b?c") == BODY
+    server.response = b"HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+    with pytest.raises(TransportError, match="status 404"):
+        await transport.download(server.address.url)
+    assert [request.split()[1] for request in server.requests] == [b"/a", b"/b?c", b"/"]
+    assert b"Range: bytes=7-\r\n" in server.requests[0] and server.connection_count == 1
 
 
 async def test_refused_connection_is_the_only_attempt(unserved_socket):

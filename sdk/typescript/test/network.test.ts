@@ -10,6 +10,7 @@ import { afterEach, describe, expect, onTestFinished, test, vi } from "vitest";
 // @ts-expect-error The package has no type declarations.
 import { fetch as polyfillFetch } from "whatwg-fetch";
 import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
+import { Transport } from "../src/device/transport.js";
 import { runInHermes } from "../hermes/run.mjs";
 import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN } from "./support.js";
@@ -32,7 +33,7 @@ class AndroidXhr {
   abort = () => (this.request?.destroy(), this.onabort?.());
 
   send(body: Uint8Array) {
-    if (!this.headers["content-type"]) return this.onerror();
+    if (body && !this.headers["content-type"]) return this.onerror();
     this.request = request(this.url, { method: this.method, headers: this.headers }, (response) => {
       const chunks: Buffer[] = [];
       let loaded = 0;
@@ -91,6 +92,26 @@ describe.each([
   ["Node", fetch],
   ["React Native", polyfillFetch],
 ])("%s", (_, fetch) => {
+  test("a download is a GET from an offset, and fails on an error status", async () => {
+    const server = createServer(({ method, url, headers }, response) =>
+      response.writeHead(url === "/missing" ? 404 : 200).end(`${method} ${headers.range}`),
+    ).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    onTestFinished(() => server.close().closeAllConnections());
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const [transport, { signal }, onChunk] = [new Transport(fetch, false), new AbortController(), vi.fn()];
+    await transport.send({
+      url,
+      body: new Uint8Array(),
+      download: { offset: 7, onChunk },
+      signal,
+      onProgress() {},
+    });
+    expect(Buffer.from(onChunk.mock.calls[0][1]).toString()).toBe("GET bytes=7-");
+    expect(Buffer.from(await transport.download(url, signal)).toString()).toBe("GET undefined");
+    await expect(transport.download(`${url}/missing`, signal)).rejects.toThrow("status 404");
+  });
+
   test("a chunked response of 256 MiB is abandoned early", async () => {
     let sentBytes = 0;
     function* generateChunks() {

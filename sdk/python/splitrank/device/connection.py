@@ -36,10 +36,17 @@ def format_request(endpoint: Endpoint, path: str, body: bytes) -> bytes:
     return head.encode() + body
 
 
+def format_download_request(endpoint: Endpoint, path: str, offset: int) -> bytes:
+    range_line = f"Range: bytes={offset}-\r\n" if offset else ""
+    head = f"GET {endpoint.path_prefix}{path} HTTP/1.1\r\nHost: {endpoint.authority}\r\n{range_line}\r\n"
+    return head.encode()
+
+
 class _ResponseParser:
     """Collects one response from httptools' callbacks."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_chunk: Callable[[int, bytes], None] | None = None) -> None:
+        self._on_chunk = on_chunk
         self._parser = httptools.HttpResponseParser(self)
         self._wire = bytearray()
         self._body = bytearray()
@@ -59,7 +66,10 @@ class _ResponseParser:
         del self._parser  # It refers to this object; without the cycle both are freed at once.
 
     def on_body(self, chunk: bytes) -> None:
-        self._body += chunk
+        if self._on_chunk is None:
+            self._body += chunk
+        elif self.response is None:
+            self._on_chunk(self._parser.get_status_code(), chunk)
 
     def on_message_complete(self) -> None:
         if self.response is None:
@@ -77,6 +87,7 @@ class Connection(asyncio.Protocol):
         self.endpoint = endpoint
         self.is_open = False
         self.on_progress: Callable[[], None] | None = None  # Called when bytes of a response arrive.
+        self.on_chunk: Callable[[int, bytes], None] | None = None  # Takes the next response's body.
         self.tls: ssl.SSLObject | None = None
         self._transport: asyncio.Transport | None = None
         self._incoming = ssl.MemoryBIO()
@@ -104,7 +115,7 @@ class Connection(asyncio.Protocol):
             self.tls.write(request)
             request = self._outgoing.read()
         self._write(request)
-        parser = _ResponseParser()
+        parser = _ResponseParser(self.on_chunk)
         try:
             while parser.response is None:
                 await self._wait_for_bytes()

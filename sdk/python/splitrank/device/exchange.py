@@ -1,6 +1,6 @@
 """What the state machine hands to a transport, and what it gets back."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple
@@ -103,6 +103,13 @@ class DatagramAttempt:
         return HTTP_STATUSES[refusal.code] if refusal else HTTPStatus.BAD_GATEWAY
 
 
+class Download(NamedTuple):
+    """Makes a request a GET, whose body goes to `on_chunk` and not into the response."""
+
+    offset: int  # Of the first byte to request. A server that ignores it answers 200 instead of 206.
+    on_chunk: Callable[[int, bytes], None]  # Receives the status, and each part of the body.
+
+
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
 class Request:
     """One attempt. Send `datagram` to the first gateway, or without one, POST `body` to `path + query`."""
@@ -112,6 +119,7 @@ class Request:
     gateways: tuple[GatewayAddress, ...]  # In order of preference.
     query: str = ""  # Empty, or with its question mark.
     datagram: DatagramAttempt | None = None
+    download: Download | None = None
     attempt: Attempt | None = None
     due_time: float = 0.0  # When the attempt was due, on the device's monotonic clock.
     failure_count: int = 0  # 0 for the first attempt of a request, and positive for a retry.

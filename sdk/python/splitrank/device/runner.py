@@ -16,6 +16,7 @@ from splitrank.device.exchange import Request
 from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
+from splitrank.protocol.messages import SYNC_PATH
 
 TRAINING_TIMEOUT_SECONDS = 0.8 * QUIET_PERIOD_SECONDS  # The rest is for randomizing and the commit.
 
@@ -101,7 +102,7 @@ class ClientRunner:
 
     async def _send(self, request: Request) -> None:
         try:
-            if self._client.has_ticket() and not request.failure_count:
+            if self._client.has_ticket() and request.path == SYNC_PATH:
                 self._client.scheduler.set_network(await self._transport.find_network(request))
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             del self._tasks[request]

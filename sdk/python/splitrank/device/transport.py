@@ -5,14 +5,17 @@ import re
 import ssl
 from collections.abc import Callable, Iterator
 from functools import cache
+from http import HTTPStatus
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from splitrank.device.connection import Connection, DatagramSocket, format_request
-from splitrank.device.exchange import DatagramAttempt, Request, Response
+from splitrank.device.connection import Connection, DatagramSocket, format_download_request, format_request
+from splitrank.device.exchange import DatagramAttempt, Download, Request, Response
 from splitrank.device.gateways import Endpoint, parse_endpoint
 from splitrank.errors import SplitRankError
 from splitrank.protocol.datagrams import TICKETS_HEADER, parse_tickets
 from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.messages import SYNC_PATH, GatewayAddress
 
 _TICKETS_PATTERN = re.compile(rf"\r\n{TICKETS_HEADER}:[ \t]*([\w=-]+)".encode(), re.IGNORECASE)
 
@@ -63,7 +66,27 @@ class Transport:
         """`on_progress` is called whenever a part of the response has arrived."""
         if request.datagram is None:
             return await self.post(self.acquire_connection(request), request, on_progress)
+        if request.path == SYNC_PATH:
+            self.close_idle_connection()
         return await self._exchange_datagrams(_get_endpoint(request), request.datagram, on_progress)
+
+    async def download(self, url: str) -> bytes:
+        """Return the body of a GET of `url`, of at most MAX_RESPONSE_BYTES, or raise TransportError."""
+        try:
+            parse_endpoint(url)
+        except ValueError as error:
+            raise TransportError(str(error)) from error
+        parts, body = urlsplit(url), bytearray()
+        request = Request(
+            path=parts.path or "/",
+            query=parts.query and f"?{parts.query}",
+            body=b"",
+            gateways=(GatewayAddress(f"{parts.scheme}://{parts.netloc}"),),
+            download=Download(0, lambda _, chunk: body.extend(chunk)),
+        )
+        if (status := (await self.send(request, lambda: None)).status) != HTTPStatus.OK:
+            raise TransportError(f"GET {url} returned status {status}")
+        return bytes(body)
 
     def retransmit(self, request: Request) -> None:
         """Send the next datagram of a request whose `send` is running, from the same socket."""
@@ -99,15 +122,18 @@ class Transport:
                 await connection.connect()
                 if connection.endpoint.is_tls:
                     await connection.start_tls(self._tls_context or create_tls_context())
-            connection.on_progress = on_progress
+            target, download = request.path + request.query, request.download
+            connection.on_progress, connection.on_chunk = on_progress, download.on_chunk if download else None
             status, body, wire = await connection.exchange(
-                format_request(connection.endpoint, request.path + request.query, request.body)
+                format_download_request(connection.endpoint, target, download.offset)
+                if download
+                else format_request(connection.endpoint, target, request.body)
             )
             header = _TICKETS_PATTERN.search(wire, 0, wire.find(b"\r\n\r\n"))
             tickets = parse_tickets(header[1].decode()) if header else ()
             cleanup.pop_all()
         self.close_idle_connection()
-        self._idle, connection.on_progress = connection, None
+        self._idle, connection.on_progress, connection.on_chunk = connection, None, None
         return Response(status, body, request.gateways[0], tickets)
 
     async def _exchange_datagrams(

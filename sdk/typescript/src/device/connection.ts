@@ -1,7 +1,8 @@
-/** One POST whose response is limited in size while it is read. */
+/** One HTTP request whose response is limited in size while it is read. */
 
 import { TICKETS_HEADER } from "../protocol/datagrams.js";
 import type { GatewayRequest, GatewayResponse } from "./exchange.js";
+import { NO_BYTES, joinBytes } from "../protocol/framing.js";
 import { MAX_RESPONSE_BYTES } from "../protocol/messages.js";
 
 // React Native on Android refuses a body without a type. This one needs no preflight in a browser.
@@ -11,36 +12,46 @@ const MAX_CLOSE_DELAY_MS = 250;
 const createSizeError = () => new RangeError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
 const createAbortError = () => new Error("the request was aborted");
 
+const describeRequest = ({
+  body,
+  download,
+}: GatewayRequest): { method: string; headers: Record<string, string>; body?: typeof body } =>
+  download
+    ? { method: "GET", headers: download.offset ? { Range: `bytes=${download.offset}-` } : {} }
+    : { method: "POST", headers: { "Content-Type": CONTENT_TYPE }, body };
+
+/** Return the part of the response's body that `chunk` becomes. */
+const deliverChunk = ({ download }: GatewayRequest, status: number, chunk: Uint8Array) =>
+  download ? (download.onChunk(status, chunk), NO_BYTES) : chunk;
+
 /** Return undefined as soon as the body, after any content decoding, is known to exceed the limit. */
-async function readBody(
-  response: Response,
-  { signal, onProgress }: GatewayRequest,
-): Promise<Uint8Array | undefined> {
+async function readBody(response: Response, request: GatewayRequest): Promise<Uint8Array | undefined> {
+  const { signal, onProgress } = request;
   const reader = response.body?.getReader?.();
   // After a garbage collection, Node's fetch no longer passes an abort on to the body.
   if (reader) signal.addEventListener("abort", () => reader.cancel().catch(() => {}));
   if (Number(response.headers.get("content-length")) > MAX_RESPONSE_BYTES) return undefined;
   if (!reader) {
     const buffer = await response.arrayBuffer();
-    return buffer.byteLength > MAX_RESPONSE_BYTES ? undefined : new Uint8Array(buffer);
+    return buffer.byteLength > MAX_RESPONSE_BYTES
+      ? undefined
+      : deliverChunk(request, response.status, new Uint8Array(buffer));
   }
-  const buffer = new Uint8Array(MAX_RESPONSE_BYTES);
+  const chunks = [];
   for (let size = 0; ;) {
     const { value: chunk } = await reader.read();
     if (signal.aborted) throw createAbortError();
-    if (!chunk) return buffer.slice(0, size);
+    if (!chunk) return joinBytes(chunks);
     if (size + chunk.length > MAX_RESPONSE_BYTES) return undefined;
-    buffer.set(chunk, size);
+    chunks.push(deliverChunk(request, response.status, chunk));
     size += chunk.length;
     onProgress();
   }
 }
 
-async function postWithFetch(request: GatewayRequest, fetchResponse: typeof fetch): Promise<GatewayResponse> {
+async function sendWithFetch(request: GatewayRequest, fetchResponse: typeof fetch): Promise<GatewayResponse> {
   const response = await fetchResponse(request.url, {
-    method: "POST",
-    headers: { "Content-Type": CONTENT_TYPE },
-    body: request.body,
+    ...describeRequest(request),
     signal: request.signal,
     credentials: "omit",
     referrerPolicy: "no-referrer",
@@ -54,14 +65,15 @@ async function postWithFetch(request: GatewayRequest, fetchResponse: typeof fetc
   throw createSizeError();
 }
 
-function postWithXhr({ url, body, signal, onProgress }: GatewayRequest): Promise<GatewayResponse> {
+function sendWithXhr(request: GatewayRequest): Promise<GatewayResponse> {
+  const [{ url, signal, onProgress }, { method, headers, body }] = [request, describeRequest(request)];
   return new Promise((resolve, reject) => {
     const xhr = new XMLHttpRequest();
     const abort = (error: Error) => (reject(error), xhr.abort());
-    xhr.open("POST", url);
+    xhr.open(method, url);
     xhr.responseType = "arraybuffer";
     xhr.withCredentials = false;
-    xhr.setRequestHeader("Content-Type", CONTENT_TYPE);
+    for (const [name, value] of Object.entries(headers)) xhr.setRequestHeader(name, value);
     xhr.setRequestHeader("Accept-Encoding", "identity"); // OkHttp then inflates nothing, so `loaded` is the size.
     xhr.onreadystatechange = () => xhr.readyState === xhr.HEADERS_RECEIVED && onProgress();
     xhr.onprogress = ({ loaded, total }) =>
@@ -71,7 +83,11 @@ function postWithXhr({ url, body, signal, onProgress }: GatewayRequest): Promise
       const content = new Uint8Array(xhr.response);
       if (content.length > MAX_RESPONSE_BYTES) reject(createSizeError());
       else
-        resolve({ status: xhr.status, body: content, ticketsHeader: xhr.getResponseHeader(TICKETS_HEADER) });
+        resolve({
+          status: xhr.status,
+          body: deliverChunk(request, xhr.status, content),
+          ticketsHeader: xhr.getResponseHeader(TICKETS_HEADER),
+        });
     };
     signal.addEventListener("abort", () => abort(createAbortError()));
     xhr.send(body);
@@ -79,7 +95,7 @@ function postWithXhr({ url, body, signal, onProgress }: GatewayRequest): Promise
 }
 
 /** React Native's `fetch` is a polyfill that buffers any response whole, so its XMLHttpRequest is used directly. */
-export const sendPost = (request: GatewayRequest, fetchResponse: typeof fetch) =>
+export const sendHttpRequest = (request: GatewayRequest, fetchResponse: typeof fetch) =>
   "polyfill" in fetchResponse && typeof XMLHttpRequest === "function"
-    ? postWithXhr(request)
-    : postWithFetch(request, fetchResponse);
+    ? sendWithXhr(request)
+    : sendWithFetch(request, fetchResponse);

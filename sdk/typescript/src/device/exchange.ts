@@ -13,6 +13,8 @@ export interface GatewayRequest {
   body: Uint8Array<ArrayBuffer>;
   datagram?: DatagramAttempt;
   session?: { gatewayUrl: string; mayConnect: boolean }; // Set if a WebSocket may replace the POST.
+  /** Makes the request a GET from the byte `offset`, whose body goes to `onChunk` and not into the response. */
+  download?: { offset: number; onChunk(status: number, chunk: Uint8Array): void };
   signal: AbortSignal;
   onProgress: () => void; // Called whenever a part of the response has arrived.
 }

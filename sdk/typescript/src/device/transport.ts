@@ -1,8 +1,9 @@
 /** One attempt over HTTPS, a WebSocket or datagrams. It has no timeout: the caller aborts it. */
 
-import { sendPost } from "./connection.js";
+import { sendHttpRequest } from "./connection.js";
 import type { DatagramCrypto } from "../protocol/datagrams.js";
 import type { GatewayRequest, GatewayResponse } from "./exchange.js";
+import { NO_BYTES, joinBytes } from "../protocol/framing.js";
 import { parseEndpoint } from "./gateways.js";
 import { SessionSocket } from "./websocket.js";
 
@@ -39,7 +40,9 @@ export class Transport {
   send(request: GatewayRequest): Promise<GatewayResponse> {
     const { datagram: attempt, signal } = request;
     if (!attempt)
-      return this.acquireSessionSocket(request)?.send(request) ?? sendPost(request, this.fetchResponse);
+      return (
+        this.acquireSessionSocket(request)?.send(request) ?? sendHttpRequest(request, this.fetchResponse)
+      );
     return new Promise((resolve, reject) => {
       const handleDatagram = (datagram: Uint8Array) => {
         try {
@@ -58,6 +61,15 @@ export class Transport {
     });
   }
 
+  /** Return the body of a GET of `url`, of at most MAX_RESPONSE_BYTES. */
+  async download(url: string, signal: AbortSignal): Promise<Uint8Array> {
+    const chunks: Uint8Array[] = [];
+    const download = { offset: 0, onChunk: (_: number, chunk: Uint8Array) => chunks.push(chunk) };
+    const { status } = await this.send({ url, body: NO_BYTES, download, signal, onProgress() {} });
+    if (status !== 200) throw new Error(`GET ${url} returned status ${status}`);
+    return joinBytes(chunks);
+  }
+
   /** Send the next datagram of `request`, from the same socket. */
   retransmit(request: GatewayRequest): void {
     this.sockets.get(request)?.send(request.datagram!.createDatagram());
@@ -69,9 +81,9 @@ export class Transport {
   }
 
   /** After a failure, such as at a proxy or a gateway of 0.2.0, requests use POST until `closeIdleConnection`. */
-  private acquireSessionSocket({ session }: GatewayRequest): SessionSocket | undefined {
+  private acquireSessionSocket({ session, download }: GatewayRequest): SessionSocket | undefined {
     const current = this.sessionSocket;
-    if (!session || !this.usesWebSocket || current?.hasFailed) return undefined;
+    if (!session || download || !this.usesWebSocket || current?.hasFailed) return undefined;
     if (current?.gatewayUrl === session.gatewayUrl && !current.isClosed) return current;
     this.closeIdleConnection();
     try {
