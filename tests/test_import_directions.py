@@ -35,10 +35,11 @@ ALLOWED_IMPORTS = {
     "gateway": SERVICES,
     "admin": SERVICES,
     "cluster": SERVER,
+    "previews": SERVICES | {"admin"},
     "evaluation": SERVER_BASE | {"catalog", "candidates", "device", "feed_settings", "versions"},
     "simulation": SERVER | {"device"},
-    "demo": SERVER | {"device", "simulation"},
-    "cli": SERVER | {"device", "evaluation", "simulation", "demo"},
+    "demo": SERVER | {"previews", "device", "simulation"},
+    "cli": SERVER | {"previews", "device", "evaluation", "simulation", "demo"},
 }
 IO_MODULES = {"asyncio", "socket", "ssl", "sqlite3", "pathlib", "subprocess", "aiohttp"}
 

@@ -11,6 +11,7 @@ import typer
 
 from splitrank.catalog.item import CatalogError
 from splitrank.catalog.readers.options import CatalogOptions
+from splitrank.cli import previews
 from splitrank.cli.catalog_options import (
     ColumnsOption,
     EncodingOption,
@@ -48,6 +49,7 @@ app = typer.Typer(
     help="Check, import and change the catalog.\n\nExample: splitrank catalog import products.csv",
     no_args_is_help=True,
 )
+app.add_typer(previews.app)
 
 FileArgument = Annotated[Path, typer.Argument(help="A catalog file; see docs/backend/catalog-files.md.")]
 

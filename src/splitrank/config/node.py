@@ -109,6 +109,10 @@ class NodeConfig(Section, frozen=True):
         return self.data_directory / "store-format-error"
 
     @property
+    def preview_directory(self) -> Path:
+        return self.data_directory / "previews"
+
+    @property
     def gateway_scheme(self) -> str:
         return "https" if self.gateway.tls_enabled else "http"
 

@@ -153,6 +153,12 @@ class SettingsEditor:
 
         await self._update_settings("campaign delete", name, remove_campaign)
 
+    async def set_preview_index(self, url: str) -> None:
+        def set_url(settings: FeedSettings) -> None:
+            settings.preview_index_url = url
+
+        await self._update_settings("catalog build-previews", url, set_url)
+
     async def _update_settings(
         self, action: str, detail: str, change_settings: Callable[[FeedSettings], None]
     ) -> FeedSettings:

@@ -134,6 +134,7 @@ class GatewayWorker:
             sealer=self.sealer,
             load_monitor=self.load_monitor,
             downloads=DownloadService(self.load_monitor, config.gateway.download_bytes_per_second),
+            preview_directory=config.preview_directory,
             versions=self._versions,
             get_unready_reason=self.get_unready_reason,
         )

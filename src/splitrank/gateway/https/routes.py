@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import Callable
 from http import HTTPStatus
+from pathlib import Path
 
 from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import LoadMonitor
@@ -29,11 +30,13 @@ from splitrank.protocol.messages import (
     SyncRequest,
     UploadRequest,
 )
+from splitrank.protocol.previews import PREVIEWS_PATH
 from splitrank.protocol.refusals import Refusal, RefusalCode, RefusalError
 from splitrank.versions.follower import VersionFollower
 
 _REQUEST_TYPES: dict[str, type[DeviceRequest]] = {SYNC_PATH: SyncRequest, UPLOADS_PATH: UploadRequest}
 _MODEL_PATH_PATTERN = re.compile(re.escape(MODELS_PATH) + r"([1-9][0-9]{0,9}|latest)")
+_PREVIEW_PATH_PATTERN = re.compile(re.escape(PREVIEWS_PATH) + r"([0-9a-f]{16}\.(?:json|pack))")
 _PROTOCOL_1_PATHS = ("/v1/sync", "/v1/uploads")
 _PROTOCOL_1_RETRY_MS = 3_600_000
 _MAX_PENDING_MODEL_READS = 32
@@ -64,6 +67,7 @@ class HttpRoutes:
         sealer: TicketSealer,
         load_monitor: LoadMonitor,
         downloads: DownloadService,
+        preview_directory: Path,
         versions: VersionFollower,
         get_unready_reason: Callable[[], str],
     ) -> None:
@@ -71,6 +75,7 @@ class HttpRoutes:
         self._sealer = sealer
         self._load_monitor = load_monitor
         self._downloads = downloads
+        self._preview_directory = preview_directory
         self._versions = versions
         self._get_unready_reason = get_unready_reason
         self._model_reads: set[asyncio.Task[Response]] = set()
@@ -116,6 +121,12 @@ class HttpRoutes:
             if head.path == "/readyz":  # A failed probe is no refused device, so no metric counts it.
                 reason = self._get_unready_reason()
                 return format_refusal(Refusal(RefusalCode.RETRY_ELSEWHERE, reason)) if reason else _OK
+            if match := _PREVIEW_PATH_PATTERN.fullmatch(head.path):
+                try:
+                    content = (self._preview_directory / match[1]).read_bytes()
+                except FileNotFoundError:
+                    raise RefusalError(RefusalCode.NOT_FOUND, f"this node lacks {head.path}") from None
+                return self._downloads.answer_download(head, content)
             if match := _MODEL_PATH_PATTERN.fullmatch(head.path):
                 # Reads need no token and may reach the store, so their number is bounded.
                 if len(self._model_reads) >= _MAX_PENDING_MODEL_READS:

@@ -1,0 +1,1 @@
+"""Building the preview packs from the catalog's images."""

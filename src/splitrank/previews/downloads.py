@@ -1,0 +1,98 @@
+"""Downloading the catalog's images within limits, and encoding each as it arrives."""
+
+import asyncio
+import ipaddress
+import socket
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+import aiohttp
+from aiohttp.connector import AddrInfoType
+
+from splitrank.previews.encoding import ImageError, encode_preview
+from splitrank.previews.limits import ImageLimits
+
+_MAX_FAILURE_COUNT = 32  # Consecutive requests without an answer, after which a host is left out.
+_RETRY_DELAYS_SECONDS = (1.0, 4.0)
+_TRANSIENT_STATUSES = (429, 502, 503, 504)
+
+
+def _create_public_socket(address_info: AddrInfoType) -> socket.socket:
+    """It runs after name resolution and for every redirect, so neither can lead to the shop's own network."""
+    family, socket_type, protocol, _, (host, *_) = address_info
+    address = ipaddress.ip_address(host)
+    if not (getattr(address, "ipv4_mapped", None) or address).is_global:
+        raise ImageError("the host has a private address; allow it with --host")
+    return socket.socket(family, socket_type, protocol)
+
+
+class _HostGuard:
+    def __init__(self, limits: ImageLimits) -> None:
+        self._allowed_hosts = {host.lower() for host in limits.allowed_hosts}
+        self._failure_counts: Counter[str | None] = Counter()
+
+    async def __call__(
+        self, request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+    ) -> aiohttp.ClientResponse:
+        host = request.url.host
+        if self._allowed_hosts and host not in self._allowed_hosts:
+            raise ImageError("no --host names the host")
+        for delay_seconds in (*_RETRY_DELAYS_SECONDS, 0.0):
+            if self._failure_counts[host] >= _MAX_FAILURE_COUNT:
+                raise ImageError("the host keeps failing")
+            try:
+                response = await send_request(request)
+            except (aiohttp.ClientError, TimeoutError, asyncio.CancelledError):
+                self._failure_counts[host] += 1
+                raise
+            if response.status not in _TRANSIENT_STATUSES:
+                self._failure_counts[host] = 0
+                return response
+            response.close()
+            await asyncio.sleep(delay_seconds)
+        self._failure_counts[host] += 1
+        return response
+
+
+async def _download_image(session: aiohttp.ClientSession, url: str, max_bytes: int) -> bytes:
+    try:
+        async with session.get(url) as response:
+            if response.status != 200:
+                raise ImageError(f"HTTP status {response.status}")
+            content = bytearray()
+            async for chunk in response.content.iter_any():
+                content += chunk
+                if max(len(content), response.content_length or 0) > max_bytes:
+                    raise ImageError(f"more than {max_bytes} bytes")
+            return bytes(content)
+    except (ValueError, aiohttp.NonHttpUrlClientError):
+        raise ImageError("not a whole http or https URL, or an invalid certificate") from None
+    except (aiohttp.ClientError, TimeoutError) as error:
+        raise ImageError(f"no answer ({type(error).__name__})") from None
+
+
+async def fetch_previews(
+    urls: Sequence[str], limits: ImageLimits, report_fraction: Callable[[float], None]
+) -> dict[str, bytes | str]:
+    """Return each URL's preview, or why it has none."""
+    results: dict[str, bytes | str] = {}
+    remaining_urls = iter(urls)
+
+    async def fetch_remaining(session: aiohttp.ClientSession) -> None:
+        for url in remaining_urls:
+            try:
+                content = await _download_image(session, url, limits.max_image_bytes)
+                results[url] = await asyncio.to_thread(encode_preview, content, limits.max_pixel_count)
+            except ImageError as error:
+                results[url] = str(error)
+            report_fraction(len(results) / len(urls))
+
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(
+            socket_factory=None if limits.allowed_hosts else _create_public_socket
+        ),
+        timeout=aiohttp.ClientTimeout(limits.timeout_seconds),
+        middlewares=(_HostGuard(limits),),
+    ) as session:
+        await asyncio.gather(*(fetch_remaining(session) for _ in range(limits.connection_count)))
+    return results

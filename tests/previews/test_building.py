@@ -1,0 +1,126 @@
+import dataclasses
+import io
+import os
+from random import Random
+
+import pytest
+from aiohttp import web
+from hypothesis import given
+from hypothesis import strategies as st
+from PIL import Image
+
+from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
+from splitrank.errors import SplitRankError
+from splitrank.previews.encoding import MAX_PREVIEW_BYTES, encode_preview
+from splitrank.previews.limits import DEFAULT_LIMITS
+from splitrank.previews.packs import arrange_packs, build_previews
+from splitrank.protocol.framing import ProtocolError
+from splitrank.protocol.previews import compute_image_key, decode_index, decode_pack, encode_pack
+
+
+def read_pack_names(directory, report):
+    return [name for name, _ in decode_index((directory / report.index_name).read_bytes()).packs]
+
+
+def convert_image(image, image_format, **options):
+    image.save(output := io.BytesIO(), image_format, **options)
+    preview = encode_preview(output.getvalue(), 10**6)
+    assert len(preview) <= MAX_PREVIEW_BYTES
+    return Image.open(io.BytesIO(preview), formats=["WEBP"])
+
+
+@pytest.mark.parametrize(
+    ("mode", "image_format"), [("CMYK", "JPEG"), ("P", "GIF"), ("LA", "PNG"), ("RGB", "WEBP")]
+)
+def test_preview_keeps_the_aspect_ratio(mode, image_format):
+    assert convert_image(Image.new(mode, (200, 400)), image_format).size == (48, 96)
+
+
+def test_preview_is_upright_on_white_and_small_even_for_noise():
+    exif = Image.Exif()
+    exif[0x0112] = 6  # Rotated by 90 degrees.
+    assert convert_image(Image.new("RGB", (400, 200)), "JPEG", exif=exif).size == (48, 96)
+    assert min(convert_image(Image.new("RGBA", (50, 50)), "PNG").getpixel((9, 9))) > 250
+    assert convert_image(Image.frombytes("RGB", (96, 96), Random(0).randbytes(3 * 96**2)), "PNG").width < 96
+
+
+@given(st.dictionaries(st.integers(0, 2**32 - 1), st.binary()), st.integers(1, 50))
+def test_pack_round_trips_and_refuses_truncation(previews, missing_count):
+    pack = encode_pack(previews)
+    assert decode_pack(pack) == previews
+    with pytest.raises(ProtocolError):
+        decode_pack(pack[:-missing_count])
+
+
+def test_daily_changes_rebuild_few_packs_and_keep_the_first_items_first():
+    random, keys, packs, new_count = Random(0), list(range(20_000)), [], 0
+    for day in range(31):
+        previews = dict.fromkeys(keys, b"image")
+        old_packs, packs = packs, arrange_packs(previews, packs)
+        new_count += sum(len(pack) for pack in packs if day and pack not in old_packs)
+        assert previews.keys() <= {key for pack in packs for key in pack}
+        assert len(set(keys[:1000]) & {key for pack in packs[:13] for key in pack}) > 700
+        for index in random.sample(range(len(keys)), 200):
+            keys[index] = random.randrange(2**32)
+    assert new_count < 4 * 30 * 200 and len(packs) < 110
+
+
+async def test_build_downloads_only_new_images_and_repairs_damaged_packs(tmp_path):
+    async with serve_images() as host:
+        urls = [f"{host.url}/photos/{index}" for index in range(260)]
+        first_names = read_pack_names(tmp_path, await build_previews(urls, tmp_path, LOOPBACK_LIMITS))
+        assert list(decode_pack((tmp_path / first_names[0]).read_bytes())) == list(
+            map(compute_image_key, urls[:256])
+        )
+        (tmp_path / first_names[1]).write_bytes(b"damaged")
+        (tmp_path / "logo.json").touch()
+        for path in tmp_path.iterdir():
+            os.utime(path, (0, 0))
+        report = await build_previews([*urls, f"{host.url}/photos/new"], tmp_path, LOOPBACK_LIMITS)
+    assert (report.preview_count, report.downloaded_count, len(host.paths)) == (261, 5, 265)
+    names = read_pack_names(tmp_path, report)
+    assert names[0] == first_names[0]
+    assert {path.name for path in tmp_path.iterdir()} == {
+        *names,
+        report.index_name,
+        "latest.json",
+        "logo.json",
+    }
+
+
+async def test_each_limit_fails_only_its_image(tmp_path):
+    bodies = {
+        "large": bytes(200_000),
+        "wide": draw_photo(0, (1000, 1000)),
+        "page": b"<html>",
+        "cut": draw_photo(0)[:900],
+    }
+
+    async def get_file(request):
+        if request.match_info["name"] == "redirect":
+            raise web.HTTPFound(f"http://localhost:{host.port}/photos/redirected")
+        return web.Response(body=bodies[request.match_info["name"]])
+
+    async with serve_images(web.get("/files/{name}", get_file)) as host:
+        expected_causes = {
+            f"{host.url}/files/large": "more than 100000 bytes",
+            f"{host.url}/files/wide": "more than 500000 pixels",
+            f"{host.url}/files/page": "not an intact image",
+            f"{host.url}/files/cut": "not an intact image",
+            f"{host.url}/files/redirect": "no --host",
+            f"{host.url}/absent": "status 404",
+            "/relative.jpg": "not a whole",
+        }
+        limits = dataclasses.replace(LOOPBACK_LIMITS, max_image_bytes=100_000, max_pixel_count=500_000)
+        report = await build_previews([f"{host.url}/photos/1", *expected_causes], tmp_path, limits)
+    causes = {url: cause for cause, urls in report.failed_urls.items() for url in urls}
+    assert [url for url, expected in expected_causes.items() if expected not in causes[url]] == []
+    assert report.preview_count == 1 and "/photos/redirected" not in host.paths
+
+
+@pytest.mark.parametrize("name", ["127.0.0.1", "localhost"])
+async def test_private_address_is_not_contacted_by_default(tmp_path, name):
+    async with serve_images() as host:
+        with pytest.raises(SplitRankError, match="private address; allow it with --host"):
+            await build_previews([f"http://{name}:{host.port}/photos/1"], tmp_path, DEFAULT_LIMITS)
+    assert not host.paths
