@@ -21,9 +21,11 @@ from splitrank.device.transport import Transport
 MIN_CATEGORY_SIZE = 10
 
 
-async def fill_library(device):
+async def fill_library(device, has_one_sync):
     with contextlib.closing(ClientRunner(device.client, Transport())) as runner:
         while not 0 < (state := device.client.cache.state).block_count == state.total_block_count:
+            if has_one_sync and state.slate_counter:
+                return
             if state.slate_counter > 200:
                 raise RuntimeError(f"the library did not fill: {state}")
             device.request_sync()
@@ -55,7 +57,7 @@ async def measure_reactions(arguments, directory):
         for index in range(arguments.devices):
             token = operator.issue_token(f"device-{arguments.seed}-{index}")
             device = Device(gateways=cluster.gateways, token=token, storage=MemoryStorage())
-            await fill_library(device)
+            await fill_library(device, arguments.first_sync)
             if not index:  # Every device has this library, so its tiles serve as targets for all.
                 tiles = defaultdict(list)
                 for tile in device.get_next_tiles(len(items)):
@@ -69,6 +71,7 @@ async def measure_reactions(arguments, directory):
     for category, count in pass_counts.items():
         if category.endswith(arguments.target) or count < arguments.devices:
             print(f"{category}: {count} of {arguments.devices} devices")
+    print(f"{sum(pass_counts.values()) / len(pass_counts) / arguments.devices:.1%} of all trials passed")
     print(f"lowest of {len(pass_counts)} categories: {min(pass_counts.values())} of {arguments.devices}")
 
 
@@ -76,6 +79,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("catalog", type=Path)
     parser.add_argument("--devices", type=int, default=40)
+    parser.add_argument("--first-sync", action="store_true", help="use devices in their first minute")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--skipped", default="Sports Shoes", help="the end of the skipped category's name")
     parser.add_argument("--target", default="Rain Jacket", help="the end of a category's name to report")

@@ -14,7 +14,10 @@ from splitrank.catalog.related_items import relate_items
 from splitrank.catalog.view import PAIRS, CatalogView
 
 TITLES = ["Red enamel mug", "Blue enamel mugs", "Red wool scarf", "Oak tray", "Brass hook", "Linen apron"]
-ITEMS = [CatalogItem(str(index), title, sales_rank=index + 1) for index, title in enumerate(TITLES)]
+ITEMS = [
+    CatalogItem(str(index), title, brand=f"Maker {index}", sales_rank=index + 1)
+    for index, title in enumerate(TITLES)
+]
 
 
 def list_related_ids(view, item_id, region=""):
@@ -48,6 +51,12 @@ def test_titles_relate_items_until_views_and_orders_outweigh_them():
     view = LocalCatalog(ITEMS, orders=rows, views=[(0, "0"), (0, "3"), (1, "3"), (1, "0")]).view
     assert list_related_ids(view, "0") == ["4", "3", "1", "2"]
     assert relate_items(view, 2) == {}
+
+
+def test_titles_are_ignored_where_categories_predict_the_views_better():
+    items = [CatalogItem(item.item_id, item.title, f"Room {index % 3}") for index, item in enumerate(ITEMS)]
+    views = [(session, item_id) for session in range(30) for item_id in "03"]
+    assert list_related_ids(LocalCatalog(items, views=views).view, "0") == ["3"]
 
 
 def test_titles_relate_only_items_that_a_device_holds():

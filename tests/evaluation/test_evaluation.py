@@ -138,12 +138,12 @@ def test_a_replayed_session_does_no_work_in_proportion_to_the_catalog():
         dataset = create_dataset(np.arange(10).repeat(8), items, item_count=item_count)
         device = Fleet(Server(dataset.items, slot_count=1024)).get_device(0)
         targets, weights = dataset.sample_targets(1, seed=0), device.candidates.cache.weights
-        return measure_peak_bytes(lambda: device.select_rows(targets[0], weights))
+        return measure_peak_bytes(lambda: device.get_next_tiles(device.open_feed(weights), targets[0]))
 
     assert measure_selection(2000) + 30_000 > measure_selection(60_000)
 
 
-def test_replay_selects_the_tiles_of_the_feed():
+def test_taps_on_tiles_give_the_tiles_that_views_outside_the_feed_give():
     dataset = create_random_dataset(1, session_count=40, tap_count=6, item_count=2000)
     fleet = Fleet(Server(dataset.items), max_block_count=4)
     for target in dataset.sample_targets(40, seed=0):
@@ -155,10 +155,7 @@ def test_replay_selects_the_tiles_of_the_feed():
             feed.record_view(
                 item.item_id, create_external_item(item.item_id, item.category, item.brand, item.price)
             )
-            feed.exclude_item(item.item_id, is_order=False)
-        item_ids = [
-            device.candidates.get_display(row).item_id for row in device.select_rows(target, cache.weights)
-        ]
+        item_ids = [tile.item_id for tile in device.get_next_tiles(device.open_feed(cache.weights), target)]
         assert item_ids == [tile.item_id for tile in feed.get_next_tiles(10)]
 
 
@@ -189,6 +186,24 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     )  # And 84 comparisons.
     assert report["validated_by"] == "comparisons"
     assert (counts["target_count"], counts["scored_target_count"]) == (200, 150)
+
+
+@pytest.mark.slow
+def test_server_views_reveal_pairs_that_no_attribute_explains(tmp_path):
+    generator = np.random.default_rng(0)
+    pairs = generator.integers(10**9, size=(100, 2))
+    (tmp_path / "catalog.csv").write_text("item_id\n" + "".join(f"{each}\n" for each in pairs.ravel()))
+    rows = (f"{session},{item_id}\n" for session in range(500) for item_id in pairs[session % 97])
+    (tmp_path / "events.csv").write_text("session_id,item_id\n" + "".join(rows))
+    plain, with_views = (
+        json.loads(run_evaluate(tmp_path, "--json", option).stdout)
+        for option in ("--displayed-tiles", "--server-views")
+    )
+    assert (plain["settings"]["server_views"], with_views["settings"]["server_views"]) == (False, True)
+    assert plain["hit_rate_at_10"]["returning_device"] < 0.2
+    assert (
+        min(with_views["hit_rate_at_10"][name] for name in ("returning_device", "with_product_pages")) > 0.9
+    )
 
 
 def test_sessions_over_the_daily_budget_join_the_next_upload():

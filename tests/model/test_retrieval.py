@@ -3,11 +3,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.items import create_events, create_items, create_pool
+from splitrank.model.features import compute_features, prepare_candidates
 from splitrank.model.history import EventKind, History, create_event, join_events
 from splitrank.model.library_index import LibraryIndex
 from splitrank.model.ranking import DisplayState, rank_pool
 from splitrank.model.retrieval import create_slate_pool, retrieve_rows
-from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
+from splitrank.model.weights import FEATURE_INDEXES, LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
 from splitrank.protocol.items import compute_identifier_code, create_external_item
 
 generators = st.integers(0, 2**32).map(np.random.default_rng)
@@ -68,7 +69,7 @@ def test_related_items_of_a_tap_come_first_among_otherwise_equal_items():
     items = np.repeat(create_items(generator, 1), 2000)
     items["item_number"], items["popularity"] = np.arange(2000), 255
     pool = create_pool(generator, items)
-    expected = set(pool.library.find_related_slots(1500, items["identifier_code"][1500]))
+    expected = set(pool.library.find_relatives(1500, items["identifier_code"][1500]).slots)
     assert len(expected) > 2
     rows = select_rows(
         create_initial_weights(), pool, create_event(items[1500], EventKind.TAP), len(expected)
@@ -104,3 +105,12 @@ def test_index_that_reuses_a_previous_one_finds_the_same_neighbours(generator, c
     neighbours = LibraryIndex(items, related_slots, previous).find_neighbours(record).tolist()
     assert neighbours == LibraryIndex(items, related_slots).find_neighbours(record).tolist()
     assert len(neighbours) == len(set(neighbours))
+
+
+def test_relatedness_falls_with_the_rank_and_adds_a_tenth_for_second_steps():
+    items, related_slots = create_items(np.random.default_rng(0), 4), np.full((4, 8), 65535, np.uint16)
+    related_slots[0, :3], related_slots[1, :2] = (1, 700, 2), (3, 2)
+    history = join_events(create_event(items[0], EventKind.TAP))
+    candidates, library = prepare_candidates(items, items["popularity"]), LibraryIndex(items, related_slots)
+    values = compute_features(candidates, history, history[:0], library)[FEATURE_INDEXES["anchor_related"]]
+    np.testing.assert_allclose(values / 2, [0, 9 / 6, 9 / 8 + 0.15 * 9 / 7, 0.15 * 9 / 6], rtol=1e-6)

@@ -127,6 +127,19 @@ def test_a_list_needs_a_retrieved_target_and_leaves_out_earlier_items():
     assert batch.is_present.sum(axis=1).tolist() == [8, 7]
 
 
+def test_skipped_tiles_leave_the_retrieval_lists_of_taps_and_views_unchanged():
+    generator = np.random.default_rng(5)
+    pool = create_pool(generator, items := create_items(generator, 60))
+    kinds = [EventKind.VIEW, *[EventKind.SKIP] * 3, EventKind.TAP, EventKind.SKIP, EventKind.VIEW]
+    events = join_events(*map(create_event, items[[0, 3, 2, 4, 1, 5, 2]], kinds))
+    views = join_events(*(create_event(item, EventKind.VIEW) for item in items[:3]))
+    with_skips, expected = (
+        build_examples(Session(history=History(), events=each, pool=pool))[-1] for each in (events, views)
+    )
+    assert len(expected.labels) == 2
+    np.testing.assert_equal(with_skips, expected)
+
+
 def test_a_view_outside_the_feed_is_not_compared_with_displayed_tiles():
     generator = np.random.default_rng(3)
     items = create_items(generator, 10)

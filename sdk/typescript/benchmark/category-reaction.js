@@ -1,7 +1,9 @@
 // The trials of benchmarks/category_reaction.py on this SDK. It prints how many devices passed in each category.
 import { readFileSync } from "node:fs";
 
-const { bundle, gateways, tokens, categories, skippedCategory, seed } = JSON.parse(readFileSync(0, "utf8"));
+const { bundle, gateways, tokens, categories, skippedCategory, seed, maxSyncCount } = JSON.parse(
+  readFileSync(0, "utf8"),
+);
 const { Device, MemoryStorage } = await import(
   `data:text/javascript;base64,${readFileSync(bundle, "base64")}`
 );
@@ -15,7 +17,7 @@ async function openFullDevice(token) {
   let resolveInstall;
   const onEvent = ({ type }) => type === "install" && resolveInstall();
   const device = await Device.open({ gateways, token, storage: new MemoryStorage(), onEvent });
-  while (device.libraryFraction < 1)
+  for (let syncCount = 0; syncCount < maxSyncCount && device.libraryFraction < 1; syncCount++)
     await new Promise((resolve) => ((resolveInstall = resolve), device.requestSync()));
   return device;
 }

@@ -2,6 +2,7 @@ export type { DeviceStatus } from "./device/client.js";
 export { Device, type ItemDescription } from "./device/device.js";
 export { DomTracker } from "./device/dom-tracker.js";
 export type { Tile } from "./device/feed.js";
+export type { RelatedItem } from "./device/product-page.js";
 export { IndexedDbStorage } from "./device/indexed-db.js";
 export { decodeRequest } from "./protocol/messages.js";
 export type { DeviceEvent, DeviceOptions, ImagePolicy } from "./device/options.js";

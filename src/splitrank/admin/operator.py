@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitrank.access import credentials, gateway_nodes, revocations
@@ -18,6 +19,7 @@ from splitrank.aggregation.version_records import read_latest_record
 from splitrank.catalog.blobs import get_cache_directory
 from splitrank.catalog.differences import ChangeResult
 from splitrank.catalog.head import read_served_space, read_space_condition
+from splitrank.catalog.held_out import Source, build_validation_set
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.orders import RelatedItems, RelationCounts, Sequences
 from splitrank.catalog.patches import Upsert
@@ -28,6 +30,8 @@ from splitrank.feed_settings.campaigns import CampaignResult, list_conflicts
 from splitrank.feed_settings.records import SettingsEditor
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import Controls, update_controls
+from splitrank.model.shapes import DEFAULT_SHAPE, decode_manifest_weights
+from splitrank.model.weights import Weights
 from splitrank.protocol.tokens import DEFAULT_LIFETIME_DAYS
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
@@ -37,6 +41,8 @@ from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.stores import Stores
 from splitrank.versions import releases
 from splitrank.versions.erasure import erase_uploads
+from splitrank.versions.fitting import fit_weights
+from splitrank.versions.lineage import read_parent
 from splitrank.versions.manifests import require_manifest
 
 ProgressCallback = Callable[[str, float], None]
@@ -119,12 +125,29 @@ class Operator:
             return await catalog.set_recalls(item_ids, is_recalled=is_recalled)
 
     async def import_orders(self, orders: Sequences) -> RelationCounts:
-        async with self.run_command("catalog import-orders") as (_, catalog, _):
-            return await catalog.import_sequences("orders", orders)
+        return await self._import_sequences("orders", orders)
 
     async def import_views(self, views: Sequences) -> RelationCounts:
-        async with self.run_command("catalog import-views") as (_, catalog, _):
-            return await catalog.import_sequences("views", views)
+        return await self._import_sequences("views", views)
+
+    async def _import_sequences(self, source: Source, rows: Sequences) -> RelationCounts:
+        """Until a version has counted an upload, the import also publishes weights that are fitted to it."""
+        async with self.run_command(f"catalog import-{source}") as (stores, catalog, _):
+            counts = await catalog.import_sequences(source, rows)
+            latest, record = await read_parent(self.config.aggregation, stores.control)
+            _, view = await catalog.load_view()
+
+            def fit_to_catalog() -> Weights | None:
+                validation_set = build_validation_set(view, latest.model.feature_space)
+                return (
+                    fit_weights(validation_set, decode_manifest_weights(latest)) if validation_set else None
+                )
+
+            is_untrained = latest.shape == DEFAULT_SHAPE and not any(record.upload_counts)
+            if not is_untrained or (weights := await asyncio.to_thread(fit_to_catalog)) is None:
+                return counts
+            manifest = await releases.publish_weights(self.config, stores, weights)
+            return replace(counts, fitted_version=manifest.model.version)
 
     async def import_related_items(self, related_items: RelatedItems | None) -> RelationCounts:
         async with self.run_command("catalog import-related") as (_, catalog, _):

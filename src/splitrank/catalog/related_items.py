@@ -13,7 +13,7 @@ from splitrank.catalog.held_out import Source
 from splitrank.catalog.item_pairs import Pairs, compare_titles, join_pairs, score_pairs, sum_pairs
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_tables
 from splitrank.catalog.view import ITEMS, PAIRS, RELATED, RELATED_DTYPE, SINGLE_KEY, CatalogView, ItemNumbers
-from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.arrays import IndexArray, MaskArray, count_earlier_occurrences
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.items import POPULARITY_PER_DOUBLING
 from splitrank.protocol.tables import MAX_RELATED_COUNT
@@ -21,8 +21,9 @@ from splitrank.protocol.tables import MAX_RELATED_COUNT
 MAX_PAIR_COUNT = 16  # For each item and source.
 _MAX_STORED_ITEM_COUNT = 1 << 18  # For each source: those in the most sequences.
 _WEIGHT_UNIT = 1 / 8
-_TITLE_WEIGHT = 0.15  # Equal titles count like two sequences with two otherwise unseen items.
-_TITLE_POPULARITY_EXPONENT = 0.1
+_TITLE_WEIGHT = 0.1  # One sequence of two otherwise unseen items scores 0.075.
+_TITLE_POPULARITY_EXPONENT = 0.05
+_PRIOR_TITLE_WEIGHT = 20  # Titles count in full until pairs show otherwise.
 _ABSENT_TARGET_FACTOR = 1e-3
 _COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
 _PAIR_DTYPE = np.dtype(
@@ -74,8 +75,15 @@ def relate_items(view: CatalogView, revision: int) -> Segment:
     view = CatalogView([*view.segments, segment])
     item_numbers = view.list_item_numbers()
     is_held = find_library_items(view, item_numbers)
-    pairs = join_pairs([_score_stored_pairs(view, item_numbers), _score_titles(view, item_numbers, is_held)])
-    pairs = sum_pairs(pairs, len(item_numbers))
+    stored_pairs, sequence_counts = _read_pairs(view, item_numbers)
+    title_pairs = _score_titles(view, item_numbers, is_held)
+    parts = [stored_pairs._replace(weights=score_pairs(stored_pairs, sequence_counts))]
+    if (
+        len(title_pairs.sources)
+        and (gain := _estimate_title_gain(view, item_numbers, is_held, stored_pairs, title_pairs)) > 0
+    ):
+        parts.append(title_pairs._replace(weights=gain * title_pairs.weights))
+    pairs = sum_pairs(join_pairs(parts), len(item_numbers))
     factors = np.where(is_held[pairs.sources] & ~is_held[pairs.targets], _ABSENT_TARGET_FACTOR, 1)
     pairs = pairs.select_best(pairs.weights * factors, MAX_RELATED_COUNT)
     indexes = np.unique(pairs.sources)
@@ -116,7 +124,8 @@ def _locate_cells(indexes: IndexArray, pairs: Pairs) -> tuple[IndexArray, IndexA
     return indexes.searchsorted(sources), np.arange(len(sources)) - sources.searchsorted(sources)
 
 
-def _score_stored_pairs(view: CatalogView, item_numbers: ItemNumbers) -> Pairs:
+def _read_pairs(view: CatalogView, item_numbers: ItemNumbers) -> tuple[Pairs, IndexArray]:
+    """Return the pairs of both sources, and each item's number of sequences."""
     parts, sequence_counts = [], np.zeros(len(item_numbers), np.intp)
     for source in get_args(Source):
         chain = view.get_chain(PAIRS + source)
@@ -127,8 +136,35 @@ def _score_stored_pairs(view: CatalogView, item_numbers: ItemNumbers) -> Pairs:
         targets = _find_indexes(item_numbers, rows["references"][cells] - 1)
         pairs = Pairs(indexes[cells[0]], targets, rows["weights"][cells] * _WEIGHT_UNIT)
         parts.append(pairs.select_pairs(targets >= 0))
-    pairs = join_pairs(parts)
-    return pairs._replace(weights=score_pairs(pairs, sequence_counts))
+    return join_pairs(parts), sequence_counts
+
+
+def _estimate_title_gain(
+    view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray, stored_pairs: Pairs, title_pairs: Pairs
+) -> float:
+    """Return the share of the stored pairs that titles predict beyond what a device predicts without them.
+
+    A device predicts about the most popular items of the same category and brand.
+    """
+    indexes = np.flatnonzero(is_held)
+    pairs = stored_pairs.select_pairs(
+        np.isin(stored_pairs.sources, title_pairs.sources) & is_held[stored_pairs.targets]
+    )
+    is_title_pair = np.isin(
+        pairs.sources << 32 | pairs.targets, title_pairs.sources << 32 | title_pairs.targets
+    )
+    records = view.get_records(item_numbers[indexes])
+    groups, order = (
+        records["category"].astype(np.intp) << 16 | records["brand"],
+        (~records["popularity"]).argsort(kind="stable"),
+    )
+    is_popular = np.zeros(len(indexes), np.bool_)
+    is_popular[order] = count_earlier_occurrences(groups[order]) < MAX_PAIR_COUNT
+    sources, targets = indexes.searchsorted(pairs[:2])
+    is_group_pair = (groups[sources] == groups[targets]) & is_popular[targets]
+    return float(
+        1 - pairs.weights[is_group_pair].sum() / (pairs.weights[is_title_pair].sum() + _PRIOR_TITLE_WEIGHT)
+    )
 
 
 def _score_titles(view: CatalogView, item_numbers: ItemNumbers, is_held: MaskArray) -> Pairs:

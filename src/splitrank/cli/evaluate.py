@@ -8,6 +8,7 @@ import typer
 
 from splitrank.catalog.readers.options import CatalogOptions
 from splitrank.cli.catalog_options import (
+    TimestampFormatOption,
     add_catalog_options,
     parse_columns,
     read_catalog_file,
@@ -50,6 +51,14 @@ def evaluate_log(
         bool,
         typer.Option("--user-history", help="Also score devices that know their user's earlier sessions."),
     ] = False,
+    has_server_views: Annotated[
+        bool,
+        typer.Option("--server-views", help="Give the server the training taps as a web site's view log."),
+    ] = False,
+    has_displayed_tiles: Annotated[
+        bool,
+        typer.Option("--displayed-tiles", help="In training, display and skip ten tiles before each tap."),
+    ] = False,
     tap_events: Annotated[
         list[str] | None, typer.Option("--tap-event", help="An event value that means a tap. Repeatable.")
     ] = None,
@@ -66,9 +75,7 @@ def evaluate_log(
     event_columns: Annotated[
         list[str] | None, typer.Option("--event-column", help="FIELD=NAME: a column of the event log.")
     ] = None,
-    timestamp_format: Annotated[
-        str | None, typer.Option(help="A strptime pattern, such as %d/%m/%Y.")
-    ] = None,
+    timestamp_format: TimestampFormatOption = None,
     as_json: JsonOption = False,
     *,
     catalog_options: CatalogOptions,
@@ -100,6 +107,7 @@ def evaluate_log(
         purchase_events=purchase_events or (),
         timestamp_format=timestamp_format,
         encoding=catalog_options.encoding,
+        time_zone=catalog_options.time_zone,
     )
     with show_progress() as report_progress:
         report_progress("Reading", 0)
@@ -110,6 +118,8 @@ def evaluate_log(
             privacy=privacy,
             buffer_size=buffer_size,
             has_user_history=has_user_history,
+            has_server_views=has_server_views,
+            has_displayed_tiles=has_displayed_tiles,
             projected_upload_count=projected_upload_count,
             report_progress=report_progress,
         )
@@ -120,6 +130,8 @@ def evaluate_log(
         "epsilon": privacy.epsilon,
         "buffer_size": buffer_size,
         "user_history": has_user_history,
+        "server_views": has_server_views,
+        "displayed_tiles": has_displayed_tiles,
         "seed": seed,
         "validation": is_validation,
     }
@@ -133,6 +145,8 @@ def evaluate_log(
     if as_json:
         print_json(report)
         return
+    if has_server_views:
+        console.print("With server views: the server saw the training taps, as a view log.\n")
     if projected_upload_count:
         console.print(f"Projection to {projected_upload_count:,} uploads, resampled from this log.\n")
     rows = [

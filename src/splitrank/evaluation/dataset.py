@@ -40,6 +40,12 @@ class Dataset:
     def get_session(self, session_index: int) -> IndexArray:
         return self.tapped_items[self.session_starts[session_index] : self.session_starts[session_index + 1]]
 
+    def list_training_taps(self) -> list[tuple[int, int]]:
+        """Return the session and the item of each."""
+        starts = self.session_starts[: self.training_session_count + 1]
+        sessions = np.arange(self.training_session_count).repeat(np.diff(starts))
+        return list(zip(sessions.tolist(), self.tapped_items[: starts[-1]].tolist(), strict=True))
+
     def find_target_offsets(self) -> IndexArray:
         """Return each test tap that is not the first of its session, and whose item is new to the session."""
         starts = self.session_starts[self.training_session_count :]

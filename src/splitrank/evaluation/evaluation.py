@@ -18,6 +18,7 @@ from splitrank.evaluation.impressions import ImpressionLists, compute_tap_rates
 from splitrank.evaluation.projection import plan_buffers, sample_examples
 from splitrank.evaluation.replay import NEW_DEVICE_SYNC_COUNT, Fleet, Server
 from splitrank.evaluation.scoring import (
+    TILE_COUNT,
     Ranks,
     compute_hit_rate,
     compute_ndcg,
@@ -26,12 +27,13 @@ from splitrank.evaluation.scoring import (
 )
 from splitrank.evaluation.sequences import Span, UserSequences
 from splitrank.model.arrays import IndexArray
-from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT
+from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventKind
 from splitrank.model.training import score_batch, train_session
 from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.versions import PrivacyParameters
+from splitrank.versions.fitting import fit_weights
 from splitrank.versions.gate import Gate, get_cohort_fraction
 from splitrank.versions.validation_set import Validator
 
@@ -55,7 +57,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     hit_rate_at_10: dict[str, float]  # By ranker, like the next two.
     ndcg_at_10: dict[str, float]
     target_on_device_fraction: dict[str, float]
-    initial_weights: dict[str, float]  # `returning_device` with the untrained model.
+    initial_weights: dict[str, float]  # `returning_device` with the priors, neither fitted nor trained.
     training_weights: dict[str, float]  # `returning_device` without the gate.
     validated_by: str  # "views", "orders" or "comparisons". Empty if the gate accepted no training.
     shuffled_identifiers: dict[str, float]  # `returning_device` without the signal in the shop's numbering.
@@ -84,6 +86,8 @@ class Evaluator:
     buffer_size: int = AggregationConfig().buffer_size
     projected_upload_count: int | None = None
     has_user_history: bool = False
+    has_server_views: bool = False  # The server imports the training taps as a view log.
+    has_displayed_tiles: bool = False  # Training sessions also display the feed, and skip its other tiles.
     report_progress: Callable[[str, float], None] = lambda *_: None
 
     def _track_progress(self, stage: str, elements: Sequence[ElementT]) -> Iterator[ElementT]:
@@ -93,7 +97,8 @@ class Evaluator:
             yield element
 
     def create_server(self, dataset: Dataset) -> Server:
-        return Server(dataset.items, dataset.training_purchases)
+        views = dataset.list_training_taps() if self.has_server_views else []
+        return Server(dataset.items, dataset.training_purchases, views=views)
 
     def create_sequences(self, dataset: Dataset, fleet: Fleet) -> UserSequences:
         """Training sees earlier sessions if scoring does."""
@@ -106,6 +111,8 @@ class Evaluator:
         sequences = self.create_sequences(dataset, Fleet(server))
         validation_set = build_validation_set(server.catalog.view, server.catalog.feature_space)
         validator = Validator(validation_set) if validation_set else None
+        if validation_set and (fitted_weights := fit_weights(validation_set, federation.weights)) is not None:
+            federation.weights_by_version[1] = fitted_weights
         cohorts = Cohorts(sequences, validator, self.seed)
         if self.projected_upload_count:
             delta_count = round(self.projected_upload_count * (1 - get_cohort_fraction(validator)))
@@ -127,8 +134,14 @@ class Evaluator:
         )
         spans = map(Span._make, self._track_progress("Training", uploads[-upload_count:].tolist()))
         for upload in spans:
-            delta = train_session(federation.weights, sequences.create_session(upload))
-            federation.upload_delta(delta, federation.version)
+            session = sequences.create_session(upload)
+            if self.has_displayed_tiles and (session.events["kind"] == EventKind.VIEW).all():
+                taps = sequences.item_indexes[upload.start : upload.end][
+                    : MAX_SESSION_EVENT_COUNT // TILE_COUNT
+                ]
+                device = sequences.fleet.get_device(upload.end)
+                session = device.record_session(federation.weights, session.history, taps)
+            federation.upload_delta(train_session(federation.weights, session), federation.version)
         federation.publish_version()
 
     def _project_uploads(self, sequences: UserSequences, federation: Federation, count: int) -> None:
@@ -156,14 +169,24 @@ class Evaluator:
         }
 
     def rank_targets(
-        self, fleet: Fleet, targets: Sequence[Target], models: Sequence[Weights | None]
+        self,
+        fleet: Fleet,
+        targets: Sequence[Target],
+        models: Sequence[Weights | None],
+        *,
+        has_product_pages: bool = False,
     ) -> tuple[list[Sequence[Ranks]], float]:
         """Return the ranks under each of `models`, and the fraction of the targets that the device holds."""
         ranks, held_count = [], 0
         for target in self._track_progress("Scoring", targets):
             device = fleet.get_device(target.session_index, target.recent_orders)
             held_count += len(device.find_rows([target.item_index]))
-            ranks.append([device.rank_target(target, weights) for weights in models])
+            ranks.append(
+                [
+                    device.rank_target(target, weights, has_product_pages=has_product_pages)
+                    for weights in models
+                ]
+            )
         return list(zip(*ranks, strict=True)), held_count / len(targets)
 
     def rank_for_users(
@@ -210,6 +233,9 @@ class Evaluator:
             **(self.rank_for_users(dataset, fleet, targets, weights) if self.has_user_history else {}),
             "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
         }
+        if self.has_server_views:
+            (page_ranks,), _ = self.rank_targets(fleet, targets, [weights], has_product_pages=True)
+            ranks_by_ranker["with_product_pages"] = page_ranks
         versions = sorted(set(map(round, np.geomspace(1, federation.version, _MAX_CURVE_POINT_COUNT))))
         curve_targets = dataset.sample_targets(min(max_target_count, MAX_CURVE_TARGET_COUNT), self.seed)
         curve_ranks, _ = self.rank_targets(fleet, curve_targets, [gates[each].weights for each in versions])

@@ -9,20 +9,27 @@ import numpy as np
 
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem
+from splitrank.catalog.product_pages import describe_related_items
+from splitrank.device.behaviour import Behaviour
 from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import CandidateSet, build_candidate_set
+from splitrank.device.clock import Clock
+from splitrank.device.feed import MAX_VIEWED_COUNT, Feed
+from splitrank.device.images import ImagePlanner, ImageSpending
+from splitrank.device.observer import Observer
+from splitrank.device.options import ImagePolicy
+from splitrank.device.tiles import Tile
 from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
-from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.arrays import IndexArray
+from splitrank.model.examples import Session
 from splitrank.model.history import (
-    MAX_INTEREST_COUNT,
     EventArray,
     EventKind,
     History,
     create_event,
     join_events,
 )
-from splitrank.model.ranking import DisplayState, rank_pool
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
@@ -43,18 +50,25 @@ def _create_claims(device_index: int, ordered_ids: Sequence[str] = ()) -> TokenC
     )
 
 
+def _create_external_item(item: CatalogItem) -> np.void:
+    return create_external_item(item.item_id, item.category, item.brand, item.price)
+
+
 class Server:
-    """It knows the catalog and the purchases, each as (buyer, item index), and no tap."""
+    """It knows the catalog, the purchases and any `views`, each as (buyer or session, item index)."""
 
     def __init__(
         self,
         items: Sequence[CatalogItem],
         purchases: Sequence[tuple[int, int]] = (),
         slot_count: int | None = None,
+        views: Sequence[tuple[int, int]] = (),
     ) -> None:
         self.items = items
-        orders = [(str(buyer), items[item].item_id) for buyer, item in purchases]
-        self.catalog = LocalCatalog(items, orders=orders, slot_count=slot_count)
+        orders, view_log = (
+            [(name, items[item].item_id) for name, item in each] for each in (purchases, views)
+        )
+        self.catalog = LocalCatalog(items, orders=orders, views=view_log, slot_count=slot_count)
         self.item_numbers = self.get_records()["item_number"].copy()
         self._model = self._create_model(1, create_initial_weights())
 
@@ -127,7 +141,7 @@ class Fleet:
 
 
 class ReplayDevice:
-    """Ranks as a `Feed` does after `record_view` and `hide_item` for each earlier tap, but keeps no state."""
+    """Makes an app's calls on the SDK's feed, with the default options."""
 
     def __init__(self, server: Server, candidates: CandidateSet) -> None:
         self.candidates = candidates
@@ -143,37 +157,65 @@ class ReplayDevice:
         events = []
         for index, number in zip(item_indexes, self.server.item_numbers[item_indexes].tolist(), strict=True):
             if (record := records.get(number)) is None:
-                item = self.server.items[index]
-                record = create_external_item(item.item_id, item.category, item.brand, item.price)
+                record = _create_external_item(self.server.items[index])
             events.append(create_event(record, EventKind.VIEW, server_score=int(record["popularity"])))
         return join_events(*events)
 
-    def select_rows(
-        self,
-        target: Target,
-        weights: Weights | None,
-        has_image: MaskArray | None = None,
-        history: History = _EMPTY_HISTORY,
-    ) -> IndexArray:
-        """Return the next tiles. Without `weights`, they are those of the slate in server order."""
-        pool = self.candidates.pool
-        is_available = pool.is_listed.copy()
-        is_available[self.find_rows(target.earlier_taps)] = False
-        if weights is None:
-            return np.asarray(pool.slate_rows[is_available[pool.slate_rows]][:TILE_COUNT])
-        events = self.create_events(target.earlier_taps[-MAX_INTEREST_COUNT:])
-        history, state = history.add_events(events), DisplayState().add_events(events)
-        ranked = rank_pool(weights, pool, history, is_available, state, TILE_COUNT, has_image)
-        return ranked.rows[ranked.selected_indexes]
+    def open_feed(
+        self, weights: Weights | None, history: History = _EMPTY_HISTORY, images: ImagePlanner | None = None
+    ) -> Feed:
+        """Start a session. Without `weights`, its tiles are in server order."""
+        cache, clock = self.candidates.cache, Clock()
+        images = images or ImagePlanner(ImagePolicy(), ImageSpending(), clock)
+        feed = Feed(Behaviour(history, cache.feature_space), images, Observer(), clock)
+        feed.candidates = replace(self.candidates, cache=replace(cache, weights=weights))
+        return feed
+
+    def record_tap(self, feed: Feed, item_index: int) -> None:
+        """No tile exists for an item that the device lacks, so the app reports that as a view."""
+        item = self.server.items[item_index]
+        if len(rows := self.find_rows([item_index])):
+            feed.record_event(feed.create_tile(rows.item()), EventKind.TAP)
+        else:
+            feed.record_view(item.item_id, _create_external_item(item))
+
+    def record_session(self, weights: Weights, history: History, item_indexes: IndexArray) -> Session:
+        """Before each tap, the shopper skips tiles until the tapped item or the end of the screen."""
+        feed = self.open_feed(weights, history)
+        for index in item_indexes.tolist():
+            for tile in feed.get_next_tiles(TILE_COUNT):
+                is_tapped = tile.item_number == self.server.item_numbers[index]
+                feed.record_event(tile, EventKind.TAP if is_tapped else EventKind.SKIP)
+                if is_tapped:
+                    break
+            else:
+                item = self.server.items[index]
+                feed.record_view(item.item_id, _create_external_item(item))
+        events = join_events(*feed.take_examples().events)
+        return Session(history=history, events=events, pool=self.candidates.pool)
+
+    def get_next_tiles(self, feed: Feed, target: Target, *, has_product_pages: bool = False) -> list[Tile]:
+        """Return the tiles that follow the taps before `target`."""
+        for index in target.earlier_taps[-MAX_VIEWED_COUNT:].tolist():
+            self.record_tap(feed, index)
+        if has_product_pages:
+            item_id = self.server.items[target.earlier_taps[-1]].item_id
+            feed.set_related_items(describe_related_items(self.server.catalog.view, item_id))
+        return feed.get_next_tiles(TILE_COUNT)
 
     def rank_target(
         self,
         target: Target,
         weights: Weights | None,
-        has_image: MaskArray | None = None,
         history: History = _EMPTY_HISTORY,
+        *,
+        has_product_pages: bool = False,
     ) -> Ranks:
-        for row in self.find_rows([target.item_index]):
-            for rank in np.flatnonzero(self.select_rows(target, weights, has_image, history) == row).tolist():
-                return range(rank, rank + 1)
+        if has_product_pages or len(self.find_rows([target.item_index])):
+            feed = self.open_feed(weights, history)
+            for rank, tile in enumerate(
+                self.get_next_tiles(feed, target, has_product_pages=has_product_pages)
+            ):
+                if tile.item_number == self.server.item_numbers[target.item_index]:
+                    return range(rank, rank + 1)
         return MISS

@@ -3,6 +3,7 @@
 import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 from splitrank.device.behaviour import load_behaviour, save_behaviour
 from splitrank.device.cache import Cache
@@ -11,6 +12,7 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.product_page import parse_related_items
 from splitrank.device.records import RecordStore, read_record
 from splitrank.device.storage import BUDGET_KEY, Storage
 from splitrank.device.tiles import Tile
@@ -109,7 +111,7 @@ class Device:
         """Call it when the feed is hidden. With consent, the device trains and queues one upload."""
         if self._is_in_session:
             self._is_in_session = False
-            examples = self._feed.take_examples()
+            examples = self._feed.end_session()
             examples.events = [join_events(*examples.events)]  # The client's thread must not take that time.
             self.dispatch(lambda: self._finish_session(examples))
         self.dispatch(self._save_behaviour)
@@ -165,6 +167,13 @@ class Device:
     # The model gives these the weight of a view.
     record_search_click = record_view
     record_cart_addition = record_view
+
+    def set_related_items(self, items: Sequence[str | Mapping[str, Any]]) -> None:
+        """Pass the related items that came with a product page. Up to four lead the next tiles.
+
+        An identifier names an item of the library. An element from the admin API need not be in it.
+        """
+        self._feed.set_related_items(parse_related_items(items))
 
     def record_order(self, item_id: str) -> None:
         """Leave the item out of the feed, until 16 other items have been ordered."""

@@ -2,6 +2,7 @@
 
 import threading
 from array import array
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -16,6 +17,7 @@ from splitrank.device.candidates import NO_CANDIDATES, CandidateSet, build_candi
 from splitrank.device.clock import Clock
 from splitrank.device.images import ImagePlanner
 from splitrank.device.observer import Observer, Ranking
+from splitrank.device.product_page import ProductPage, is_withheld
 from splitrank.device.tiles import Tile, read_catalog_fields
 from splitrank.device.trainers import SessionExamples
 from splitrank.model.arrays import MaskArray, has_true_element
@@ -25,6 +27,7 @@ from splitrank.model.ranking import DisplayState, RankedPool, Scorer, rank_rows
 from splitrank.model.retrieval import retrieve_rows
 from splitrank.protocol.digests import compute_item_key
 from splitrank.protocol.items import NO_ITEM_NUMBER
+from splitrank.protocol.related_item import RelatedItem
 
 MAX_DISPLAYED_COUNT = 100_000  # A longer session may repeat its oldest tiles.
 UNREPEATED_TILE_COUNT = 40  # This many leading tiles of a session avoid those of the previous session.
@@ -33,6 +36,7 @@ MAX_CARRIED_TILE_COUNT = 400  # Otherwise a series of short sessions would avoid
 MAX_SELECTION_COUNT = 128  # Tiles from one ranking, whose time is quadratic in their number.
 MAX_HIDDEN_COUNT = 256
 MAX_ORDERED_COUNT = 16
+MAX_VIEWED_COUNT = 256
 MAX_UNCONFIRMED_SECONDS = 300  # For which a tile stays valid after the slate that carried its item.
 
 
@@ -53,6 +57,8 @@ class Feed:
         self._clock = clock
         self._examples = SessionExamples(behaviour.feature_space, behaviour.history)
         self._reset_count = 0
+        self._viewed_items: deque[ExcludedItem] = deque(maxlen=MAX_VIEWED_COUNT)
+        self._page = ProductPage()
         self._campaigns = CampaignPlanner()
         self._clear_displayed()
 
@@ -67,9 +73,17 @@ class Feed:
         with self._lock:
             self._clear_displayed()
 
+    def end_session(self) -> SessionExamples:
+        """Views from now on count toward the next session."""
+        with self._lock:
+            self._viewed_items.clear()
+        return self.take_examples()
+
     def reset_behaviour(self) -> None:
         with self._lock:
             self._reset_count += 1
+            self._viewed_items.clear()
+            self._page = ProductPage()
             self._adopted.pool.library.clear_caches()
             self._restart_examples(Behaviour(feature_space=self.behaviour.feature_space))
             self._clear_displayed()
@@ -92,6 +106,9 @@ class Feed:
                 is_same_space = tile.feature_space == self._adopt_candidates().cache.feature_space
                 if not is_same_space:
                     event["item"]["vector"] = 0
+                if kind == EventKind.TAP and tile.item_number not in self._displayed:
+                    event["kind"] = EventKind.VIEW  # It did not compete with this session's tiles.
+                    self._exclude_viewed(tile.item_id, tile.item_number)
                 self._add_event(event, is_example=is_same_space)
 
     def record_view(self, item_id: str, external_item: np.void) -> None:
@@ -100,7 +117,12 @@ class Feed:
             item = self._adopt_candidates().find_item(item_id)
             item = external_item if item is None else item
             event = create_event(item, EventKind.VIEW, server_score=int(item["popularity"]))
+            self._exclude_viewed(item_id, int(item["item_number"]))
             self._add_event(event, is_example=True)
+
+    def set_related_items(self, items: Sequence[RelatedItem]) -> None:
+        with self._lock:
+            self._page = ProductPage(items, self._clock.get_unix_time())
 
     def exclude_item(self, item_id: str, *, is_order: bool) -> None:
         with self._lock:
@@ -135,6 +157,9 @@ class Feed:
                 default = Placement(*self._limit_repeats(min(count - len(tiles), MAX_SELECTION_COUNT)))
                 context = len(self._displayed) + 1, self.behaviour.impressions, server_time
                 placement = self._campaigns.plan_placement(default, self._is_available, *context)
+                if scorer and not placement.rule and (tile := self._take_page_tile(placement, len(tiles))):
+                    tiles.append(tile)
+                    continue
                 ranking = self._rank_candidates(placement, scorer)
                 rows, rule = ranking.selected_rows, placement.rule
                 selected = self._create_tiles(ranking, len(tiles), rule.label if rule else "")
@@ -152,6 +177,12 @@ class Feed:
         for ranking in rankings:
             self._observer.on_rank(ranking)
         return tiles
+
+    def create_tile(self, row: int) -> Tile:
+        """Return the tile of one of the candidates' rows, without displaying it."""
+        with self._lock:
+            self._adopt_candidates()
+            return self._complete_tile(self._read_row(row), 0)
 
     def refresh_tile(self, tile: Tile) -> Tile | None:
         _validate_tile(tile)
@@ -171,6 +202,52 @@ class Feed:
         fields["can_show_image"] = self._images.can_show_image(fields["image"])
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count
         return fields
+
+    def _read_row(self, row: int) -> dict[str, Any]:
+        item = self._adopted.pool.get_items(np.array([row]))[0]
+        return self._read_current_fields(row) | {"item": item, "server_score": int(item["popularity"])}
+
+    def _complete_tile(
+        self, fields: dict[str, Any], position: int, label: str = "", is_reranked: bool = True
+    ) -> Tile:
+        return Tile(
+            **fields,
+            label=label,
+            is_reranked=is_reranked,
+            model_version=self._adopted.cache.model_version,
+            position=position,
+            feature_space=self._adopted.cache.feature_space,
+            reset_count=self._reset_count,
+        )
+
+    def _take_page_tile(self, placement: Placement, position: int) -> Tile | None:
+        """Display the product page's next item, unless the device has a reason to leave it out."""
+        library, anchors = self._adopted.pool.library, self.behaviour.history.anchors
+        for item in self._page.take_items(self._clock.get_unix_time()):
+            if (row := self._adopted.find_row(item.item_id)) is not None:
+                if any(row in library.find_relatives(*anchor[1:3]).slots for anchor in anchors[:1]):
+                    continue  # The model ranks it.
+                tile = self._complete_tile(self._read_row(row), position)
+                is_allowed = has_true_element(
+                    placement.is_available[self._adopted.find_rows([tile.item_number])]
+                )
+            else:
+                tile = self._complete_tile(self._page.read_fields(item), position)
+                is_allowed = not (
+                    is_withheld(item, self._adopted.cache) or item.item_number in self._displayed
+                )
+            if is_allowed and compute_item_key(item.item_id) not in self._excluded_keys:
+                self._page.tile_count += 1
+                self._remove_rows(self._adopted.find_rows([tile.item_number]))
+                self._display_state = self._display_state.add_tile(int(tile.item["category"]))
+                self._record_displayed([tile.item_number])
+                return tile
+        return None
+
+    def _exclude_viewed(self, item_id: str, item_number: int) -> None:
+        self._viewed_items.append(viewed := ExcludedItem(compute_item_key(item_id), item_number))
+        self._excluded_keys.add(viewed.key)
+        self._remove_rows(self._adopted.find_rows([item_number]))
 
     def _restart_examples(self, behaviour: Behaviour) -> None:
         self.behaviour = behaviour
@@ -202,7 +279,7 @@ class Feed:
         self._rebuild_masks()
 
     def _rebuild_masks(self) -> None:
-        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items)
+        excluded = (*self.behaviour.hidden_items, *self.behaviour.ordered_items, *self._viewed_items)
         self._excluded_keys = {each.key for each in excluded}
         self._recognized_keys: set[bytes] = set()
         self._is_unrepeated: MaskArray | None = None
@@ -308,17 +385,7 @@ class Feed:
         items = candidates.items.take(indexes)  # A copy, so that a tile retains no other candidate.
         tiles = []
         for position, row in enumerate(ranking.selected_rows):
-            tiles.append(
-                Tile(
-                    **self._read_current_fields(row),
-                    label=label,
-                    is_reranked=ranking.is_reranked,
-                    model_version=ranking.cache.model_version,
-                    position=first_position + position,
-                    item=items[position],
-                    server_score=int(candidates.server_scores[indexes[position]]),
-                    feature_space=ranking.cache.feature_space,
-                    reset_count=self._reset_count,
-                )
-            )
+            fields = self._read_current_fields(row)
+            fields.update(item=items[position], server_score=int(candidates.server_scores[indexes[position]]))
+            tiles.append(self._complete_tile(fields, first_position + position, label, ranking.is_reranked))
         return tiles

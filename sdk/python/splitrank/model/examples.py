@@ -8,11 +8,12 @@ Impression lists exist if any event is a skip or a dwell. Take the first event i
 order, and cut that sequence into lists of 8. The features of a list use the history before its first event. A
 label is the cube of the greatest strength of any event on the item.
 
-A retrieval list has one target. A target is the first event on an item that has an item number, if an
-interest precedes it and it is a view outside the feed, or a tap in a session without impression lists. For
-each of the first 8 targets, retrieve 192 items with the history before it, from the final library and slate,
-counting every item in stock as available. Remove the items of the session's earlier events. If the target's
-item is there, it has label 1 and the others have 0. Otherwise there is no list.
+A retrieval list has one target. A target is the first tap or view of an item that has an item number, if an
+interest precedes it. For each of the first 8 targets, retrieve 192 items with the interests before it and no
+skips, from the final library and slate, counting every item in stock as available. Remove the items of
+earlier taps and views. If the target's item is there, it has label 1 and the others have 0. Otherwise there
+is no list. A session with impression lists and no view has no target, because its taps could only confirm the
+feed's own choice.
 """
 
 from dataclasses import dataclass
@@ -21,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from splitrank.model.arrays import FloatArray, IndexArray, MaskArray
+from splitrank.model.arrays import FloatArray, IndexArray
 from splitrank.model.features import (
     POSITION_SCALE,
     compute_bias_indexes,
@@ -32,6 +33,7 @@ from splitrank.model.history import (
     EventArray,
     EventKind,
     History,
+    find_views,
 )
 from splitrank.model.retrieval import Pool, retrieve_rows
 from splitrank.model.weights import FEATURE_INDEXES
@@ -73,11 +75,11 @@ def _find_first_events(events: EventArray, indexes: IndexArray) -> IndexArray:
 def build_examples(session: Session, max_target_count: int = MAX_RETRIEVAL_LIST_COUNT) -> Examples:
     events = session.events[:MAX_SESSION_EVENT_COUNT]
     is_view = events["kind"] == EventKind.VIEW
-    if (is_view | (events["kind"] == EventKind.TAP)).all():
-        return _build_retrieval_lists(session, events, np.ones_like(is_view), max_target_count)
+    if find_views(events).all():
+        return _build_retrieval_lists(session, events, max_target_count)
     return [
         _build_impression_lists(session, events, _find_first_events(events, np.flatnonzero(~is_view))),
-        *_build_retrieval_lists(session, events, is_view, max_target_count),
+        *(_build_retrieval_lists(session, events, max_target_count) if is_view.any() else []),
     ]
 
 
@@ -103,9 +105,7 @@ def _build_impression_lists(session: Session, events: EventArray, tile_indexes: 
     )
 
 
-def _build_retrieval_lists(
-    session: Session, events: EventArray, is_eligible: MaskArray, max_target_count: int
-) -> Examples:
+def _build_retrieval_lists(session: Session, events: EventArray, max_target_count: int) -> Examples:
     """Compare each target with what retrieval would have offered just before it.
 
     A target that retrieval misses forms no list. Adding it would teach that whatever causes an item to
@@ -114,10 +114,10 @@ def _build_retrieval_lists(
     pool, item_numbers = session.pool, events["item"]["item_number"]
     # A target without history shows where sessions start, which misleads about what follows an interest.
     interest_counts = len(session.history.interests) + np.cumsum(events["strength"] > 0)
-    is_eligible, lists = is_eligible & (interest_counts > 1), []
+    item_numbers, lists = np.where(find_views(events), item_numbers, NO_ITEM_NUMBER), []
     first_indexes = _find_first_events(events, np.flatnonzero(item_numbers != NO_ITEM_NUMBER))
-    for index in first_indexes[is_eligible[first_indexes]][:max_target_count]:
-        history = session.history.add_events(events[:index])
+    for index in first_indexes[interest_counts[first_indexes] > 1][:max_target_count]:
+        history = History(session.history.add_events(events[:index]).interests)
         candidates = pool.get_candidates(retrieve_rows(pool, history, pool.is_listed))
         if (is_target := candidates.item_numbers == item_numbers[index]).any():
             features = compute_features(candidates, history.interests, history.skips, pool.library)

@@ -26,9 +26,9 @@ from splitrank.model.history import (
     MAX_ANCHOR_COUNT,
     Anchor,
     EventArray,
-    EventKind,
     History,
     find_anchors,
+    find_views,
     join_events,
 )
 from splitrank.model.library_index import EMPTY_LIBRARY, IDENTIFIER_CLOSENESS, MAX_CLOSENESS, LibraryIndex
@@ -64,6 +64,8 @@ _KEY_COUNT = (2 << 16) + 256
 _POSITIONS = np.arange(1, 256, dtype=np.uint8)
 _ROW_OFFSETS = 256 * np.arange(len(_ATTENTION_NAMES))[:, None]
 _MISSING_EVENT = np.zeros(1, EVENT_DTYPE)  # It matches nothing.
+_NO_NUMBER: NDArray[np.integer] = np.array([-1])
+_NO_WEIGHT: NDArray[np.float64] = np.zeros(1)
 
 _PRICE_KERNEL = create_triangular_kernel(8)
 _PRICE_RANGE_KERNEL = create_triangular_kernel(24)
@@ -198,18 +200,10 @@ class HistorySummary:
         self._queries[_SKIP_COUNT_ROW] = vectors[interest_count - 1]  # No feature needs that row's own sum.
         self._interest_numbers = np.array([-1, *sorted(fields[ITEM_NUMBER, :interest_count].tolist())])
 
-        related_numbers: list[int] = []
-        related_shares = []
-        for anchor, share in zip(history.anchors, _list_anchor_shares(history.anchors), strict=True):
-            if slots := library.find_related_slots(anchor.item_number, anchor.identifier_code):
-                numbers = set(map(library.items["item_number"].item, slots))
-                related_numbers += numbers
-                related_shares += [share] * len(numbers)
-        self._related_numbers = np.array(related_numbers, np.intp)[:, None]
-        self._related_shares = np.array(related_shares, np.float32)
+        self._sum_relatives(history.anchors, library)
 
-        # An anchor from the feed could displace a stronger one of its category, and so lower that category.
-        views = find_anchors(interests, interests["kind"] == EventKind.VIEW.value)
+        # A dwell could displace a stronger anchor of its category, and so lower that category.
+        views = find_anchors(interests, find_views(interests))
         # By field: the latest interest, and then the views.
         self._compared_fields = fields.take([interest_count - 1, *[view.event_index for view in views]], 1)
         strength = interests["strength"].item(-1) if interest_count else 0
@@ -233,6 +227,17 @@ class HistorySummary:
             indexes.ravel(), attention.repeat(len(_ATTRIBUTE_NAMES), 0).ravel(), 256 * len(attention)
         )
         self._attribute_sums = sums.astype(np.float32).reshape(-1, 256)
+
+    def _sum_relatives(self, anchors: list[Anchor], library: LibraryIndex) -> None:
+        """An item's sum is the difference of the running sums at the two ends of its sorted numbers."""
+        numbers, weights = [_NO_NUMBER], [_NO_WEIGHT]
+        for anchor, share in zip(anchors, _list_anchor_shares(anchors), strict=True):
+            relatives = library.find_relatives(anchor.item_number, anchor.identifier_code)
+            numbers.append(relatives.item_numbers)
+            weights.append(share * relatives.weights)
+        order = (all_numbers := np.concatenate(numbers)).argsort()
+        self._related_numbers = all_numbers.take(order[1:])
+        self._related_sums = np.concatenate(weights).take(order).cumsum()
 
     def _sum_views(self, shares: FloatArray) -> None:
         fields = self._compared_fields[:, 1:]
@@ -263,7 +268,8 @@ class HistorySummary:
             np.abs(premiums),
             interest_numbers.take(interest_numbers.searchsorted(numbers), mode="clip") == numbers,
             attribute_sums[_SKIP_COUNT_ROW, CATEGORY] >= _REPEATED_SKIP_COUNT,
-            self._related_shares.dot(self._related_numbers == numbers),
+            self._related_sums.take(self._related_numbers.searchsorted(numbers, "right"))
+            - self._related_sums.take(self._related_numbers.searchsorted(numbers)),
             attribute_sums,
             similarities,
             self._price_sums.take(prices, 1),

@@ -36,6 +36,7 @@ EVENT_DTYPE = np.dtype(
         ("strength", "<f4"),  # Interest in (0, 1], or 0 for a skip.
     ]
 )
+_IS_VIEW_KIND = np.isin(list(EventKind), [EventKind.TAP, EventKind.VIEW])
 EventArray = NDArray[np.void]
 _NO_EVENTS = np.frombuffer(b"", EVENT_DTYPE)
 _EVENT_FIELDS = struct.Struct("<hBBf")  # Those after `item`.
@@ -61,6 +62,11 @@ def create_event(
 def join_events(*event_arrays: EventArray) -> EventArray:
     # np.concatenate takes 20 times as long on a nested record type.
     return np.frombuffer(b"".join([events.tobytes() for events in event_arrays]), EVENT_DTYPE)
+
+
+def find_views(events: EventArray) -> MaskArray:
+    """Return which events opened their item: a tap on a tile counts like a view outside the feed."""
+    return _IS_VIEW_KIND.take(events["kind"], mode="clip")
 
 
 class Anchor(NamedTuple):

@@ -15,6 +15,10 @@ They are sorted by descending affinity, and then by slot. A term with an unknown
 
     affinity = popularity + 96 [same category] + 48 [same brand] + 8 closeness
                + 8 max(16 - |difference of price_bucket|, 0)
+
+A related slot at index `r` of its row has the weight 9 / (6 + r). The relatedness of another item to an item
+is the weight of its slot in the item's row, plus, for each slot `s` of that row, a tenth of the weight of `s`
+times the other item's weight in the row of `s`. A slot that a row repeats counts each time.
 """
 
 from bisect import bisect_left, bisect_right
@@ -46,6 +50,9 @@ _PRICE_AFFINITIES = (_CLOSENESS_AFFINITY * MAX_CLOSENESS * create_triangular_ker
     np.int32
 )
 
+_RANK_WEIGHTS = 9 / (6 + np.arange(MAX_RELATED_COUNT))
+_PATH_WEIGHTS = np.outer([1, *_RANK_WEIGHTS / 10], _RANK_WEIGHTS)  # The item's row, then those of its slots.
+
 SlotArray = NDArray[np.uint16]
 KeyT = TypeVar("KeyT")
 ValueT = TypeVar("ValueT")
@@ -66,6 +73,15 @@ class _Scan(NamedTuple):
     slots: IndexArray  # Distinct.
     sort_keys: NDArray[np.int32]  # The slot, minus 65,536 times the affinity without its price term.
     price_terms: NDArray[np.int32]  # By price bucket, in the unit of `sort_keys`.
+
+
+class Relatives(NamedTuple):
+    slots: list[int]  # The held slots of an item's own row.
+    item_numbers: NDArray[np.uint32]  # The end of each path of one or two steps.
+    weights: NDArray[np.float64]
+
+
+NO_RELATIVES = Relatives([], np.zeros(0, np.uint32), np.zeros(0))
 
 
 class _InvertedIndex:
@@ -111,7 +127,7 @@ class LibraryIndex:
         else:
             self.identifiers = _InvertedIndex(codes, np.arange(len(items), dtype=np.uint16))
         # Anchors outlast many events, so an event computes these for at most one item.
-        self._related_cache: dict[tuple[int, int], list[int]] = {}
+        self._related_cache: dict[tuple[int, int], Relatives] = {}
         self._neighbour_cache: dict[bytes, IndexArray] = {}
         self._scan_cache: dict[bytes, _Scan] = {}
         if previous and self.brands is previous.brands and self.identifiers is previous.identifiers:
@@ -123,21 +139,25 @@ class LibraryIndex:
         for cache in (self._related_cache, self._neighbour_cache, self._scan_cache):
             cache.clear()
 
-    def find_related_slots(self, item_number: int, identifier_code: int) -> list[int]:
-        """Return the slots that the server related to an item; none unless the library holds it."""
-        return _call_cached(self._related_cache, self._compute_related_slots, (item_number, identifier_code))
+    def find_relatives(self, item_number: int, identifier_code: int) -> Relatives:
+        """Return what the server related to an item; nothing unless the library holds it."""
+        return _call_cached(self._related_cache, self._compute_relatives, (item_number, identifier_code))
 
     def find_neighbours(self, record: bytes) -> IndexArray:
         """Return distinct slots by descending affinity to an ITEM_DTYPE record, which need not be held."""
         return _call_cached(self._neighbour_cache, self._compute_neighbours, record)
 
-    def _compute_related_slots(self, key: tuple[int, int]) -> list[int]:
+    def _compute_relatives(self, key: tuple[int, int]) -> Relatives:
         item_number, identifier_code = key
         slots = self.identifiers.get_slots(identifier_code)
         if item_number not in (numbers := self.items["item_number"][slots].tolist()):
-            return []
-        related_slots = self._related_slots[slots[numbers.index(item_number)]].tolist()
-        return [slot for slot in related_slots if slot < len(self.items)]
+            return NO_RELATIVES
+        slot = slots.item(numbers.index(item_number))
+        starts = np.array([slot, *self._related_slots[slot].tolist()])
+        ends = self._related_slots[np.minimum(starts, len(self.items) - 1)]
+        is_held = np.maximum(starts[:, None], ends) < len(self.items)
+        end_numbers = self.items["item_number"][ends[is_held]]
+        return Relatives(ends[0, is_held[0]].tolist(), end_numbers, _PATH_WEIGHTS[is_held])
 
     def _compute_neighbours(self, record: bytes) -> IndexArray:
         slots, sort_keys, price_terms = _call_cached(self._scan_cache, self._scan_slots, record)

@@ -122,7 +122,7 @@ def retrieve_rows(
     parts: list[NDArray[np.integer] | list[int]] = []
     for anchor, neighbour_count in zip(history.anchors, NEIGHBOUR_COUNTS, strict=False):
         if related_rows := take_rows(
-            library.find_related_slots(anchor.item_number, anchor.identifier_code), count
+            library.find_relatives(anchor.item_number, anchor.identifier_code).slots, count
         ):
             parts.append(related_rows)
         neighbours = library.find_neighbours(

@@ -43,7 +43,7 @@ const TABLE_BIT_COUNT = 19;
 
 export interface Relatives {
   relatedSlots: number[];
-  relatedNumbers: Set<number>;
+  relatedness: Map<number, number>; // By item number.
   neighbours?: Neighbours;
 }
 

@@ -1,5 +1,6 @@
 /** The app's interface. docs/app/typescript-sdk.md is the guide. */
 
+import { ProductPage, type RelatedItem } from "./product-page.js";
 import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
 import { type DeviceStatus, ProtocolClient } from "./client.js";
 import type { Tile } from "./feed.js";
@@ -118,6 +119,14 @@ export class Device {
   /** The model gives it the weight of a view. */
   recordCartAddition(itemId: string, description?: ItemDescription): void {
     this.recordView(itemId, description);
+  }
+
+  /**
+   * Pass the related items that came with a product page. Up to four lead the next tiles. An identifier names an
+   * item of the library. An element from the admin API need not be in it.
+   */
+  setRelatedItems(items: readonly (string | RelatedItem)[]): void {
+    this.client.feed.page = new ProductPage(items);
   }
 
   /** Leave the item out of the feed, until 16 other items have been ordered. */

@@ -9,12 +9,14 @@ import {
   addEvents,
   createEvent,
   dropVector,
+  findAnchors,
   listEvents,
 } from "../model/history.js";
 import type { ImagePlanner } from "./images.js";
 import { Item, SCALAR_NAMES, VECTOR_SIZE, getItem } from "../protocol/items.js";
 import { type Offer, type Pool, createPool, findRow, findSlots, getDisplay, getOffer } from "./candidates.js";
-import { type RowFilter, listServerOrder, retrieveRows } from "../model/retrieval.js";
+import { ProductPage, isWithheld } from "./product-page.js";
+import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Scorer } from "../model/scoring.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "../model/ranking.js";
@@ -27,6 +29,7 @@ const UNREPEATED_TILE_COUNT = 40; // This many tiles of a session avoid those of
 const MAX_REPEAT_COUNT = 4;
 const MAX_CARRIED_TILE_COUNT = 400; // Short sessions accumulate avoided tiles only up to this many.
 const MAX_TILES_PER_RANKING = 128;
+const MAX_VIEWED_COUNT = 256;
 const MAX_UNSAVED_COUNT = 1024;
 const MAX_UNCONFIRMED_SECONDS = 300; // For which a tile stays valid after the slate that carried its item.
 
@@ -43,27 +46,35 @@ export interface Tile extends DisplayFields, Offer {
   historyId: number;
 }
 
+type TileContent = Omit<Tile, "isReranked" | "modelVersion" | "position" | "featureSpace" | "historyId">;
+
 export type BehaviourChange = (behaviour: Behaviour) => Partial<Behaviour>;
 
 /** Return a private copy of the item of `tile`, or throw TypeError. */
 function parseTile(tile: Tile): Item {
   const item = readOrSkip(() => {
     [tile?.position, tile?.historyId].forEach(uint32.parse);
-    text.parse(tile.featureSpace);
+    [tile.featureSpace, tile.itemId].forEach(text.parse);
     return Item.parse([...SCALAR_NAMES.map((name) => tile.item?.[name]), tile.item?.vector]);
   });
   if (item?.vector.length === VECTOR_SIZE) return item;
   throw new TypeError("tile must be a result of getNextTiles, or a copy with all of its fields");
 }
 
+function addBounded(values: Set<number>, value: number, maxSize: number): void {
+  if (values.add(value).size > maxSize) values.delete(values.keys().next().value!);
+}
+
 export class Feed {
   pool = runSteps(createPool(EMPTY_CACHE, 0));
   behaviour = NO_BEHAVIOUR; // Its feature space is that of the pool and of the session's events.
+  page = new ProductPage();
   private unsavedChanges: BehaviourChange[] = []; // To apply again to what another tab stores.
   private session: Omit<Session, "pool"> = { history: EMPTY_HISTORY, events: [] };
   private selector = new TileSelector();
   private readonly displayed = new Set<number>();
   private readonly displayedBitmap = new Int32Array(TILE_BITMAP_LENGTH);
+  private readonly viewedHashes = new Set<number>(); // Since the end of the previous session.
   private readonly repeatableNumbers = new Set<number>();
   private readonly lastPositions = new Map<number, number>(); // In this session, by campaign.
 
@@ -99,6 +110,8 @@ export class Feed {
     this.unsavedChanges = [];
     this.selector = new TileSelector();
     this.pool.relatives.clear();
+    this.viewedHashes.clear();
+    this.page = new ProductPage();
     this.startSession();
   }
 
@@ -119,6 +132,7 @@ export class Feed {
     const previousTiles = this.mergeTiles();
     this.changeBehaviour(() => ({ previousTiles }));
     this.selector.clearTiles();
+    this.viewedHashes.clear();
     return this.takeSession();
   }
 
@@ -131,13 +145,19 @@ export class Feed {
 
   recordEvent(tile: Tile, kind: BehaviourEvent["kind"], strength: number): void {
     const event = createEvent(parseTile(tile), kind, strength, tile.position);
-    if (tile.historyId === this.behaviour.historyId) this.addEvent(event, tile.featureSpace);
+    if (tile.historyId !== this.behaviour.historyId) return;
+    if (kind === "tap" && !this.displayed.has(event.item.itemNumber)) {
+      event.kind = "view"; // It did not compete with this session's tiles.
+      this.excludeViewed(tile.itemId);
+    }
+    this.addEvent(event, tile.featureSpace);
   }
 
   /** `externalItem` stands for `itemId` if the device does not hold it. */
   recordView(itemId: string, externalItem: Item): void {
     const row = findRow(this.pool, itemId);
     const item = row === undefined ? externalItem : getItem(this.pool.columns, row);
+    this.excludeViewed(itemId);
     this.addEvent(createEvent(item, "view", 1), this.behaviour.featureSpace);
   }
 
@@ -151,15 +171,14 @@ export class Feed {
   }
 
   getNextTiles(count: number): Tile[] {
-    const rows: number[] = [];
-    const labels: string[] = [];
+    const contents: TileContent[] = [];
     const scorer = this.createScorer();
     try {
-      while (rows.length < count) {
-        const [nextRows, label] = this.selectNextRows(count - rows.length, scorer);
-        if (nextRows.length === 0) break;
-        labels[rows.length] = label;
-        rows.push(...nextRows);
+      while (contents.length < count) {
+        const nextContents = this.selectNextTiles(count - contents.length, scorer);
+        if (nextContents.length === 0) break;
+        for (const { item } of nextContents) this.recordDisplayed(item.itemNumber);
+        contents.push(...nextContents);
       }
     } finally {
       scorer?.release();
@@ -172,10 +191,7 @@ export class Feed {
       featureSpace,
       historyId,
     };
-    return rows.map((row, position) => {
-      const own = { label: labels[position] ?? "", position, item: getItem(pool.columns, row) };
-      return Object.assign(this.readCurrentFields(row), own, shared);
-    });
+    return contents.map((content, position) => Object.assign(content, { position }, shared));
   }
 
   refreshTile(tile: Tile): Tile | undefined {
@@ -188,6 +204,42 @@ export class Feed {
     return tile.isInLibrary || pool.cache.priceTime - tile.priceTime > MAX_UNCONFIRMED_SECONDS
       ? undefined
       : tile;
+  }
+
+  private readRow(row: number, label = ""): TileContent {
+    return Object.assign(this.readCurrentFields(row), { label, item: getItem(this.pool.columns, row) });
+  }
+
+  /** Return the product page's next item, unless the device has a reason to leave it out. */
+  private takePageTile(isAvailable: RowFilter): TileContent | undefined {
+    const { page, pool } = this;
+    for (let related; (related = page.takeItem());) {
+      const [row, hash] = [findRow(pool, related.item_id), hashText(related.item_id)];
+      const [anchor] = findAnchors(this.behaviour.history.interests);
+      if (anchor && findRelatives(pool, anchor.item).relatedSlots.includes(row ?? -1)) continue; // The model ranks it.
+      const exclusions = [this.behaviour.hiddenItems, this.behaviour.orderedItems, this.viewedHashes];
+      const isAllowed =
+        row === undefined
+          ? !isWithheld(related, pool.cache) &&
+            !this.displayed.has(related.item_number) &&
+            !exclusions.some((each) => each.has(hash))
+          : isAvailable(row);
+      if (!isAllowed) continue;
+      const content = row === undefined ? { ...page.readFields(related), label: "" } : this.readRow(row);
+      page.tileCount++;
+      this.selector.addTile(content.item.category);
+      return content;
+    }
+    return undefined;
+  }
+
+  private excludeViewed(itemId: string): void {
+    addBounded(this.viewedHashes, hashText(itemId), MAX_VIEWED_COUNT);
+  }
+
+  private recordDisplayed(itemNumber: number): void {
+    this.displayedBitmap[(itemNumber & 65535) >> 5] |= 1 << itemNumber;
+    addBounded(this.displayed, itemNumber, MAX_DISPLAYED_COUNT);
   }
 
   private readCurrentFields(row: number) {
@@ -232,7 +284,7 @@ export class Feed {
 
   /** Rows are tested only as retrieval reaches them, so no work after an install depends on behaviour. */
   private createFilter(withheld?: WithheldRows, avoidedBitmap?: Int32Array): RowFilter {
-    const { displayed, displayedBitmap, repeatableNumbers } = this;
+    const { displayed, displayedBitmap, repeatableNumbers, viewedHashes } = this;
     const {
       isListed,
       campaignBits,
@@ -240,6 +292,7 @@ export class Feed {
     } = this.pool;
     const { hiddenItems, orderedItems } = this.behaviour;
     const [hasHidden, hasOrdered] = [hiddenItems.size > 0, orderedItems.size > 0];
+    const hasViewed = viewedHashes.size > 0;
     const withheldBits = withheld ? withheld.buriedBits | withheld.pinnedBits : 0;
     return (row) => {
       if (!isListed[row]) return false;
@@ -254,6 +307,7 @@ export class Feed {
       if (displayedBitmap[word] & (1 << number) && displayed.has(number)) return false;
       if (avoidedBitmap && avoidedBitmap[word] & (1 << number) && !repeatableNumbers.has(number))
         return false;
+      if (hasViewed && viewedHashes.has(itemIdHash[row])) return false;
       return (
         !(hasHidden && hiddenItems.has(itemIdHash[row])) && !(hasOrdered && orderedItems.has(itemIdHash[row]))
       );
@@ -279,8 +333,8 @@ export class Feed {
     }
   }
 
-  /** Return up to `count` rows from one ranking, and the label of the first. */
-  private selectNextRows(count: number, scorer?: Scorer): [number[], string] {
+  /** Return up to `count` tiles from one ranking. */
+  private selectNextTiles(count: number, scorer?: Scorer): TileContent[] {
     const { pool, lastPositions } = this;
     const position = this.displayed.size + 1;
     const serverTime = getUnixTime() + pool.cache.clockOffset;
@@ -299,14 +353,18 @@ export class Feed {
         impressions: addImpression(impressions, campaign, campaigns, serverTime),
       }));
       const rowSet = new Set(scorer ? [] : rows); // Only server order needs the filter.
-      return [this.selectRows(1, (row) => rowSet.has(row), scorer, rows), campaign.label];
+      return this.selectRows(1, (row) => rowSet.has(row), scorer, rows).map((row) =>
+        this.readRow(row, campaign.label),
+      );
     }
+    const pageTile = scorer && this.takePageTile(placement.filters[0]);
+    if (pageTile) return [pageTile];
     const maxCount = Math.min(count, placement.tileCount, unrepeatedCount || MAX_TILES_PER_RANKING);
     for (const filter of [...placement.filters, isAvailable]) {
       const rows = this.selectRows(maxCount, filter, scorer);
-      if (rows.length > 0) return [rows, ""];
+      if (rows.length > 0) return rows.map((row) => this.readRow(row));
     }
-    return [[], ""];
+    return [];
   }
 
   /** `knownRows` lists the available rows if they are too few to need retrieval. */
@@ -316,7 +374,7 @@ export class Feed {
     scorer?: Scorer,
     knownRows?: Int32Array,
   ): number[] {
-    const { pool, displayed } = this;
+    const { pool } = this;
     const rows = scorer
       ? this.rankRows(
           scorer,
@@ -324,12 +382,7 @@ export class Feed {
           count,
         )
       : [...listServerOrder(pool, isAvailable, count)];
-    for (const row of rows) {
-      const number = pool.columns.itemNumber[row];
-      if (!scorer) this.selector.addTile(pool.columns.category[row]);
-      this.displayedBitmap[(number & 65535) >> 5] |= 1 << number;
-      if (displayed.add(number).size > MAX_DISPLAYED_COUNT) displayed.delete(displayed.keys().next().value!);
-    }
+    if (!scorer) for (const row of rows) this.selector.addTile(pool.columns.category[row]);
     return rows;
   }
 

@@ -1,6 +1,6 @@
 /** The features, for training; see docs/contributor/model.md. The loops are written for Hermes, which has no JIT. */
 
-import { type BehaviourEvent, type History, findAnchors } from "./history.js";
+import { type BehaviourEvent, type History, findAnchors, isView } from "./history.js";
 import {
   type Item,
   type ItemColumns,
@@ -165,9 +165,8 @@ export function listRepeatedSkips(skips: BehaviourEvent[]): number[] {
   return repeated;
 }
 
-/** An anchor from the feed could displace a stronger one of its category, so most anchor features use views. */
-export const findViews = (interests: BehaviourEvent[]) =>
-  findAnchors(interests.filter(({ kind }) => kind === "view"));
+/** A dwell could displace a stronger anchor of its category, so most anchor features use taps and views. */
+export const findViews = (interests: BehaviourEvent[]) => findAnchors(interests.filter(isView));
 
 export const computeAnchorShare = ({ strength }: BehaviourEvent, age: number) =>
   ANCHOR_SCALE * ANCHOR_DECAY ** age * strength;
@@ -245,11 +244,11 @@ function setDirectFeatures(
   if (interests.length === 0) return;
   setLatestFeatures(features, candidates, interests[interests.length - 1]);
   findAnchors(interests).forEach((anchor, age) => {
-    const { relatedNumbers } = findRelatives(pool, anchor.item);
-    if (relatedNumbers.size === 0) return;
+    const { relatedness } = findRelatives(pool, anchor.item);
+    if (relatedness.size === 0) return;
+    const share = computeAnchorShare(anchor, age);
     candidates.rows.forEach((row, index) => {
-      if (relatedNumbers.has(candidates.columns.itemNumber[row]))
-        features[42][index] += computeAnchorShare(anchor, age);
+      features[42][index] += share * (relatedness.get(candidates.columns.itemNumber[row]) ?? 0);
     });
   });
   const views = findViews(interests);

@@ -43,6 +43,9 @@ export const createEvent = (
   strength,
 });
 
+/** A tap on a tile counts like a view outside the feed. */
+export const isView = ({ kind }: BehaviourEvent) => kind === "tap" || kind === "view";
+
 const appendEvents = (previous: BehaviourEvent[], added: BehaviourEvent[], maxCount: number) =>
   added.length > 0 ? previous.concat(added).slice(-maxCount) : previous;
 

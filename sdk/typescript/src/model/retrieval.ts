@@ -1,6 +1,6 @@
 /** Choosing the few hundred rows that the model scores. splitrank/model/retrieval.py specifies it. */
 
-import { COLUMNS, TEXT_COLUMNS, readValues } from "../device/library.js";
+import { COLUMNS, readValues } from "../device/library.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";
 import type { Item } from "../protocol/items.js";
 import { createRange } from "../device/sort-indexes.js";
@@ -42,18 +42,27 @@ const PRICE_AFFINITIES = new Uint8Array(511).map(
   (_, index) => CLOSENESS_AFFINITY * Math.max(MAX_CLOSENESS - Math.abs(index - 255), 0),
 );
 
-/** Return the held slots that the server related to `item`; none unless the library holds it. */
-function findRelatedSlots(pool: Pool, { identifierCode, itemNumber }: Item): number[] {
-  const slot = findSlots(pool, "identifierCode", identifierCode).find(
-    (each) => pool.columns.itemNumber[each] === itemNumber,
-  );
-  const slots: number[] = [];
-  if (slot === undefined) return slots;
-  readValues(pool.blocks, COLUMNS.relatedSlots, slot).forEach((value: number) => {
-    if (value > 0 && value <= pool.slotCount && readValues(pool.blocks, TEXT_COLUMNS.display, value - 1)[0])
-      slots.push(value - 1);
-  });
-  return slots;
+/** Return what the server related to `item`, as library_index.py specifies; nothing unless the library holds it. */
+function computeRelatives(pool: Pool, { identifierCode, itemNumber }: Item): Relatives {
+  const { blocks, slotCount } = pool;
+  const { itemNumber: numbers, itemIdHash } = pool.columns;
+  const relatedSlots: number[] = [];
+  const relatedness = new Map<number, number>();
+  const addRow = (slot: number, factor: number, isOwn: boolean) => {
+    const values = readValues(blocks, COLUMNS.relatedSlots, slot);
+    for (let index = 0; index < values.length; index++) {
+      const end = values[index] - 1;
+      if (end < 0 || end >= slotCount || itemIdHash[end] === 0) continue;
+      const weight = (factor * 9) / (6 + index);
+      relatedness.set(numbers[end], (relatedness.get(numbers[end]) ?? 0) + weight);
+      if (!isOwn) continue;
+      relatedSlots.push(end);
+      addRow(end, weight / 10, false);
+    }
+  };
+  const slot = findSlots(pool, "identifierCode", identifierCode).find((each) => numbers[each] === itemNumber);
+  if (slot !== undefined) addRow(slot, 1, true);
+  return { relatedSlots, relatedness };
 }
 
 /**
@@ -159,11 +168,7 @@ export function findRelatives(pool: Pool, item: Item): Relatives {
   const { relatives } = pool;
   if (!relatives.has(item)) {
     if (relatives.size === CACHED_ITEM_COUNT) relatives.delete(relatives.keys().next().value!);
-    const relatedSlots = findRelatedSlots(pool, item);
-    relatives.set(item, {
-      relatedSlots,
-      relatedNumbers: new Set(relatedSlots.map((slot) => pool.columns.itemNumber[slot])),
-    });
+    relatives.set(item, computeRelatives(pool, item));
   }
   return relatives.get(item)!;
 }

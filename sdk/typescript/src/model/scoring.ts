@@ -85,8 +85,8 @@ export class Scorer {
     interests.forEach(({ item }) => itemScores.set(item.itemNumber, 2 * weights[3]));
     findAnchors(interests).forEach((anchor, age) => {
       const score = weights[42] * computeAnchorShare(anchor, age);
-      findRelatives(pool, anchor.item).relatedNumbers.forEach((number) =>
-        itemScores.set(number, (itemScores.get(number) ?? 0) + score),
+      findRelatives(pool, anchor.item).relatedness.forEach((weight, number) =>
+        itemScores.set(number, (itemScores.get(number) ?? 0) + weight * score),
       );
     });
     this.views = findViews(interests);

@@ -1,6 +1,6 @@
 /** Local training on one session, and the comparison of two versions. splitrank/model/training.py specifies it. */
 
-import { type BehaviourEvent, type History, addEvents } from "./history.js";
+import { type BehaviourEvent, type History, addEvents, isView } from "./history.js";
 import { NO_ITEM_NUMBER, createColumns } from "../protocol/items.js";
 import {
   CATEGORY_BIAS_SCALE,
@@ -55,7 +55,7 @@ export function* generateLists(
   maxTargetCount = MAX_RETRIEVAL_LIST_COUNT,
 ): Generator<List> {
   const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
-  const hasImpressions = events.some(({ kind }) => kind === "skip" || kind === "dwell");
+  const hasImpressions = !events.every(isView);
   const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
   const strengths = new Map<number, number>();
   for (const { item, strength } of events)
@@ -76,14 +76,17 @@ export function* generateLists(
     yield list;
   }
   const firstInterest = history.interests[0] ?? events.find(({ strength }) => strength > 0);
-  const targets = findFirstEvents(events).filter(
-    (event) => event !== firstInterest && (!hasImpressions || event.kind === "view"),
-  );
+  if (hasImpressions && !events.some(({ kind }) => kind === "view")) return;
+  const targets = findFirstEvents(events.filter(isView)).filter((event) => event !== firstInterest);
   for (const target of targets.slice(0, maxTargetCount)) {
     if (isExpired()) return;
     const { columns, isListed } = pool;
-    const earlierHistory = addEvents(history, listEarlier(target));
-    const earlierNumbers = new Set(listEarlier(target).map(({ item }) => item.itemNumber));
+    const earlierHistory = { ...addEvents(history, listEarlier(target)), skips: [] };
+    const earlierNumbers = new Set(
+      listEarlier(target)
+        .filter(isView)
+        .map(({ item }) => item.itemNumber),
+    );
     const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
     const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));

@@ -1,0 +1,60 @@
+"""The related items of the latest product page, which lead the next tiles even if the library lacks them."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from splitrank.device.cache import Cache
+from splitrank.protocol.items import NO_ITEM_NUMBER, create_external_item
+from splitrank.protocol.related_item import RelatedItem
+
+MAX_RELATED_TILE_COUNT = 4
+_MAX_RELATED_ITEM_COUNT = 32
+_PAGE_TIMEOUT_SECONDS = 300  # No sync corrects the price or reports the removal of such an item.
+
+
+def parse_related_items(values: Sequence[str | Mapping[str, Any]]) -> list[RelatedItem]:
+    try:
+        items = msgspec.convert(values, list[str | RelatedItem])[:_MAX_RELATED_ITEM_COUNT]
+    except msgspec.ValidationError as error:
+        raise ValueError(
+            f"items must be item identifiers or related items of the admin API: {error}"
+        ) from None
+    return [RelatedItem(item_id=item) if isinstance(item, str) else item for item in items]
+
+
+class ProductPage:
+    def __init__(self, items: Sequence[RelatedItem] = (), unix_time: float = 0.0) -> None:
+        self._items = iter(items)
+        self._unix_time = unix_time
+        self.tile_count = 0
+
+    def take_items(self, unix_time: float) -> Iterator[RelatedItem]:
+        """Yield each item at most once, over all calls."""
+        is_current = abs(unix_time - self._unix_time) < _PAGE_TIMEOUT_SECONDS
+        return self._items if is_current and self.tile_count < MAX_RELATED_TILE_COUNT else iter(())
+
+    def read_fields(self, item: RelatedItem) -> dict[str, Any]:
+        """Return the fields of a Tile that describe an item outside the library."""
+        fields, price = msgspec.structs.asdict(item), item.sale_price or item.regular_price
+        record = create_external_item(item.item_id, item.category, item.brand, price)
+        record["item_number"] = fields.pop("item_number")
+        return fields | {
+            "price": price,
+            "sale_end_time": None,
+            "price_time": self._unix_time,
+            "can_show_image": bool(item.image),
+            "is_in_library": False,
+            "item": record,
+            "server_score": int(record["popularity"]),
+        }
+
+
+def is_withheld(item: RelatedItem, cache: Cache) -> bool:
+    """Return whether an item outside the library lacks its fields, was just ordered or is in a campaign."""
+    lists = [cache.state.ordered_item_numbers, *(rule.item_numbers for rule in cache.state.rules.campaigns)]
+    return item.item_number == NO_ITEM_NUMBER or any(
+        item.item_number in np.frombuffer(each, "<u4", len(each) // 4) for each in lists
+    )

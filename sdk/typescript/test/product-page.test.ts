@@ -1,0 +1,33 @@
+/** Views outside the feed, and the related items that come with a product page. */
+
+import { expect, test } from "vitest";
+import { phone, runFor } from "./phone.js";
+
+const LAMP = { item_id: "lamp", item_number: 900_000, title: "Lamp", regular_price: "30", sale_price: "25" };
+
+const listNextIds = (count = 2000) => phone.device.getNextTiles(count).map((tile) => tile.itemId);
+
+test("an item that was viewed since the previous session is left out", async () => {
+  const itemIds = (await phone.listOrder()).slice(0, 3);
+  phone.device.recordView(itemIds[0]);
+  await phone.device.endSession();
+  phone.device.recordView(itemIds[1]);
+  phone.device.startSession();
+  phone.device.recordView(itemIds[2]);
+  expect(listNextIds().filter((itemId) => itemIds.includes(itemId))).toEqual([itemIds[0]]);
+});
+
+test("four related items lead the feed, unless they are hidden, repeated or outdated", async () => {
+  const [displayedId] = await phone.listOrder();
+  const lamps = [1, 2, 3, 4, 5].map((index) => ({ item_id: `lamp-${index}`, item_number: 900_000 + index }));
+  phone.device.hideItem("lamp-1");
+  phone.device.setRelatedItems([LAMP, "unknown", displayedId, LAMP, ...lamps]);
+  const [lamp] = phone.device.getNextTiles(1);
+  phone.device.recordTap(JSON.parse(JSON.stringify(lamp)));
+  expect(lamp).toMatchObject({ title: "Lamp", price: "25" });
+  expect(listNextIds(4)).toEqual(["lamp-2", "lamp-3", "lamp-4", expect.not.stringContaining("lamp")]);
+  phone.device.setRelatedItems(lamps);
+  await runFor(301);
+  expect(listNextIds(4)).not.toContain("lamp-5");
+  expect(() => phone.device.setRelatedItems([{ ...LAMP, sale_price: "free" }])).toThrow("items must be");
+});
