@@ -17,8 +17,8 @@ from splitrank.simulation.checker.reference_learning import Vector, has_valid_we
 from splitrank.simulation.checker.reference_library import ReferencePool
 from splitrank.simulation.checker.reference_retrieval import (
     compute_closeness,
+    get_related_row,
     list_anchors,
-    list_related_slots,
     retrieve_rows,
 )
 
@@ -81,6 +81,18 @@ def _compute_newest_interest_features(items: ItemArray, interests: EventArray) -
     return {name: float(newest["strength"]) * kernel for name, kernel in kernels.items()}
 
 
+def _compute_related_kernel(items: ItemArray, anchor: np.void, pool: ReferencePool) -> Vector:
+    def weigh_entries(row: list[int]) -> list[tuple[int, float]]:
+        return [(slot, 9 / (6 + index)) for index, slot in enumerate(row) if slot < pool.slot_count]
+
+    kernel, numbers = np.zeros(len(items)), pool.rows["item"]["item_number"]
+    for slot, weight in weigh_entries(get_related_row(pool, anchor)):
+        kernel += weight * (items["item_number"] == numbers[slot])
+        for second_slot, second_weight in weigh_entries(pool.rows["related_slots"][slot].tolist()):
+            kernel += weight * second_weight / 10 * (items["item_number"] == numbers[second_slot])
+    return kernel
+
+
 def _compute_anchor_features(
     items: ItemArray, interests: EventArray, pool: ReferencePool
 ) -> dict[str, Vector]:
@@ -89,7 +101,6 @@ def _compute_anchor_features(
     for index, anchor in enumerate(list_anchors(interests)):
         item, kernels = anchor["item"], _compute_kernels(items, _unpack_vectors(items), anchor)
         identifier = compute_closeness(items, item) / 16
-        related_numbers = pool.rows["item"]["item_number"][list_related_slots(pool, item)]
         for name, kernel in {
             "identifier": identifier,
             "identifier_price": identifier * kernels["price"],
@@ -99,7 +110,7 @@ def _compute_anchor_features(
             "popularity": np.maximum(1 - np.abs(popularity - item["popularity"]) / 64, 0)
             * (popularity * item["popularity"] > 0),
             "price_range": kernels["price_range"],
-            "related": np.isin(items["item_number"], related_numbers),
+            "related": _compute_related_kernel(items, item, pool),
         }.items():
             features[f"anchor_{name}"] += 2 * 0.6**index * float(anchor["strength"]) * kernel
     return features
@@ -128,7 +139,9 @@ def compute_scores(
         "repeated_skips": ((items["category"][:, None] == skipped_categories).sum(axis=1) >= 3)
         & (items["category"] != 0),
         **_compute_anchor_features(
-            items, history.interests[history.interests["kind"] == EventKind.VIEW], pool
+            items,
+            history.interests[np.isin(history.interests["kind"], (EventKind.TAP, EventKind.VIEW))],
+            pool,
         ),
         "anchor_related": _compute_anchor_features(items, history.interests, pool)["anchor_related"],
         **_compute_newest_interest_features(items, history.interests),

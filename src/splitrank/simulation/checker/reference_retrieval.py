@@ -27,11 +27,15 @@ def compute_closeness(items: ItemArray, item: np.void) -> NDArray[np.int64]:
     return np.asarray(np.maximum(16 - np.ceil(np.log2(distances + 1)), 0), np.int64)
 
 
-def list_related_slots(pool: ReferencePool, item: np.void) -> list[int]:
+def get_related_row(pool: ReferencePool, item: np.void) -> list[int]:
     slots = pool.rows[: pool.slot_count]
     is_same = slots["item"]["item_number"] == item["item_number"]
     is_same &= slots["item"]["identifier_code"] == item["identifier_code"]
-    return [slot for slot in slots["related_slots"][is_same][:1].ravel().tolist() if slot < pool.slot_count]
+    return list(slots["related_slots"][is_same][:1].ravel().tolist())
+
+
+def list_related_slots(pool: ReferencePool, item: np.void) -> list[int]:
+    return [slot for slot in get_related_row(pool, item) if slot < pool.slot_count]
 
 
 def _list_neighbours(
