@@ -280,7 +280,7 @@ test("a dwell brings its category even if the previous session showed all of it,
   await phone.runSession(5, 0);
   phone.device.startSession();
   const previous = [];
-  while (previous.filter((tile) => tile.category === "c7").length < 25) {
+  while (previous.filter((tile) => tile.category === "c7").length < 24) {
     phone.device.recordView("7");
     previous.push(...phone.device.getNextTiles(1));
   }
