@@ -5,53 +5,15 @@ import pytest
 from msgspec.structs import replace
 
 from fixtures.catalog import IndexClient, create_item, create_items
+from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.frames import FrameEncoder
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.local import LocalCatalog
-from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.item import CatalogItem
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.plans import MAX_LIBRARY_BYTES
-from splitrank.catalog.view import CatalogView, compact_segments
 from splitrank.protocol.tables import NO_SLOT
-
-REGIONS = ("", "US", "DE", "JP")
-
-
-def check_client(catalog, client):
-    """Compare everything that `client` can show with the catalog's source items."""
-    region, state, held = client.claims.region.decode(), client.cache.state, client.get_items()
-    plan = catalog.view.get_plan(region)[0]
-    available = {
-        e.item_number: e.item for e in catalog.entries.values() if e.item.resolve_offer(region).available
-    }
-    numbers = np.array([item.item_number for item in held.values()], np.uint32)
-    assert available.keys() & plan[: 256 * state.block_count].tolist() <= set(numbers.tolist())
-    pending_vectors = set(plan[256 * state.vector_block_count :].tolist())
-    vectors = catalog.view.get_records(numbers, state.feature_space)["vector"]
-    for item, vector in zip(held.values(), vectors, strict=True):
-        expected = available[item.item_number]
-        assert (item.display, item.offer) == (get_display_fields(expected), expected.resolve_offer(region))
-        assert item.vector == bytes(vector) or (item.item_number in pending_vectors and not any(item.vector))
-
-
-def draw_values(rng):
-    price = f"{rng.randrange(1, 99)}.50"
-    sale = {"sale_price": price, "sale_start": rng.choice([None, 5]), "sale_end": 9}
-    offer = rng.choice(
-        [{"price": price, "currency": "EUR"}, sale, {"sale_price": None}, {"available": rng.random() < 0.5}]
-    )
-    return rng.choice(
-        [
-            offer,
-            offer,
-            {"offers": {rng.choice(REGIONS[1:]): rng.choice([offer, offer, None])}},
-            {"regions": tuple(rng.sample(REGIONS[1:], rng.randrange(3)))},
-            {"attributes": {"rating": price}},
-            {"sales_rank": rng.randrange(1, 3000)},
-        ]
-    )
 
 
 @pytest.mark.slow
@@ -65,28 +27,7 @@ def test_device_of_any_age_ends_each_sync_with_exactly_the_current_items(seed, m
     spaces = [catalog.feature_space]
     clients = [IndexClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 3]
     for _ in range(120):
-        indexes = rng.sample(range(2100), rng.choice([2, 10, 40, 200]))
-        upserts = [
-            ItemPatch(f"item-{index}", draw_values(rng))
-            if f"item-{index}" in catalog.entries
-            else create_item(index)
-            for index in indexes[len(indexes) // 8 :]
-        ]
-        removed_ids = [f"item-{index}" for index in indexes[: len(indexes) // 8]]
-        catalog.apply_changes(upserts, removed_ids, plans_libraries=rng.random() < 0.1)
-        if (draw := rng.random()) < 0.03:
-            spaces.append(catalog.reencode())
-        elif draw < 0.08:
-            spaces.reverse()  # A rollback.
-        elif draw < 0.13:
-            catalog.view = CatalogView([compact_segments(catalog.view.segments, spaces)])
-        elif draw < 0.18:
-            catalog.plan_libraries(swap_count=20)
-        client = clients[int(len(clients) * rng.random() ** 2)]
-        if (draw := rng.random()) < 0.05:
-            client.claims = client.claims._replace(region=rng.choice(REGIONS).encode())
-        elif draw < 0.1:
-            client.cache = client.cache.limit_blocks(rng.randrange(6))  # A corrupt block.
+        client = change_catalog_and_client(rng, catalog, spaces, clients)
         client.sync(catalog.get_index(spaces[-1]), rng.choice([0, 1, 1, 10**6]))
         check_client(catalog, client)
 

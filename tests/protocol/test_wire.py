@@ -122,7 +122,7 @@ def test_mutated_table_is_refused_or_has_whole_columns():
     for content in generate_mutations(read_single_frame(encode_table(create_table(1, 3))), 4000):
         with contextlib.suppress(ProtocolError):
             columns = dataclasses.asdict(decode_table(content))
-            row_count, _ = columns.pop("row_count"), columns.pop("feature_space")
+            row_count, *_ = map(columns.pop, ("row_count", "feature_space", "empties_slots"))
             assert {len(column) for column in columns.values() if column is not None} <= {row_count}
 
 
@@ -130,5 +130,5 @@ def test_rows_of_all_updates_are_bounded_together():
     table = encode_table(
         ItemTable(row_count=MAX_SLOT_COUNT, slots=np.arange(MAX_SLOT_COUNT, dtype=np.uint16))
     )
-    with pytest.raises(ProtocolError, match="row_count"):
+    with pytest.raises(ProtocolError, match="524288 rows"):
         decode_sync_body(wire.encode_message(SyncResponse(model_version=1, update_count=9)) + table * 9)

@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 import numpy as np
 
-from splitrank.candidates.frames import FrameEncoder, encode_references
+from splitrank.candidates.frames import FrameEncoder
 from splitrank.catalog.view import ITEMS
 
 _CATEGORY_DTYPE = np.dtype([("category", "<u4")])
@@ -24,14 +24,14 @@ class CategoryIndex:
     def list_categories(self) -> set[int]:
         return {key >> 16 for key in self._keys}
 
-    def encode_groups(
+    def list_groups(
         self, category: int, slot_count: int, group_size: int, max_group_count: int
-    ) -> list[bytes]:
-        """Return frames of references to the first slots of `category` that are below `slot_count`."""
+    ) -> list[tuple[bytes, bytes]]:
+        """Return the first slots of `category` that are below `slot_count`, with their popularities."""
         start = bisect_left(self._keys, category << 16)
         end = bisect_left(self._keys, category << 16 | slot_count, start)
         parts = [
             slice(index, min(index + group_size, end))
             for index in range(start, end, group_size)[:max_group_count]
         ]
-        return [encode_references(self._slots[part].tobytes(), self._scores[part]) for part in parts]
+        return [(self._slots[part].tobytes(), self._scores[part]) for part in parts]

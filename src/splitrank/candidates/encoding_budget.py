@@ -7,7 +7,6 @@ from typing import Any, TypeVar
 
 from splitrank.environment import get_cpu_time, get_monotonic_time
 
-_TIME_FRACTION = 0.05
 _BURST_SECONDS = 0.25
 
 _Result = TypeVar("_Result")
@@ -23,28 +22,32 @@ class EncodingPendingError(Exception):
 class EncodingBudget:
     """A token bucket of time. While it is empty, overlays are coarser and optional groups are left out."""
 
-    def __init__(self) -> None:
+    def __init__(self, time_fraction: float = 0.05) -> None:
         self.executor: ThreadPoolExecutor | None = None  # None while the budget is not enforced.
+        self._time_fraction = time_fraction
         self._refill_time = 0.0
 
     def start_enforcing(self) -> None:
         self.executor, self._refill_time = ThreadPoolExecutor(1, "overlays"), 0.0
 
+    def get_wait_seconds(self) -> float:
+        """Return the time until the bucket is no longer empty, which may be negative."""
+        return self._refill_time - get_monotonic_time() - _BURST_SECONDS / self._time_fraction
+
     @property
     def is_exhausted(self) -> bool:
-        return (
-            self.executor is not None
-            and self._refill_time - get_monotonic_time() > _BURST_SECONDS / _TIME_FRACTION
-        )
+        return self.executor is not None and self.get_wait_seconds() > 0
 
     def yield_to_event_loop(self) -> None:
         if self.executor:
             raise EncodingPendingError(asyncio.ensure_future(asyncio.sleep(0)))
 
+    def start_encoding(self, encode: Callable[[], _Result]) -> asyncio.Future[_Result]:
+        return asyncio.get_running_loop().run_in_executor(self.executor, self.run_encoding, encode)
+
     def run_encoding(self, encode: Callable[[], _Result]) -> _Result:
         start_time = get_cpu_time()
         result = encode()
-        self._refill_time = (
-            max(self._refill_time, get_monotonic_time()) + (get_cpu_time() - start_time) / _TIME_FRACTION
-        )
+        cost_seconds = (get_cpu_time() - start_time) / self._time_fraction
+        self._refill_time = max(self._refill_time, get_monotonic_time()) + cost_seconds
         return result

@@ -1,15 +1,19 @@
 """Encoding one region's items, at one revision and in one feature space, as item tables."""
 
 from dataclasses import dataclass
+from enum import IntEnum
 from functools import cached_property, lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.catalog.edits import read_edits
 from splitrank.catalog.view import (
     AVAILABILITIES,
+    DICTIONARY,
     ITEMS,
+    LOST_RELATIVES,
     OVERRIDE_DTYPE,
     POPULARITY_OFFSETS,
     PRICE_DTYPE,
@@ -25,11 +29,12 @@ from splitrank.catalog.view import (
     ItemNumbers,
 )
 from splitrank.model.arrays import IndexArray
+from splitrank.protocol.compression import deflate
 from splitrank.protocol.displays import PLAIN_PREFIX
 from splitrank.protocol.framing import create_frame, read_frame
 from splitrank.protocol.items import NO_ITEM_NUMBER
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
-from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table
+from splitrank.protocol.tables import ATTRIBUTE_DTYPE, NO_SLOT, ItemTable, encode_table, move_unused_last
 from splitrank.protocol.wire import parse_message
 
 MAX_OVERLAY_ITEM_BYTES = 1 << 20  # A device that lacks more than this refills its later blocks instead.
@@ -39,8 +44,21 @@ _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 _REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
 
-# When each slot last changed: a row for each field of ChangedSlots, and a column for each slot.
+# When each slot last changed: a row for each Change, and a column for each slot.
 SlotRevisions = NDArray[np.uint64]
+
+
+class Change(IntEnum):
+    """The first five are the fields of ChangedSlots."""
+
+    ITEM = 0  # The slot's item, or its description.
+    AVAILABILITY = 1
+    PRICE = 2
+    PRIORS = 3
+    RELATED = 4
+    LOST_RELATIVE = 5
+    WHOLE_ITEM = 6  # Like ITEM, but without edits.
+    ASSIGNMENT = 7
 
 
 class Plan:
@@ -86,8 +104,17 @@ def find_changed_slots(
     revisions: SlotRevisions, since_revision: int, block_count: int = MAX_BLOCK_COUNT
 ) -> ChangedSlots:
     is_changed = revisions[:, : block_count * BLOCK_SIZE] > since_revision
-    is_changed[1:] &= ~is_changed[0]
-    return ChangedSlots(*map(np.flatnonzero, is_changed))
+    is_changed[Change.RELATED] |= is_changed[Change.LOST_RELATIVE]
+    is_changed[1:] &= ~is_changed[Change.ITEM]
+    return ChangedSlots(*map(np.flatnonzero, is_changed[: len(ChangedSlots._fields)]))
+
+
+def deflate_vectors(frames: bytes) -> bytes:
+    """Return `frames` with the vectors of the first table compressed, for a client that accepts that."""
+    table, end = read_frame(frames)
+    message = parse_message(table, "ItemTable")
+    message.vectors, message.deflated_vectors = b"", deflate([message.vectors], has_repeats=False)
+    return create_frame(message.SerializeToString()) + frames[end:]
 
 
 @lru_cache(maxsize=1 << 14)
@@ -100,6 +127,10 @@ def encode_references(slots: bytes, scores: bytes) -> bytes:
             row_count=len(order), slots=slot_array[order], scores=np.frombuffer(scores, np.uint8)[order]
         )
     )
+
+
+def _create_table(slots: NDArray[np.integer], **columns: Any) -> ItemTable:
+    return ItemTable(row_count=len(slots), slots=slots.astype(np.uint16), **columns)
 
 
 def _decode_lines(column: NDArray[np.bytes_]) -> list[str]:
@@ -116,18 +147,24 @@ class FrameEncoder:
     feature_space: bytes
     plan: Plan
 
+    @cached_property
+    def first_revision(self) -> int:
+        """Nothing that a device received before this revision is still of use."""
+        return max(self.plan.first_revision, self.view.get_chain(DICTIONARY).max_revision)
+
     def get_availabilities(self, slots: NDArray[np.integer]) -> NDArray[np.uint8]:
         return self.view.get_availabilities(self.region, self.plan.item_numbers[slots])
 
     @property
     def _sources(self) -> tuple[tuple[str, str], ...]:
-        """The table of each field of ChangedSlots, and the suffix of the table that overrides it."""
+        """The table of each leading Change, and the suffix of the table that overrides it."""
         return (
             (ITEMS, ""),
             (AVAILABILITIES, self.region),
             (PRICES, self.region),
             (PRIORS, ""),
             (RELATED, SUPPLIED),
+            (LOST_RELATIVES, ""),
         )
 
     def list_changed_items(self, since_revision: int) -> ItemNumbers:
@@ -138,7 +175,7 @@ class FrameEncoder:
         self, slots: NDArray[np.uint16], previous: SlotRevisions | None = None
     ) -> SlotRevisions:
         """Read the columns of `slots`, and copy the others from `previous`."""
-        shape = len(self._sources), len(self.plan.item_numbers)
+        shape = len(Change), len(self.plan.item_numbers)
         revisions = np.zeros(shape, np.uint64) if previous is None else previous.copy()
         item_numbers = self.plan.item_numbers[slots]
 
@@ -146,7 +183,7 @@ class FrameEncoder:
             return self.view.get_chain(name).get_rows(item_numbers, REVISION_DTYPE)["revision"]
 
         additional = {ITEMS: self.plan.revisions[slots], PRIORS: read_revisions(POPULARITY_OFFSETS)}
-        for row, (name, suffix) in zip(revisions, self._sources, strict=True):
+        for row, (name, suffix) in zip(revisions, self._sources, strict=False):
             values = np.maximum(read_revisions(name), additional.get(name, 0))
             if suffix:
                 overrides = self.view.get_chain(name + suffix).get_rows(
@@ -154,14 +191,19 @@ class FrameEncoder:
                 )
                 values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
             row[slots] = values
+        revisions[Change.ASSIGNMENT, slots] = additional[ITEMS]
+        base_revisions = read_edits(self.view, item_numbers)["base_revision"]
+        revisions[Change.WHOLE_ITEM, slots] = np.maximum(base_revisions, additional[ITEMS])
         return revisions
 
-    def encode_block(self, block_index: int) -> Frames:
-        slots = self._list_visible_slots(block_index)
-        return self._join_frames([self._encode_whole_rows(slots)] if len(slots) else [], slots)
+    def encode_block(self, block_index: int, count: int = 1) -> Frames:
+        slots = self._list_visible_slots(block_index, count)
+        return self._join_frames([encode_table(self.read_whole_items(slots))] if len(slots) else [], slots)
 
-    def encode_vectors(self, block_index: int) -> Frames:
-        slots = self._list_visible_slots(block_index)
+    def encode_vectors(self, block_index: int, count: int = 1) -> Frames:
+        return self.encode_slot_vectors(self._list_visible_slots(block_index, count))
+
+    def encode_slot_vectors(self, slots: IndexArray) -> Frames:
         vectors = self._get_vectors(self.plan.item_numbers[slots])
         return self._join_frames([self._encode_rows(slots, **vectors)] if len(slots) else [], slots)
 
@@ -190,27 +232,51 @@ class FrameEncoder:
             if fitting_count < len(whole_slots):
                 max_block_count = int(whole_slots[fitting_count]) // BLOCK_SIZE
             if len(whole_slots := whole_slots[:fitting_count]):
-                frames.append(self._encode_whole_rows(whole_slots))
+                frames.append(encode_table(self.read_whole_items(whole_slots)))
             # A device may still hold the previous item of a reassigned slot, which is not the hidden one.
             if (is_reassigned := self.plan.revisions[hidden_slots] > self.plan.first_revision).any():
                 frames.append(self._encode_empty_rows(hidden_slots[is_reassigned]))
         if len(slots):
             is_available = self.get_availabilities(slots) == Availability.AVAILABLE
             frames.append(self._encode_rows(slots, availabilities=is_available))
-        if len(slots := self._select_visible(changed.prices)):
-            frames.append(self._encode_rows(slots, **self._get_prices(numbers[slots], has_defaults=False)))
-        if len(slots := self._select_visible(changed.priors)):
-            priors = self.view.get_priors(numbers[slots])
-            frames.append(self._encode_rows(slots, priors=priors))
-        if len(slots := self._select_visible(changed.related)):
-            frames.append(self._encode_rows(slots, related_slots=self._get_related_slots(numbers[slots])))
+        for slots, read_table in (
+            (changed.prices, self.read_prices),
+            (changed.priors, self.read_priors),
+            (changed.related, self.read_related),
+        ):
+            if len(visible_slots := self.select_visible(slots)):
+                frames.append(encode_table(read_table(visible_slots)))
         return self._join_frames(frames, whole_slots)._replace(max_block_count=max_block_count)
 
-    def encode_inline_items(self, item_numbers: ItemNumbers) -> bytes:
+    def read_whole_items(self, slots: IndexArray) -> ItemTable:
+        item_numbers = self.plan.item_numbers[slots]
         columns = self._get_item_columns(item_numbers)
-        return encode_table(
-            ItemTable(row_count=len(item_numbers), scores=columns["priors"]["popularity"], **columns)
+        if not (is_available := self.get_availabilities(slots) == Availability.AVAILABLE).all():
+            columns["availabilities"] = is_available
+        if self.has_related_items:
+            columns["related_slots"] = self._get_related_slots(item_numbers)
+        return _create_table(slots, **columns)
+
+    def read_edits(self, slots: IndexArray) -> ItemTable:
+        item_numbers = self.plan.item_numbers[slots]
+        lengths = read_edits(self.view, item_numbers)["kept_length"].tolist()
+        displays = zip(self.view.get_chain(ITEMS).get_contents(item_numbers), lengths, strict=True)
+        return _create_table(
+            slots, kept_lengths=lengths, displays=[each[length:] for each, length in displays]
         )
+
+    def read_prices(self, slots: IndexArray) -> ItemTable:
+        return _create_table(slots, **self._get_prices(self.plan.item_numbers[slots], has_defaults=False))
+
+    def read_priors(self, slots: IndexArray) -> ItemTable:
+        return _create_table(slots, priors=self.view.get_priors(self.plan.item_numbers[slots]))
+
+    def read_related(self, slots: IndexArray) -> ItemTable:
+        return _create_table(slots, related_slots=self._get_related_slots(self.plan.item_numbers[slots]))
+
+    def read_inline_items(self, item_numbers: ItemNumbers) -> ItemTable:
+        columns = self._get_item_columns(item_numbers)
+        return ItemTable(row_count=len(item_numbers), scores=columns["priors"]["popularity"], **columns)
 
     def get_popularities(self, item_numbers: ItemNumbers) -> NDArray[np.uint8]:
         return self.view.get_priors(item_numbers)["popularity"]
@@ -219,28 +285,19 @@ class FrameEncoder:
     def has_related_items(self) -> bool:
         return bool(self.view.list_suffixes(RELATED))
 
-    def _select_visible(self, slots: IndexArray) -> IndexArray:
+    def select_visible(self, slots: IndexArray) -> IndexArray:
         return slots[self.get_availabilities(slots) != Availability.HIDDEN] if len(slots) else slots
 
-    def _list_visible_slots(self, block_index: int) -> IndexArray:
-        end = min((block_index + 1) * BLOCK_SIZE, len(self.plan.item_numbers))
-        return self._select_visible(np.arange(block_index * BLOCK_SIZE, end))
+    def _list_visible_slots(self, block_index: int, count: int) -> IndexArray:
+        end = min((block_index + count) * BLOCK_SIZE, len(self.plan.item_numbers))
+        return self.select_visible(np.arange(block_index * BLOCK_SIZE, end))
 
     def _join_frames(self, frames: list[bytes], vector_slots: IndexArray) -> Frames:
         item_numbers = self.plan.item_numbers[vector_slots]
         return Frames(b"".join(frames), len(frames), self.revision, self.feature_space, item_numbers)
 
     def _encode_rows(self, slots: NDArray[np.integer], **columns: Any) -> bytes:
-        return encode_table(ItemTable(row_count=len(slots), slots=slots.astype(np.uint16), **columns))
-
-    def _encode_whole_rows(self, slots: IndexArray) -> bytes:
-        item_numbers = self.plan.item_numbers[slots]
-        columns = self._get_item_columns(item_numbers)
-        if not (is_available := self.get_availabilities(slots) == Availability.AVAILABLE).all():
-            columns["availabilities"] = is_available
-        if self.has_related_items:
-            columns["related_slots"] = self._get_related_slots(item_numbers)
-        return self._encode_rows(slots, **columns)
+        return encode_table(_create_table(slots, **columns))
 
     def _encode_empty_rows(self, slots: IndexArray) -> bytes:
         attributes = np.zeros(len(slots), ATTRIBUTE_DTYPE)
@@ -279,5 +336,4 @@ class FrameEncoder:
         return columns
 
     def _get_related_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:
-        slots = self.plan.find_slots(self.view.get_related_items(item_numbers))
-        return np.take_along_axis(slots, np.argsort(slots == NO_SLOT, axis=1, kind="stable"), axis=1)
+        return move_unused_last(self.plan.find_slots(self.view.get_related_items(item_numbers)))

@@ -1,16 +1,26 @@
 """The catalog's part of a sync response, assembled from cached bytes: the hot path of a gateway."""
 
 import struct
-from collections.abc import Iterable
-from functools import lru_cache
+import zlib
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
+from splitrank.candidates.compact import (
+    CURSOR_BYTES,
+    MAX_COMPACT_BYTES,
+    LibraryUpdate,
+    PackLister,
+    decode_continuation,
+)
 from splitrank.candidates.encoding_budget import EncodingBudget
-from splitrank.candidates.library import LibraryStep, RegionLibrary, compute_step
-from splitrank.candidates.ordered_items import OrderIndex
-from splitrank.candidates.slates import CatalogCounts, SlateBuilder
+from splitrank.candidates.fields import encode_cursor, encode_prefix
+from splitrank.candidates.library import RegionLibrary
+from splitrank.candidates.ordered_items import OrderedItem, OrderIndex
+from splitrank.candidates.slates import CatalogCounts, CompactSlateBuilder, SlateBuilder
+from splitrank.candidates.steps import LibraryStep, compute_step
 from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
 from splitrank.environment import get_cpu_time, get_monotonic_time
@@ -22,6 +32,7 @@ from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
 
 _ITEM_NUMBER = struct.Struct("<I")
+_MIN_SLATE_BYTES = 1100  # Any page fits, and usually the other groups too.
 _FALLBACK_BLOCK_COUNT = (
     2  # These fit a response beside the promoted items, even if all have the largest size.
 )
@@ -40,36 +51,32 @@ class CatalogState(NamedTuple):
 class _Region(NamedTuple):
     library: RegionLibrary
     slates: SlateBuilder
+    compact_slates: CompactSlateBuilder
     library_id: bytes
     encoded_fields: bytes
 
 
-@lru_cache(maxsize=1 << 14)
-def _encode_cursor(kept_count: int, block_count: int, vector_count: int, update_count: int) -> bytes:
-    return encode_fields(
-        SyncResponse,
-        kept_block_count=kept_count,
-        block_count=block_count,
-        vector_block_count=vector_count,
-        update_count=update_count,
-    )
+def _encode_model(model: Model, is_compact: bool) -> bytes:
+    weights = np.frombuffer(model.weights, "<f4")
+    # The weights of a version that an earlier release published may need more precision.
+    if is_compact and np.abs(weights).max(initial=0) < 2**15 and (weights.astype("<f2") == weights).all():
+        half_weights, model = weights.astype("<f2").tobytes(), replace(model, weights=b"")
+    else:
+        half_weights = b""
+    return encode_fields(SyncResponse, model_version=model.version, model=model, half_weights=half_weights)
 
 
-@lru_cache(maxsize=256)
-def _encode_prefix(field_name: str, length: int) -> bytes:
-    """Return what precedes a value of `length` bytes in its field."""
-    return encode_fields(SyncResponse, **{field_name: bytes(length)})[: -length or None]
-
-
-def _encode_models(model: Model) -> list[bytes]:
-    """Return the model's field for a device outside the cohort, and for one inside it."""
+def _encode_models(model: Model, is_compact: bool) -> list[bytes]:
+    """Return the model's fields for a device outside the cohort, and for one inside it."""
     outside = replace(
         model, reference_weights=b"", candidate_weights=b"", comparison_fraction=0.0, cohort_seed=b""
     )
     inside = replace(model, comparison_fraction=float(bool(model.reference_weights)))
-    return [
-        encode_fields(SyncResponse, model_version=model.version, model=each) for each in (outside, inside)
-    ]
+    return [_encode_model(each, is_compact) for each in (outside, inside)]
+
+
+def _compute_slate_step(request: SyncRequest, claims: TokenClaims) -> int:
+    return int.from_bytes(claims.device_id[8:12], "little") + request.slate_counter
 
 
 class CandidateIndex:
@@ -92,7 +99,7 @@ class CandidateIndex:
         self._regions: dict[str, _Region] = {}
         self._model: Model | None = None
         self._version_field = b""
-        self._model_fields: list[bytes] = []
+        self._model_fields: list[list[bytes]] = []
         self.state = state
         self.adopt_state(state)
 
@@ -101,9 +108,10 @@ class CandidateIndex:
         deadline = get_cpu_time() + max_cpu_seconds
         for name in (DEFAULT_REGION, *sorted(self.state.view.named_regions)):
             if get_cpu_time() < deadline:
-                library, slates, *_ = self._follow_region(name.encode())
-                library.warm_caches()
-                slates.warm_caches()
+                region = self._follow_region(name.encode())
+                region.library.warm_caches()
+                region.slates.warm_caches()
+                region.compact_slates.warm_caches()
 
     def list_active_steps(self, view: CatalogView) -> list[LibraryStep]:
         """Return the last step of each region that should follow at once, and not at its next sync.
@@ -129,7 +137,8 @@ class CandidateIndex:
 
     def _apply_step(self, region: _Region, step: LibraryStep) -> None:
         region.library.apply_step(step)
-        region.slates.follow_library(self.state.counts, step.changed_items)
+        for slates in (region.slates, region.compact_slates):
+            slates.follow_library(self.state.counts, step.changed_items)
 
     def _take_region(self, name: str) -> _Region | None:
         for sibling in self._siblings:
@@ -151,12 +160,12 @@ class CandidateIndex:
         catalog_id, revision, view, counts, _ = self.state
         name = token_region.decode() if token_region.decode() in view.named_regions else DEFAULT_REGION
         if region := self._regions.get(name) or self._take_region(name):
-            library, slates = region.library, region.slates
+            library, slates, compact_slates, *_ = region
             if library.encoder.view is not view:
                 self._apply_step(region, compute_step(library.last_step, view, revision))
         else:
             library = RegionLibrary(view, revision, name, self.feature_space, self._budget)
-            slates = SlateBuilder(library, counts)
+            slates, compact_slates = SlateBuilder(library, counts), CompactSlateBuilder(library, counts)
         library_id = catalog_id + token_region
         fields = encode_fields(
             SyncResponse,
@@ -165,7 +174,7 @@ class CandidateIndex:
             total_block_count=library.encoder.plan.block_count,
         )
         region = self._regions[name] = self._current_regions[token_region] = _Region(
-            library, slates, library_id, fields
+            library, slates, compact_slates, library_id, fields
         )
         return region
 
@@ -193,61 +202,120 @@ class CandidateIndex:
         variant: FeedVariant | None = None,
     ) -> bytes:
         """Return the body. `other_fields` are encoded fields of the SyncResponse."""
-        library, slates, library_id, region_fields = self._current_regions.get(
-            claims.region
-        ) or self._follow_region(claims.region)
-        if model is not self._model:
-            assert model.feature_space == self.feature_space
-            self._version_field = encode_fields(SyncResponse, model_version=model.version)
-            self._model_fields = _encode_models(model)
-            self._model = model
+        region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
         has_space = request.feature_space == self.feature_space
-        contents, cursor = library.list_updates(
+        contents, cursor = region.library.list_updates(
             request.catalog_revision,
-            request.block_count if request.library_id == library_id else 0,
+            request.block_count if request.library_id == region.library_id else 0,
             request.vector_block_count if has_space else 0,
             request.max_block_count,
             # The response that changes the space has only the vectors that a slate needs.
             fill_bytes if has_space or not request.block_count else 0,
         )
         ordered_items = self.state.orders.find_items(claims.order_keys) if claims.order_keys else ()
-        step = int.from_bytes(claims.device_id[8:12], "little") + request.slate_counter
-        group_contents, group_scores = slates.build_slate(
-            step,
+        group_contents, group_scores = region.slates.build_slate(
+            _compute_slate_step(request, claims),
             cursor[2],
             ordered_items if is_personalized else None,
             server_time,
             variant.excluded_sources if variant else (),
         )
-        model_fields = self._version_field
-        if not has_space or request.model_version < model.version:
-            is_asked = is_in_cohort(
-                claims.device_id, model.version, model.cohort_seed, model.comparison_fraction
-            )
-            model_fields = self._model_fields[is_asked]
-        fields = [
-            model_fields,
-            region_fields,
-            _encode_cursor(*cursor),
+        fields = self._list_fields(request, claims, model, region, cursor[0], ordered_items, variant)
+        fields += (
+            encode_cursor(*cursor),
             other_fields,
-            _encode_prefix("group_scores", len(group_scores)),
+            encode_prefix("group_scores", len(group_scores)),
             group_scores,
-        ]
-        if variant and not (variant.has_rules or request.rules_digest):
-            fields.append(variant.switch_fields)
-        elif variant:
-            fields.append(
-                variant.get_fields(request, has_space and cursor[0] > 0, library, self.state.orders)
-            )
-        if ordered_items:
-            fields.append(_encode_prefix("ordered_item_numbers", _ITEM_NUMBER.size * len(ordered_items)))
-            for item in ordered_items:
-                fields.append(_ITEM_NUMBER.pack(item[0]))  # Saves a comprehension's call.
-        if not cursor[0] and (cursor[1] or group_scores):
-            dictionary = self.state.view.display_dictionary
-            fields += _encode_prefix("display_dictionary", len(dictionary)), dictionary
+        )
         body = b"".join([create_frame(b"".join(fields)), *contents, *group_contents])
         if len(body) < MAX_RESPONSE_BYTES or request.max_block_count <= _FALLBACK_BLOCK_COUNT:
             return body
         request = replace(request, block_count=0, max_block_count=_FALLBACK_BLOCK_COUNT)
         return self.answer_sync(request, claims, model, other_fields, server_time, 0, False, variant)
+
+    def answer_compact_sync(
+        self,
+        request: SyncRequest,
+        claims: TokenClaims,
+        model: Model,
+        other_fields: bytes,
+        server_time: int,
+        lister: PackLister,
+        max_bytes: int,
+        gateways_field: bytes = b"",
+        is_personalized: bool = True,
+        variant: FeedVariant | None = None,
+    ) -> bytes:
+        """Return a body that exceeds `max_bytes` only if the model, the rules and the first blocks do."""
+        region = self._current_regions.get(claims.region) or self._follow_region(claims.region)
+        sent, directory_code = decode_continuation(request.continuation), zlib.crc32(gateways_field)
+        if not sent or sent.directory_code != directory_code:
+            other_fields += gateways_field
+        update = LibraryUpdate(
+            region.library,
+            request,
+            sent if request.library_id == region.library_id else None,
+            request.feature_space == self.feature_space,
+        )
+        ordered_items = self.state.orders.find_items(claims.order_keys) if claims.order_keys else ()
+        fields = other_fields + b"".join(
+            self._list_fields(request, claims, model, region, update.kept_count, ordered_items, variant)
+        )
+        free_bytes = max_bytes - len(fields)
+        update.add_first_blocks(free_bytes // 2)
+        for frame in update.frames:
+            free_bytes -= len(frame)
+        if free_bytes > MAX_COMPACT_BYTES:
+            free_bytes = MAX_COMPACT_BYTES
+        step = _compute_slate_step(request, claims)
+        slate_inputs = (
+            ordered_items if is_personalized else None,
+            server_time,
+            variant.excluded_sources if variant else (),
+        )
+        offers = update.encode_offers(free_bytes - _MIN_SLATE_BYTES)
+        slate_count = update.vector_count if update.vector_count < update.shown_count else update.shown_count
+        groups = region.compact_slates.build_slate(step, slate_count, *slate_inputs)[0]
+        free_bytes -= len(offers) + CURSOR_BYTES
+        while len(slate := b"".join(groups)) > free_bytes and len(groups) > 1:
+            groups.remove(max(groups[1:], key=len))
+        rest = update.encode_rest(lister, step, directory_code, free_bytes - len(slate))
+        return b"".join([create_frame(b"".join([fields, offers, slate, rest])), *update.frames])
+
+    def _list_fields(
+        self,
+        request: SyncRequest,
+        claims: TokenClaims,
+        model: Model,
+        region: _Region,
+        kept_count: int,
+        ordered_items: Sequence[OrderedItem],
+        variant: FeedVariant | None,
+    ) -> list[bytes]:
+        """Return the model, the rules and the dictionary if the device lacks them, and the small fields."""
+        if model is not self._model:
+            assert model.feature_space == self.feature_space
+            self._version_field = encode_fields(SyncResponse, model_version=model.version)
+            self._model_fields = [_encode_models(model, is_compact) for is_compact in (False, True)]
+            self._model = model
+        has_space = request.feature_space == self.feature_space
+        fields = [self._version_field, region.encoded_fields]
+        if not has_space or request.model_version < model.version:
+            is_asked = is_in_cohort(
+                claims.device_id, model.version, model.cohort_seed, model.comparison_fraction
+            )
+            fields[0] = self._model_fields[request.accepts_compact][is_asked]
+        if variant and not (variant.has_rules or request.rules_digest):
+            fields.append(variant.switch_fields)
+        elif variant:
+            fields.append(
+                variant.get_fields(request, has_space and kept_count > 0, region.library, self.state.orders)
+            )
+        if ordered_items:
+            fields.append(encode_prefix("ordered_item_numbers", _ITEM_NUMBER.size * len(ordered_items)))
+            for item in ordered_items:
+                fields.append(_ITEM_NUMBER.pack(item[0]))  # Saves a comprehension's call.
+        if not kept_count and self.state.counts.next_item_number:
+            dictionary = self.state.view.display_dictionary
+            fields += encode_prefix("display_dictionary", len(dictionary)), dictionary
+        return fields

@@ -5,25 +5,37 @@ A new revision therefore invalidates nothing, and a new feature space only vecto
 journal/library-server.md has the costs.
 """
 
-import asyncio
-from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
-from typing import Any, NamedTuple
+from functools import lru_cache, partial
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from splitrank.candidates.categories import CategoryIndex
 from splitrank.candidates.change_counts import ChangeCounts
-from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
-from splitrank.candidates.frames import FrameEncoder, Frames, Plan, SlotRevisions, find_changed_slots
+from splitrank.candidates.details import (
+    DETAIL_CHANGES,
+    INDEX_BITS,
+    DetailLog,
+    RowCache,
+    discard_rows,
+    encode_details,
+)
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.frames import (
+    Change,
+    FrameEncoder,
+    Frames,
+    Plan,
+    deflate_vectors,
+    find_changed_slots,
+)
+from splitrank.candidates.offers import OFFER_CHANGES, OfferOverlay, list_offer_overlays
+from splitrank.candidates.overlays import OverlayCache, OverlayKey
+from splitrank.candidates.steps import LibraryStep, read_library
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
-from splitrank.catalog.view import DICTIONARY, Availability, CatalogView, ItemNumbers
+from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time
-from splitrank.model.arrays import MaskArray
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
-from splitrank.protocol.tables import NO_SLOT
 
 DEFAULT_FILL_BYTES = 48_000  # For each sync. The last block may exceed it.
 # A device with fewer blocks fills faster, except in its first response, for which the shopper waits.
@@ -33,59 +45,18 @@ _MAX_UPDATE_BYTES = 2_800_000  # Leaves room for a block of the largest items, a
 _MAX_OVERLAY_BYTES = 2_000_000
 _MAX_CACHED_OVERLAY_BYTES = 128 << 20  # For all regions, and an eighth of it for one.
 _MAX_MEMOIZED_COUNT = 1024
-_ENTRY_BYTES = 256  # The memory of an empty cache entry.
 # To share its overlay with others, a cursor is rounded down by less than 2**-bits of the changes since.
 _PRECISION_BITS = 3
 _COARSE_PRECISION_BITS = 1  # While a device fills its library, or the encoding budget is exhausted.
 _MAX_FULL_OVERLAY_CHANGE_COUNT = 64  # An overlay this small is not cut to the blocks that a device holds.
 _FILL_REVISION_SECONDS = 5.0
-_MAX_INLINE_ROW_COUNT = 1000  # About 1 ms. A larger overlay is encoded outside the event loop.
+
+_deflate_cached_vectors = lru_cache(maxsize=256)(deflate_vectors)
 
 
 class Updates(NamedTuple):
     contents: list[bytes]
     cursor: tuple[int, int, int, int]  # The counts of kept blocks, blocks, vector blocks and frames.
-
-
-class LibraryStep(NamedTuple):
-    """A region's library at one view, and what has changed since the previous one."""
-
-    previous: FrameEncoder | None
-    encoder: FrameEncoder
-    categories: CategoryIndex
-    slot_revisions: SlotRevisions
-    changed_items: ItemNumbers  # Of the whole catalog.
-    changed_slots: NDArray[np.uint16]
-    is_available: MaskArray  # For each of `changed_slots`.
-
-
-def _read_library(encoder: FrameEncoder) -> LibraryStep:
-    slots = encoder.plan.sorted_slots
-    return LibraryStep(
-        None,
-        encoder,
-        CategoryIndex(encoder),
-        encoder.read_slot_revisions(slots),
-        np.zeros(0, np.uint32),
-        slots,
-        encoder.get_availabilities(slots) == Availability.AVAILABLE,
-    )
-
-
-def compute_step(last_step: LibraryStep, view: CatalogView, revision: int) -> LibraryStep:
-    _, previous, categories, slot_revisions, *_ = last_step
-    region, plan = previous.region, previous.plan
-    if view.get_plan_revision(region) > previous.revision:
-        plan = Plan(*view.get_plan(region))
-    encoder = FrameEncoder(view, revision, region, previous.feature_space, plan)
-    changed_items = encoder.list_changed_items(previous.revision)
-    if plan is not previous.plan or len(changed_items) > len(plan.item_numbers):
-        return _read_library(encoder)._replace(previous=previous, changed_items=changed_items)
-    slots = plan.find_slots(changed_items)
-    if len(slots := slots[slots != NO_SLOT]):
-        slot_revisions = encoder.read_slot_revisions(slots, slot_revisions)
-    is_available = encoder.get_availabilities(slots) == Availability.AVAILABLE
-    return LibraryStep(previous, encoder, categories, slot_revisions, changed_items, slots, is_available)
 
 
 class RegionLibrary:
@@ -100,15 +71,16 @@ class RegionLibrary:
         self._block_revisions = np.zeros(
             MAX_BLOCK_COUNT, np.uint64
         )  # No slot of the block has changed since.
-        self._change_counts = ChangeCounts(0)
+        self._reset_counts(0)
         self._blocks: dict[int, Frames] = {}
         self._vector_blocks: dict[int, Frames] = {}
-        self._overlays: dict[tuple[int, int], Frames] = {}  # By starting revision and block count.
-        self._overlay_bytes = 0
+        self._overlays = OverlayCache[Frames](budget)
+        self._vector_overlays = OverlayCache[Frames](budget)
+        self._offers = OverlayCache[OfferOverlay](budget)
+        self._rows: RowCache = {}
         self._fill_revision, self._fill_revision_expiry = revision, 0.0
-        self._pending_overlays: dict[tuple[int, int], asyncio.Future[Any]] = {}
         self.apply_step(
-            _read_library(FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region))))
+            read_library(FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region))))
         )
 
     def set_feature_space(self, feature_space: bytes) -> None:
@@ -116,6 +88,8 @@ class RegionLibrary:
         self.encoder = replace(self.encoder, feature_space=feature_space)
         self.last_step = self.last_step._replace(encoder=self.encoder)
         self._full_updates.clear()
+        self._detail_logs.clear()
+        self._rows.clear()
 
     def apply_step(self, step: LibraryStep) -> None:
         # The previous encoder would keep the files of its view mapped.
@@ -123,17 +97,31 @@ class RegionLibrary:
         self.encoder = step.encoder
         plan, revisions = step.encoder.plan, step.slot_revisions[:, step.changed_slots]
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
-        # Nothing that a device received before this revision is still of use.
-        self._first_revision = max(plan.first_revision, step.encoder.view.get_chain(DICTIONARY).max_revision)
+        self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
+        self._detail_logs: dict[int, DetailLog] = {}  # By block count.
+        discard_rows(self._rows, step.changed_slots.tolist())
+        self.first_revision = step.encoder.first_revision
+        max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(step.encoder.view.named_regions), 8)
+        self._overlays.max_bytes = self._offers.max_bytes = max_bytes // 2
+        self._vector_overlays.max_bytes = max_bytes // 16
         np.maximum.at(self._block_revisions, step.changed_slots // BLOCK_SIZE, revisions.max(axis=0))
         counted_revisions = self._change_counts.revisions
-        if counted_revisions[0] != self._first_revision or len(counted_revisions) > step.slot_revisions.size:
-            self._change_counts, revisions = ChangeCounts(self._first_revision), step.slot_revisions
-        self._change_counts.add_changes(revisions)
+        if counted_revisions[0] != self.first_revision or len(counted_revisions) > step.slot_revisions.size:
+            self._reset_counts(self.first_revision)
+            revisions = step.slot_revisions
+        self._change_counts.add_changes(revisions[: Change.WHOLE_ITEM])
+        self._offer_counts.add_changes(revisions[OFFER_CHANGES])
+        self.detail_counts.add_changes(revisions[DETAIL_CHANGES])
         self.is_available[step.changed_slots] = step.is_available
         self.is_available[len(plan.item_numbers) :] = False
         slots = np.flatnonzero(self.is_available)[:SLATE_SIZE]
-        self.min_block_count = max(MIN_BLOCK_COUNT, int(slots.max(initial=0)) // BLOCK_SIZE + 1)
+        self.slate_block_count = int(slots.max(initial=0)) // BLOCK_SIZE + 1  # These can fill a slate.
+        self.min_block_count = max(MIN_BLOCK_COUNT, self.slate_block_count)
+
+    def _reset_counts(self, first_revision: int) -> None:
+        self._change_counts = ChangeCounts(first_revision)
+        self._offer_counts = ChangeCounts(first_revision)
+        self.detail_counts = ChangeCounts(first_revision)
 
     def warm_caches(self) -> None:
         """Encode the blocks, and the overlays of devices that hold or are filling the whole library."""
@@ -154,9 +142,9 @@ class RegionLibrary:
         if is_full and (updates := self._full_updates.get((since_revision, max_count))):
             return updates
         key = since_revision, max_count
-        kept_count = min(kept_count, max_count) if since_revision >= self._first_revision else 0
+        kept_count = min(kept_count, max_count) if since_revision >= self.first_revision else 0
         if not kept_count:
-            since_revision = self._get_fill_revision()
+            since_revision = self.get_fill_revision()
         block_count, vector_count = kept_count, min(vector_count, kept_count)
         contents, frame_count, size = [], 0, 0
         if 0 < vector_count == kept_count < _FAST_FILL_BLOCK_COUNT:
@@ -165,15 +153,8 @@ class RegionLibrary:
         while vector_count < max_count and size < (
             max_size if vector_count < self.min_block_count else min(fill_bytes, max_size)
         ):
-            if vector_count < kept_count:
-                frames = self._get_block(
-                    self._vector_blocks, self.encoder.encode_vectors, vector_count, since_revision
-                )
-            else:
-                frames = self._get_block(
-                    self._blocks, self.encoder.encode_block, vector_count, since_revision
-                )
-                block_count += 1
+            frames = self._get_block(vector_count, vector_count < kept_count, since_revision)
+            block_count += vector_count >= kept_count
             vector_count += 1
             contents.append(frames.content)
             frame_count += frames.frame_count
@@ -197,12 +178,12 @@ class RegionLibrary:
             self._full_updates[key] = updates
         return updates
 
-    def _get_fill_revision(self) -> int:
+    def get_fill_revision(self) -> int:
         """Return the oldest revision of the blocks for an empty device. It changes seldom, and so do they."""
         now = get_monotonic_time()
         if (
             now > self._fill_revision_expiry
-            or self._fill_revision < self._first_revision
+            or self._fill_revision < self.first_revision
             or not self.budget.executor
         ):
             self._fill_revision, self._fill_revision_expiry = (
@@ -211,13 +192,13 @@ class RegionLibrary:
             )
         return self._fill_revision
 
-    def _get_block(
-        self, cache: dict[int, Frames], encode: Callable[[int], Frames], block_index: int, since_revision: int
-    ) -> Frames:
+    def _get_block(self, block_index: int, is_held: bool, since_revision: int) -> Frames:
+        cache = self._vector_blocks if is_held else self._blocks
+        encode = self.encoder.encode_vectors if is_held else self.encoder.encode_block
         frames = cache.get(block_index)
         if frames is None or (
             frames.revision < since_revision
-            and frames.revision < max(self._block_revisions.item(block_index), self._first_revision)
+            and frames.revision < max(self._block_revisions.item(block_index), self.first_revision)
         ):
             frames = cache[block_index] = encode(block_index)
             self.budget.yield_to_event_loop()
@@ -237,36 +218,54 @@ class RegionLibrary:
         rounded_count = min(1 << (block_count - 1).bit_length(), self.encoder.plan.block_count)
         for bits in (_PRECISION_BITS, _COARSE_PRECISION_BITS)[block_count < max_count :]:
             key = counts.round_revision(since_revision, bits), rounded_count
-            frames = self._overlays.get(key)
+            frames = self._overlays.entries.get(key)
             if frames and counts.count_changes(frames.revision) <= change_count >> bits:
                 if frames.feature_space != self.encoder.feature_space:
-                    frames = self._overlays[key] = self.encoder.replace_vectors(frames)
+                    frames = self._overlays.entries[key] = self.encoder.replace_vectors(frames)
                 return frames
             if not self.budget.is_exhausted:
                 break
         return self._encode_overlay(key)
 
-    def _encode_overlay(self, key: tuple[int, int]) -> Frames:
-        if key not in self._pending_overlays:
-            budget, changed = self.budget, find_changed_slots(self.last_step.slot_revisions, *key)
-            encode = partial(self.encoder.encode_overlay, changed)
-            if (
-                not budget.executor
-                or sum(map(len, changed)) + 3 * len(changed.items) <= _MAX_INLINE_ROW_COUNT
-            ):
-                return self._cache_overlay(key, budget.run_encoding(encode))
-            future = asyncio.get_running_loop().run_in_executor(budget.executor, budget.run_encoding, encode)
-            future.add_done_callback(
-                lambda _: self._cache_overlay(key, self._pending_overlays.pop(key).result())
-            )
-            self._pending_overlays[key] = future
-        raise EncodingPendingError(self._pending_overlays[key])
+    def _encode_overlay(self, key: OverlayKey) -> Frames:
+        self._overlays.require_idle(key)
+        changed = find_changed_slots(self.last_step.slot_revisions, *key)
+        row_count = sum(map(len, changed)) + 3 * len(changed.items)
+        return self._overlays.encode_overlay(key, row_count, partial(self.encoder.encode_overlay, changed))
 
-    def _cache_overlay(self, key: tuple[int, int], frames: Frames) -> Frames:
-        max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(self.encoder.view.named_regions), 8)
-        while self._overlays and (key in self._overlays or self._overlay_bytes > max_bytes):
-            evicted = self._overlays.pop(key if key in self._overlays else next(iter(self._overlays)))
-            self._overlay_bytes -= len(evicted.content) + _ENTRY_BYTES
-        self._overlays[key] = frames
-        self._overlay_bytes += len(frames.content) + _ENTRY_BYTES
-        return frames
+    def list_block_frames(self, block_index: int, is_held: bool, since_revision: int) -> list[bytes]:
+        """Return a block for a compact response; if it `is_held`, only its vectors."""
+        frames = self._get_block(block_index, is_held, since_revision)
+        return [_deflate_cached_vectors(frames.content)] if frames.content else []
+
+    def list_changed_vectors(self, since_revision: int) -> list[bytes]:
+        """Return the frames that correct vectors as of `since_revision`."""
+        key = self.detail_counts.round_revision(since_revision, _PRECISION_BITS), 0
+        frames, encoder = self._vector_overlays.entries.get(key), self.encoder
+        if (
+            not frames
+            or frames.revision < self.detail_counts.revisions[-1]
+            or frames.feature_space != encoder.feature_space
+        ):
+            slots = encoder.select_visible(self.last_step.find_slots([Change.WHOLE_ITEM], key[0]))
+            frames = self._vector_overlays.add_overlay(key, encoder.encode_slot_vectors(slots))
+        return [_deflate_cached_vectors(frames.content)] if frames.content else []
+
+    def list_offer_overlays(self, since_revision: int) -> list[OfferOverlay]:
+        if (overlays := self._offer_chains.get(since_revision)) is None:
+            overlays = list_offer_overlays(
+                self._offers, self._offer_counts, self.last_step, since_revision, self.budget.is_exhausted
+            )
+            if len(self._offer_chains) < _MAX_MEMOIZED_COUNT:
+                self._offer_chains[since_revision] = overlays
+        return overlays
+
+    def get_detail_log(self, position: int, block_count: int) -> DetailLog:
+        """Return a log that has the rows from `position` on, for at least `block_count` blocks."""
+        rounded_count = 1 << (block_count - 1).bit_length()
+        log = self._detail_logs.get(rounded_count)
+        if log is None or position < log.first_position:
+            revision = self.detail_counts.round_revision((position >> INDEX_BITS) - 1, 0)
+            log = encode_details(self.last_step, self._rows, revision, rounded_count)
+            self._detail_logs[rounded_count] = log
+        return log

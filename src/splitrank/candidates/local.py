@@ -4,10 +4,12 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from splitrank.candidates.compact import PackLister
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
 from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
 from splitrank.catalog import indexing
 from splitrank.catalog.differences import (
@@ -32,7 +34,7 @@ from splitrank.environment import get_unix_time
 from splitrank.model.shapes import get_layout
 from splitrank.model.weights import decode_weights
 from splitrank.protocol.items import ItemArray
-from splitrank.protocol.messages import SyncRequest, SyncResponse
+from splitrank.protocol.messages import MAX_RESPONSE_BYTES, GatewayAddress, SyncRequest, SyncResponse
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import encode_fields
@@ -60,6 +62,7 @@ class LocalCatalog:
         self._counts = CatalogCounts(count_listing_changes({}, entries), len(items), len(items))
         self._encoders: dict[bytes, ItemEncoder] = {}
         self._indexes: dict[bytes, CandidateIndex] = {}
+        self.pack_lister = PackLister(PackStore(EncodingBudget()))
         self.feature_space = self._fit_encoder()
         self._catalog_id = self.feature_space[:4]
         segment = indexing.index_catalog(self._encoders, entries)
@@ -96,6 +99,7 @@ class LocalCatalog:
             )
             index = index or CandidateIndex(feature_space, state, EncodingBudget(), self._indexes.values())
             index.adopt_state(state)
+            self.pack_lister.packs.adopt_view(self._catalog_id, self.view)
         return self._indexes.setdefault(feature_space, index)
 
     def answer_sync(
@@ -105,7 +109,9 @@ class LocalCatalog:
         model: Model,
         *,
         fill_bytes: int = DEFAULT_FILL_BYTES,
+        max_bytes: int = MAX_RESPONSE_BYTES,
         unix_time: int | None = None,
+        gateways: tuple[GatewayAddress, ...] = (),
         **response_fields: object,
     ) -> bytes:
         """Return the body. A slate's sampled groups depend on `unix_time`; fix it for repeatable runs."""
@@ -117,9 +123,18 @@ class LocalCatalog:
             "server_time": unix_time,
         }
         fields = encode_fields(SyncResponse, unix_time=unix_time, **defaults | response_fields)
-        return self.get_index(model.feature_space).answer_sync(
-            request, claims, model, fields, unix_time, fill_bytes
+        index, gateways_field = (
+            self.get_index(model.feature_space),
+            encode_fields(SyncResponse, gateways=gateways),
         )
+        if request.accepts_compact:
+            return index.answer_compact_sync(
+                request, claims, model, fields, unix_time, self.pack_lister, max_bytes, gateways_field
+            )
+        return index.answer_sync(request, claims, model, fields + gateways_field, unix_time, fill_bytes)
+
+    def read_pack(self, path: str) -> bytes | None:
+        return self.pack_lister.packs.read_pack(path)
 
     def get_records(self, item_ids: Iterable[str]) -> ItemArray:
         item_numbers = np.array([self.entries[item_id].item_number for item_id in item_ids], np.uint32)

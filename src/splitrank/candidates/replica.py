@@ -7,9 +7,10 @@ from prometheus_client import Gauge
 
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.index import CandidateIndex, CatalogState
-from splitrank.candidates.library import compute_step
 from splitrank.candidates.ordered_items import OrderIndex
+from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
+from splitrank.candidates.steps import compute_step
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
@@ -43,6 +44,7 @@ class CatalogReplica(KeyFollower):
         self._builder = RevisionBuilder(BlobStore(store, cache_directory))
         self._adoption_interval = ADOPTION_INTERVAL_SECONDS / time_scale
         self._budget = EncodingBudget()
+        self.packs = PackStore(self._budget)
         self._indexes: dict[bytes, CandidateIndex] = {}
         self._orders: OrderIndex | None = None
 
@@ -86,6 +88,7 @@ class CatalogReplica(KeyFollower):
         if not self._budget.executor:  # The worker is not ready yet.
             await asyncio.to_thread(new_indexes[head.feature_spaces[0]].warm_caches, _MAX_WARMING_CPU_SECONDS)
             self._budget.start_enforcing()
+        self.packs.adopt_view(head.catalog_id, view)
         old_states = [index.state for index in self._indexes.values()]
         for feature_space in self._indexes.keys() - head.feature_spaces:
             del self._indexes[feature_space]

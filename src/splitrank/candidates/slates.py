@@ -6,11 +6,13 @@ else, and a gateway that is busy encoding omits the groups that it has not cache
 
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Sequence
+from functools import lru_cache
 from itertools import zip_longest
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.frames import encode_references
 from splitrank.candidates.library import RegionLibrary
@@ -18,7 +20,11 @@ from splitrank.candidates.ordered_items import OrderedItem
 from splitrank.catalog.pages import MAX_PAGE_COUNT, PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
 from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, ItemNumbers
 from splitrank.model.arrays import IndexArray
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT
+from splitrank.protocol.integers import encode_rice_list, encode_slot_list
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncResponse
+from splitrank.protocol.rows import encode_items
+from splitrank.protocol.tables import ItemTable, encode_table
+from splitrank.protocol.wire import encode_fields
 
 # Group scores, on the scale of popularity. A page has 0.
 RELATED_SCORE = 80
@@ -34,7 +40,6 @@ EXPLORATION_GROUP_SIZE = 2
 NEW_ITEM_EXPOSURE = 1.6  # The new items' share of slates, over their share of the catalog.
 MAX_NEW_ITEM_COUNT = 192
 _MIN_NEW_GROUP_SIZE = 4
-_MAX_INLINE_GROUP_BYTES = 100_000
 # At a time, all devices share this many groups of new and of explored items, so that they stay cached.
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
@@ -65,6 +70,8 @@ _EMPTY_GROUP = _Group(b"", b"")
 
 
 class SlateBuilder:
+    _max_inline_group_bytes = 100_000
+
     def __init__(self, library: RegionLibrary, counts: CatalogCounts) -> None:
         self._library = library
         self._encoder = library.encoder
@@ -205,12 +212,10 @@ class SlateBuilder:
                 scores = np.append(
                     scores, self._encoder.get_popularities(self._encoder.plan.item_numbers[others])
                 )
-            group = (
-                _Group(encode_references(slots.astype(np.uint16).tobytes(), scores.tobytes()), b"\0")
-                if len(slots)
-                else _EMPTY_GROUP
+            cached = self._pages[key] = (
+                self._encode_page(slots, scores) if len(slots) else _EMPTY_GROUP,
+                slots,
             )
-            cached = self._pages[key] = group, slots
         self._checked_pages[key] = cached[0]
         return cached[0]
 
@@ -230,24 +235,32 @@ class SlateBuilder:
         item_numbers = list_items(self, argument, held_count)
         slots = encoder.plan.find_slots(item_numbers)
         is_held = slots < held_count * BLOCK_SIZE
-        frames = []
+        references = inline_items = _EMPTY_GROUP
         if is_held.any():  # The device knows whether these are available.
-            frames.append(
-                encode_references(
-                    slots[is_held].tobytes(), encoder.get_popularities(item_numbers[is_held]).tobytes()
-                )
-            )
+            popularities = encoder.get_popularities(item_numbers[is_held]).tobytes()
+            references = self._encode_references(slots[is_held].tobytes(), popularities, score)
         others = item_numbers[~is_held]
         for item_number in others.tolist() + [argument] * (list_items is SlateBuilder._list_related_items):
             self._group_keys.setdefault(item_number, set()).add(key)
         if len(others):
             is_available = encoder.view.get_availabilities(encoder.region, others) == Availability.AVAILABLE
             others = others[is_available][:max_inline_count]
-        while len(others) and len(frame := encoder.encode_inline_items(others)) > _MAX_INLINE_GROUP_BYTES:
+        while len(others):
+            group = self._encode_items(encoder.read_inline_items(others), score)
+            if len(group.content) <= self._max_inline_group_bytes:
+                inline_items = group
+                break
             others = others[: len(others) // 2]
-        if len(others):
-            frames.append(frame)
-        return _Group(b"".join(frames), bytes([score] * len(frames)))
+        return _Group(references.content + inline_items.content, references.scores + inline_items.scores)
+
+    def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
+        return _Group(encode_references(slots.astype(np.uint16).tobytes(), scores.tobytes()), b"\0")
+
+    def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
+        return _Group(encode_references(slots, popularities), bytes([score]))
+
+    def _encode_items(self, table: ItemTable, score: int) -> _Group:
+        return _Group(encode_table(table), bytes([score]))
 
     def _list_explored_items(self, turn: int, _held_count: int) -> ItemNumbers:
         return _sample_range(0, self._counts.first_new_item_number, turn, EXPLORATION_GROUP_SIZE)
@@ -261,12 +274,43 @@ class SlateBuilder:
         return np.asarray(related_items[related_items < self._counts.next_item_number])
 
     def _encode_category(self, category: int, held_count: int) -> list[_Group]:
-        frames = self._categories.encode_groups(
+        parts = self._categories.list_groups(
             category, held_count * BLOCK_SIZE, CATEGORY_GROUP_SIZE, CATEGORY_WALK_LENGTH
         )
-        groups = [_Group(frame, bytes([CATEGORY_SCORE])) for frame in frames]
+        groups = [self._encode_references(*part, CATEGORY_SCORE) for part in parts]
         self._category_groups[category << 8 | held_count] = groups
         return groups
+
+
+class CompactSlateBuilder(SlateBuilder):
+    """Its groups are fields of a compact response, and have no separate scores."""
+
+    _max_inline_group_bytes = 4500
+
+    def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
+        order = slots.argsort()
+        popularities = self._encoder.get_popularities(self._encoder.plan.item_numbers[slots[order]])
+        offsets = scores[order].astype(np.int64) - popularities
+        return _create_compact_group(
+            slots=encode_slot_list(slots[order]), score_offsets=encode_rice_list(offsets << 1 ^ offsets >> 63)
+        )
+
+    def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
+        return _encode_compact_references(slots, score)
+
+    def _encode_items(self, table: ItemTable, score: int) -> _Group:
+        return _create_compact_group(score=score, items=b"".join(encode_items(table)))
+
+
+def _create_compact_group(**fields: object) -> _Group:
+    return _Group(encode_fields(SyncResponse, groups=[fields]), b"")
+
+
+@lru_cache(maxsize=1 << 14)
+def _encode_compact_references(slots: bytes, score: int) -> _Group:
+    return _create_compact_group(
+        score=score, slots=encode_slot_list(np.sort(np.frombuffer(slots, np.uint16)))
+    )
 
 
 def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:

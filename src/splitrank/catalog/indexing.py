@@ -8,6 +8,7 @@ import numpy as np
 
 from splitrank.catalog.demand import estimate_popularity
 from splitrank.catalog.display_encoder import create_dictionary, encode_displays
+from splitrank.catalog.edits import index_edits
 from splitrank.catalog.encoder import ItemEncoder, compute_popularity
 from splitrank.catalog.item import CatalogError, CatalogItem, Offer
 from splitrank.catalog.segments import Segment, assign_revision, create_table, merge_segments
@@ -262,7 +263,7 @@ def finish_segment(view: CatalogView, segment: Segment, revision: int) -> Segmen
         stored = view.get_chain(PRIORS).get_rows(priors.keys, PRIOR_DTYPE)
         distances = [abs(stored[name].astype(np.int16) - column) for name, column in priors.columns.items()]
         segment = segment | {PRIORS: priors.select_rows(np.maximum(*distances) >= MIN_PRIOR_CHANGE)}
-    segment = assign_revision(segment, revision)
+    segment = assign_revision(segment | index_edits(view, segment), revision)
     if (
         len(view.named_regions | (regions := CatalogView([segment]).list_used_regions())) > MAX_REGION_COUNT
         and regions

@@ -15,6 +15,7 @@ from splitrank.catalog.view import (
     AVAILABILITIES,
     DEFAULT_REGION,
     ITEMS,
+    LOST_RELATIVES,
     OVERRIDE_DTYPE,
     PLANS,
     RELATED,
@@ -101,7 +102,7 @@ def plan_libraries(
     sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes
     regions, segment = _select_plan_regions(view)
     regions_without_pages = []
-    has_moved_relative = np.zeros(len(item_numbers), np.bool_)
+    has_moved_relative, has_lost_relative = np.zeros((2, len(item_numbers)), np.bool_)
     for region in regions:
         old_plan, old_revisions = view.get_plan(region)
         order = _order_candidates(view, region, records, old_plan)
@@ -111,9 +112,9 @@ def plan_libraries(
         if plan is None:
             plan, kept_slots = item_numbers[order[:capacity]], np.zeros(0, np.intp)
         elif len(kept_slots := np.flatnonzero(plan[: len(old_plan)] == old_plan)) < len(plan):
-            moved_items = np.concatenate([np.delete(plan, kept_slots), np.delete(old_plan, kept_slots)])
             indexes = np.flatnonzero(np.isin(item_numbers, plan))
-            has_moved_relative[indexes] |= np.isin(related_items[indexes], moved_items).any(axis=1)
+            for flags, numbers in ((has_moved_relative, plan), (has_lost_relative, old_plan)):
+                flags[indexes] |= np.isin(related_items[indexes], np.delete(numbers, kept_slots)).any(axis=1)
         slots = np.arange(max(len(plan), len(old_plan), view.count_plan_rows(region), 1), dtype=np.uint16)
         revisions = np.full(len(slots), revision, np.uint64)
         revisions[kept_slots] = old_revisions[kept_slots]
@@ -134,6 +135,7 @@ def plan_libraries(
         rows = view.get_chain(name).get_rows(item_numbers[has_moved_relative], RELATED_DTYPE)
         if rows["is_set"].any():
             segment[name] = create_table(item_numbers[has_moved_relative], rows).select_rows(rows["is_set"])
+    segment[LOST_RELATIVES] = create_table(item_numbers[has_lost_relative], None)
     planned_view = CatalogView([*view.segments, assign_revision(segment, revision)])
     pages = plan_pages(planned_view, b"", create_initial_weights(), regions_without_pages)
     return assign_revision(segment | pages, revision)

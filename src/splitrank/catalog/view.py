@@ -27,6 +27,9 @@ VECTORS = "vectors/"
 RELATED = "related/"  # From orders, views and titles, unless SUPPLIED overrides it as a region would.
 SUPPLIED = "supplied"
 PAIRS = "pairs/"  # By source: what related_items.py derives RELATED from.
+# If a row has the revision of the item's in ITEMS, only the end of the display changed since `base_revision`.
+EDITS = "edits"
+LOST_RELATIVES = "lost_relatives"  # Without columns. Rewritten when a related item leaves a library.
 # Other tables.
 KEYS = "keys"  # By the item key that tokens carry.
 PLANS = "plans/"  # By slot.
@@ -48,6 +51,7 @@ VECTOR_DTYPE = _select_fields("vector")
 OFFSET_DTYPE = np.dtype([("popularity_offset", "i1")])
 EXPIRATION_DTYPE = np.dtype([("time", "<u4")])
 REVISION_DTYPE = np.dtype([("revision", "<u8")])
+EDIT_DTYPE = np.dtype([("base_revision", "<u8"), ("kept_length", "<u2")])
 # A regional row without `is_set` records that the default applies again.
 OVERRIDE_DTYPE = np.dtype([("is_set", "?")])
 PRICE_BUCKET_DTYPE = np.dtype([("is_set", "?"), ("price_bucket", "u1")])

@@ -39,6 +39,8 @@ class GatewayConfig(Section, frozen=True):
     device_request_limit: PositiveInt = 100  # Requests from one device to one worker, in 10 s of wall time.
     device_byte_limit: PositiveInt = 8 << 20  # Sync bytes from one worker to one device, in about 10 minutes.
     download_bytes_per_second: PositiveFloat = 100e6  # For each worker, of files that need no token.
+    # A CDN or caching proxy whose origin is the gateways. Devices download packs from it.
+    pack_url: Annotated[str, msgspec.Meta(pattern=r"^(https?://[!-~]+)?$", max_length=200)] = ""
     # Sent to devices; see RetryParameters in splitrank.proto for the bounds. 0 selects the SDK's default.
     initial_backoff_ms: UInt32 = 0
     max_backoff_ms: UInt32 = 0

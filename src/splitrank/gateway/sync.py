@@ -5,8 +5,10 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
+from splitrank.candidates.compact import PackLister
 from splitrank.candidates.index import CandidateIndex
 from splitrank.candidates.library import DEFAULT_FILL_BYTES
+from splitrank.candidates.packs import PackStore
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.gateway import metrics
@@ -38,7 +40,11 @@ class SyncService:
     """Answers from memory, so syncs continue while the store is down."""
 
     def __init__(
-        self, config: NodeConfig, receipt_key: bytes, get_outcome: Callable[[LogPosition], Outcome]
+        self,
+        config: NodeConfig,
+        receipt_key: bytes,
+        get_outcome: Callable[[LogPosition], Outcome],
+        packs: PackStore,
     ) -> None:
         self.release: Release | None = None  # None until this worker has caught up with the store.
         self.is_stale = False
@@ -49,6 +55,7 @@ class SyncService:
         self._retry_parameters = config.gateway.get_retry_parameters()
         self._time_scale = config.time_scale
         self._sync_interval_ms = int(config.gateway.sync_interval_seconds * 1000)
+        self.pack_lister = PackLister(packs, config.gateway.pack_url, self._sync_interval_ms)
         self._shared_fields = b""  # What every response has in common, encoded once a second.
         self._shared_fields_key: tuple[object, ...] = ()
 
@@ -83,15 +90,29 @@ class SyncService:
                 key,
                 self._encode_shared_fields(now, shed_level, index),
             )
-        fields = self._shared_fields + self.directory.encode_gateways(claims.device_id)
+            self.pack_lister.is_overloaded = shed_level > ShedLevel.NONE
+        fields, gateways_field = self._shared_fields, self.directory.encode_gateways(claims.device_id)
         for receipt in request.receipts:
             fields += self._resolve_receipt(claims.device_id, receipt)
         is_personalized = shed_level < ShedLevel.PERSONALIZATION
-        fill_bytes = min(_FILL_BYTES.get(shed_level, 0), max_bytes)
         variant = variants.select_variant(claims)
-        body = index.answer_sync(
-            request, claims, model, fields, server_time, fill_bytes, is_personalized, variant
-        )
+        if request.accepts_compact:
+            body = index.answer_compact_sync(
+                request, claims, model, fields, server_time, self.pack_lister, max_bytes, gateways_field,
+                is_personalized, variant,
+            )  # fmt: skip
+        else:
+            fill_bytes = min(_FILL_BYTES.get(shed_level, 0), max_bytes)
+            body = index.answer_sync(
+                request,
+                claims,
+                model,
+                fields + gateways_field,
+                server_time,
+                fill_bytes,
+                is_personalized,
+                variant,
+            )
         lag = model.version - request.model_version
         metrics.SYNCS.counts["personalized" if is_personalized else "generic"] += 1
         metrics.SYNC_LIBRARIES.counts[index.classify_library(request, claims.region)] += 1

@@ -108,7 +108,7 @@ class GatewayWorker:
             int(config.gateway.device_byte_limit * max(config.time_scale, 1)),
         )
         receipt_key = read_secret(self._secret_files.receipt_key)
-        self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome)
+        self._sync_service = SyncService(config, receipt_key, self._versions.get_outcome, self._catalog.packs)
         self._certificate = GatewayCertificate(config) if config.gateway.tls_enabled else None
         core_count = len(get_available_cores())
         self._worker_count = get_worker_count(config.gateway)
@@ -117,6 +117,7 @@ class GatewayWorker:
         self._unready_reason = ""  # If set, the worker is not ready although it answers requests.
         self.draining = asyncio.Event()
         self.load_monitor = LoadMonitor()
+        self._downloads = DownloadService(self.load_monitor, config.gateway.download_bytes_per_second)
         token_keys = load_token_keys(self._secret_files.token_keys)
         self.sealer = TicketSealer(
             stores.control, token_keys, validates_port=config.gateway.are_addresses_hidden
@@ -133,9 +134,10 @@ class GatewayWorker:
             handle_message=self.service.handle_message,
             sealer=self.sealer,
             load_monitor=self.load_monitor,
-            downloads=DownloadService(self.load_monitor, config.gateway.download_bytes_per_second),
+            downloads=self._downloads,
             preview_directory=config.preview_directory,
             versions=self._versions,
+            packs=self._catalog.packs,
             get_unready_reason=self.get_unready_reason,
         )
 
@@ -218,6 +220,7 @@ class GatewayWorker:
     def _update_release(self) -> None:
         """Switch to the latest version once the index of its feature space is loaded, and not before."""
         service, manifest = self._sync_service, self._versions.latest
+        service.pack_lister.lists_packs = self._downloads.has_spare_capacity()
         settings = self._settings.get_settings(get_unix_time())
         live_nodes = self._membership.live_nodes
         if self.draining.is_set():

@@ -2,6 +2,7 @@
 
 import logging
 from dataclasses import dataclass, replace
+from typing import Any
 
 import msgspec
 
@@ -11,7 +12,7 @@ from splitrank.model.shapes import DEFAULT_SHAPE, ShapeError, convert_weights, g
 from splitrank.model.weights import FEATURE_SCHEMA, Weights, decode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import Message, ProtocolError, UInt32, UInt53
-from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, LibraryId
+from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, Continuation, LibraryId, SyncRequest
 from splitrank.protocol.rules import NO_RULES, FeedRules
 from splitrank.protocol.sync_body import SyncBody, decode_promoted_updates
 from splitrank.protocol.tables import ItemTable
@@ -40,6 +41,9 @@ class SyncState(Message, frozen=True, kw_only=True):
     clock_offset_seconds: float = 0.0  # The server's Unix time minus the device's.
     price_time: float = 0.0  # Unix time on the device's clock at which the catalog revision was current.
     rules: FeedRules = NO_RULES
+    continuation: Continuation = b""
+    hidden_block_count: BlockCount = 0
+    detail_lag: UInt53 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True, eq=False)
@@ -49,8 +53,20 @@ class Cache:
     state: SyncState = SyncState()  # noqa: RUF009
     model: Model | None = None
     weights: Weights | None = None  # None unless this app can apply `model` to the items.
-    library: Library = EMPTY_LIBRARY
+    library: Library = EMPTY_LIBRARY  # The blocks that may be shown.
     slate: Slate | None = None
+    library_with_hidden_blocks: Library | None = None  # None unless it has more blocks than `library`.
+
+    @property
+    def held_library(self) -> Library:
+        return self.library_with_hidden_blocks or self.library
+
+    def replace_library(self, held_library: Library) -> "Cache":
+        shown_count = self.state.block_count - self.state.hidden_block_count
+        if shown_count >= held_library.block_count:
+            return replace(self, library=held_library, library_with_hidden_blocks=None)
+        library = held_library.resize_blocks(shown_count)
+        return replace(self, library=library, library_with_hidden_blocks=held_library)
 
     @property
     def model_version(self) -> int:
@@ -66,9 +82,28 @@ class Cache:
         is_complete = self.slate and self.model and self.model.feature_space == self.feature_space
         return self.feature_space if is_complete else b""
 
+    def create_request(self, token: bytes, *, accepts_compact: bool, **fields: Any) -> SyncRequest:
+        """Return a request with this cache's cursor, and with the other `fields`."""
+        state = self.state
+        return SyncRequest(
+            token=token,
+            model_version=state.model_version,
+            feature_space=self.reported_feature_space,
+            slate_counter=state.slate_counter,
+            library_id=state.library_id,
+            catalog_revision=state.catalog_revision - (0 if accepts_compact else state.detail_lag),
+            block_count=state.block_count,
+            vector_block_count=state.vector_block_count if self.reported_feature_space else 0,
+            rules_digest=state.rules.digest,
+            rules_revision=state.rules.revision,
+            accepts_compact=accepts_compact,
+            continuation=state.continuation if accepts_compact else b"",
+            **fields,
+        )
+
     def remove_items(self) -> "Cache":
         """Return the cache that a client with only a cursor would have."""
-        return replace(self, library=EMPTY_LIBRARY, slate=self.slate and EMPTY_SLATE)
+        return replace(self, slate=self.slate and EMPTY_SLATE).replace_library(EMPTY_LIBRARY)
 
     def remove_personalization(self) -> "Cache":
         """Return the cache without what followed from the token's orders, segment and experiment unit."""
@@ -83,14 +118,14 @@ class Cache:
         """Return the cache with at most `block_count` blocks, and a cursor that says so."""
         if block_count >= self.state.block_count:
             return self
-        vector_block_count = min(self.state.vector_block_count, block_count)
-        return replace(
-            self,
-            state=msgspec.structs.replace(
-                self.state, block_count=block_count, vector_block_count=vector_block_count
-            ),
-            library=self.library.resize_blocks(min(block_count, self.library.block_count)),
+        state = msgspec.structs.replace(
+            self.state,
+            block_count=block_count,
+            vector_block_count=min(self.state.vector_block_count, block_count),
+            hidden_block_count=max(self.state.hidden_block_count - (self.state.block_count - block_count), 0),
         )
+        library = self.held_library.resize_blocks(min(block_count, self.held_library.block_count))
+        return replace(self, state=state).replace_library(library)
 
 
 def get_usable_weights(model: Model | None, feature_space: bytes, max_feature_schema: int) -> Weights | None:
@@ -120,7 +155,7 @@ def _validate_response(cache: Cache, body: SyncBody, promoted_updates: list[Item
         if compute_digest(received.weights) != received.weights_digest:
             raise ProtocolError(f"the weights of version {received.version} do not match their digest")
     for table in (*body.updates, *body.groups, *promoted_updates):
-        if table.vectors is not None and table.feature_space != model.feature_space:
+        if table.vectors is not None and table.feature_space not in (None, model.feature_space):
             raise ProtocolError(f"a table's vectors lack the feature_space of version {model.version}")
     if response.kept_block_count > state.block_count:
         raise ProtocolError(f"kept_block_count {response.kept_block_count} exceeds {state.block_count}")
@@ -148,7 +183,9 @@ def apply_sync_response(
     )
     rules = cache.state.rules if keeps_rules else response.rules or NO_RULES
     if keeps_items:
-        library = cache.library if response.kept_block_count else create_library(response.display_dictionary)
+        library = (
+            cache.held_library if response.kept_block_count else create_library(response.display_dictionary)
+        )
         library = library.resize_blocks(response.kept_block_count).resize_blocks(response.block_count)
         if model.feature_space != cache.feature_space:
             library = library.drop_vectors()
@@ -158,7 +195,7 @@ def apply_sync_response(
         )
         promoted = promoted.resize_blocks(-(-rules.promoted_item_count // BLOCK_SIZE))
         promoted = promoted.apply_updates(promoted_updates)
-        slate = create_slate(body.groups, response.group_scores, promoted)
+        slate = create_slate(body.groups, response.group_scores, promoted, library)
     state = SyncState(
         model_version=model.version,
         feature_space=model.feature_space,
@@ -174,6 +211,9 @@ def apply_sync_response(
         clock_offset_seconds=(response.unix_time or unix_time) - float(unix_time),
         price_time=float(unix_time) - response.catalog_age_seconds,
         rules=rules,
+        continuation=response.continuation,
+        hidden_block_count=response.hidden_block_count,
+        detail_lag=response.detail_lag,
     )
     weights = get_usable_weights(rules.frozen_model or model, model.feature_space, max_feature_schema)
-    return Cache(state=state, model=model, weights=weights, library=library, slate=slate)
+    return Cache(state=state, model=model, weights=weights, slate=slate).replace_library(library)

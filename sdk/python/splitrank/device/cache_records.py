@@ -68,14 +68,14 @@ def encode_cache_changes(
         changes[key] = value
         return RecordSummary(zlib.crc32(value), len(value))
 
-    library, dictionary = cache.library, stored.dictionary
+    library, dictionary = cache.held_library, stored.dictionary
     if cache.model is not None and cache.model is not previous.model:
         put_record(_MODEL_KEY, encode_frame(cache.model))
     if library.dictionary != previous.library.dictionary or len(library.dictionary) != dictionary.size:
         dictionary = put_record(_DICTIONARY_KEY, library.dictionary)
     parts = []
     for part_index, part in enumerate(BLOCK_PARTS):
-        changed_indexes = find_changed_blocks(previous.library, library, part)
+        changed_indexes = find_changed_blocks(previous.held_library, library, part)
         parts.append(
             [
                 put_record(part.get_key(index), encode_part(library, part, index))
@@ -133,7 +133,6 @@ def load_cache(records: Mapping[str, bytes], stored: StateRecord, options: Devic
         weights=get_usable_weights(
             model and (state.rules.frozen_model or model), state.feature_space, options.max_feature_schema
         ),
-        library=decode_library(blocks, dictionary),
         slate=slate,
-    )
+    ).replace_library(decode_library(blocks, dictionary))
     return cache.limit_blocks(len(blocks)) if options.keeps_items else cache

@@ -14,6 +14,7 @@ from splitrank.device.migration import load_format_1_gateways
 from splitrank.device.networks import NETWORKS_KEY, NetworkHistory, NetworksRecord
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.packs import MAX_CDN_FAILURE_COUNT, PACK_SPENDING_KEY, PackDownloads, PackSpending
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD, REVOCATION_MESSAGE, RecordStore, read_record
 from splitrank.device.scheduler import Attempt, RequestType, Route, Scheduler
 from splitrank.device.storage import Changes, Storage, StorageError
@@ -29,6 +30,7 @@ from splitrank.protocol.messages import (
     SYNC_PATH,
     UPLOADS_PATH,
     GatewayAddress,
+    PackReference,
     RetryParameters,
     SyncRequest,
     UploadRequest,
@@ -43,6 +45,7 @@ _GATEWAYS_KEY = "gateways"
 _LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
 _STORAGE_RETRY_SECONDS = 16.0
+_CDN_RETRY_SECONDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -53,8 +56,10 @@ class _GatewaysRecord(Message, frozen=True):
 
 class _SentRequest(NamedTuple):
     attempt: Attempt
-    receipts: Sequence[PendingReceipt]  # Of a sync.
-    upload_id: bytes  # Of an upload.
+    receipts: Sequence[PendingReceipt] = ()  # Of a sync.
+    upload_id: bytes = b""  # Of an upload.
+    downloaded_packs: Sequence[bytes] = ()  # Those that a sync reported.
+    pack: PackReference | None = None  # Of a download.
 
 
 class ProtocolClient:
@@ -95,6 +100,9 @@ class ProtocolClient:
         self._stored_tickets = self.tickets.get_record().tickets
         self._observer = guard_observer(options.observer)
         self._options = options
+        self.packs = PackDownloads(options, read_record(records, PACK_SPENDING_KEY, PackSpending))
+        self._pack_url = ""
+        self._accepts_compact = options.accepts_compact
         self._installer = Installer(records, options)
         if format_1_gateways := load_format_1_gateways(records):
             self.gateways.set_listed(format_1_gateways)
@@ -134,6 +142,7 @@ class ProtocolClient:
             self._log_error(REVOCATION_MESSAGE, logging.ERROR)
         if not self.scheduler.is_in_session:
             self.tickets.delete_exposed()
+            self._accepts_compact, self.packs.cdn_failure_count = self._options.accepts_compact, 0
             self.scheduler.start_session()
             if self.scheduler.is_sync_pending():
                 self.gateways.reset_order()
@@ -257,6 +266,8 @@ class ProtocolClient:
         try:
             if request.datagram and response.status == USE_HTTPS_STATUS:
                 self.scheduler.require_https(sent.attempt)
+            elif sent.pack:
+                self._finish_download(sent.attempt, sent.pack, response)
             elif response.status != HTTPStatus.OK:
                 self._handle_refusal(sent, response)
             elif request.path == SYNC_PATH:
@@ -287,6 +298,9 @@ class ProtocolClient:
         has_upload = is_allowed and self.uploader.queue.queued
         self.scheduler.set_paused(RequestType.SYNC, self.store.is_revoked)
         self.scheduler.set_paused(RequestType.UPLOAD, self.store.is_revoked or not has_upload)
+        self.scheduler.set_paused(
+            RequestType.PACK, self.store.is_revoked or not self.packs.get_next_reference()
+        )
 
     def _run_sync_callbacks(self) -> None:
         while self._sync_callbacks and not self.scheduler.is_sync_pending():
@@ -310,8 +324,11 @@ class ProtocolClient:
             self._run_logged(lambda: self._commit({}))
 
     def _create_request(self, attempt: Attempt) -> Request | None:
+        if attempt.request_type is RequestType.PACK:
+            return self._create_download(attempt)
         if attempt.request_type is RequestType.SYNC:
-            sent = _SentRequest(attempt, self.uploader.queue.receipts[:MAX_RECEIPTS_PER_SYNC], b"")
+            receipts = self.uploader.queue.receipts[:MAX_RECEIPTS_PER_SYNC]
+            sent = _SentRequest(attempt, receipts, downloaded_packs=tuple(self.packs.contents))
             path, body = SYNC_PATH, encode_message(self._create_sync_request(sent.receipts))
         else:
             queued = self.uploader.queue.queued[0]
@@ -349,27 +366,67 @@ class ProtocolClient:
         return request
 
     def _create_sync_request(self, receipts: Sequence[PendingReceipt]) -> SyncRequest:
-        cache = self.cache
-        return SyncRequest(
-            token=self._token,
-            model_version=cache.model_version,
-            feature_space=cache.reported_feature_space,
-            slate_counter=cache.state.slate_counter,
-            library_id=cache.state.library_id,
-            catalog_revision=cache.state.catalog_revision,
-            block_count=cache.state.block_count,
-            vector_block_count=cache.state.vector_block_count if cache.reported_feature_space else 0,
+        return self.cache.create_request(
+            self._token,
+            accepts_compact=self._accepts_compact,
             max_block_count=self._installer.get_max_block_count(),
             max_feature_schema=self._options.max_feature_schema,
-            rules_digest=cache.state.rules.digest,
-            rules_revision=cache.state.rules.revision,
             receipts=tuple(each.receipt for each in receipts),
+            downloaded_pack_count=len(self.packs.contents) * self._accepts_compact,
+            max_pack_bytes=self.packs.get_max_pack_bytes() * self._accepts_compact,
         )
+
+    def _list_packs(self, references: Sequence[PackReference], pack_url: str = "") -> None:
+        previous = self.packs.get_next_reference()
+        self.packs.set_references(references)
+        self._pack_url = pack_url if self.gateways.is_usable(GatewayAddress(pack_url)) else ""
+        if not previous or previous != self.packs.get_next_reference():
+            self.scheduler.cancel(RequestType.PACK)
+        if references:
+            self.scheduler.request(RequestType.PACK)
+
+    def _create_download(self, attempt: Attempt) -> Request:
+        reference, gateways = self.packs.get_next_reference(), self.gateways.rotate(attempt.gateway_index)
+        assert reference is not None
+        if self._pack_url and self.packs.cdn_failure_count < MAX_CDN_FAILURE_COUNT:
+            gateways = (GatewayAddress(self._pack_url),)
+            self.packs.cdn_failure_count += 1  # Until it succeeds.
+        request = Request(
+            path=reference.path,
+            body=b"",
+            gateways=gateways,
+            download=self.packs.start_download(),
+            attempt=attempt,
+            due_time=attempt.due_time,
+            failure_count=attempt.failure_count + attempt.index,
+        )
+        self._sent[request] = _SentRequest(attempt, pack=reference)
+        return request
+
+    def _finish_download(self, attempt: Attempt, reference: PackReference, response: Response) -> None:
+        is_from_cdn = response.gateway.url == self._pack_url
+        if response.status in (
+            HTTPStatus.OK,
+            HTTPStatus.PARTIAL_CONTENT,
+            HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
+        ):
+            self.packs.finish_download(reference)
+            self.packs.cdn_failure_count *= not is_from_cdn
+            self.scheduler.record_success(attempt)
+            self.scheduler.request(RequestType.PACK if self.packs.get_next_reference() else RequestType.SYNC)
+            return
+        self._log_error(f"status {response.status} for a pack from {response.gateway.url}")
+        if is_from_cdn:
+            self.scheduler.record_failure(attempt, _CDN_RETRY_SECONDS)
+        else:  # The gateway lacks the pack or is busy. A later response lists packs again.
+            self._list_packs(())
 
     def _install(self, sent: _SentRequest, response: Response) -> None:
         arrival_time = self.clock.get_monotonic_time()
         options = self._options
-        body = (decode_sync_body if options.keeps_items else skim_sync_body)(response.body)
+        body = (decode_sync_body if options.keeps_items else skim_sync_body)(
+            response.body, sent.downloaded_packs
+        )
         message = body.response
         if len(message.outcomes) != len(sent.receipts):
             raise ProtocolError(f"expected {len(sent.receipts)} outcomes, got {len(message.outcomes)}")
@@ -381,12 +438,14 @@ class ProtocolClient:
             keeps_items=options.keeps_items,
         )
 
+        gateways = message.gateways if message.gateways or not message.continuation else self.gateways.listed
+
         def commit_changes(changes: Changes) -> None:
-            changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(message.gateways))}
+            changes = {**changes, _GATEWAYS_KEY: encode_frame(_GatewaysRecord(gateways))}
             self.uploader.apply_sync(sent.receipts, message.outcomes, message.server_time, changes)
 
         self._installer.install_cache(cache, commit_changes)
-        self.gateways.set_listed(message.gateways, response.gateway)
+        self.gateways.set_listed(gateways, response.gateway)
         if message.catalog_age_seconds > MAX_CATALOG_AGE_SECONDS:
             self.gateways.avoid(response.gateway, options.random_source)
         self.scheduler.record_sync_success(
@@ -398,6 +457,9 @@ class ProtocolClient:
         if sent.attempt.route is Route.PROBE:  # Store that this network blocks UDP.
             self._run_logged(lambda: self._commit({}))
         self._request_uploads()
+        self._list_packs(message.packs, message.pack_url)
+        if self.packs.is_complete and tuple(self.packs.contents) != sent.downloaded_packs:
+            self.scheduler.request(RequestType.SYNC)  # The last one arrived during this sync.
         self.on_install(self.cache)
         self._observer.on_install(self.cache)
 
@@ -421,6 +483,10 @@ class ProtocolClient:
         elif sent.upload_id and refusal.code in PERMANENT_UPLOAD_REFUSALS:
             self._finish_upload(sent, self.uploader.queue.remove_upload(sent.upload_id))
             self._observer.on_upload_refusal(sent.upload_id, refusal)
+        elif refusal.code == RefusalCode.MALFORMED and self._accepts_compact:
+            self._accepts_compact = False  # The gateway may be of release 0.2.0.
+            self._list_packs(())
+            self.scheduler.record_failure(sent.attempt)
         elif refusal.code == RefusalCode.INVALID_TOKEN:
             self.scheduler.record_token_refusal(sent.attempt, refusal.retry_after_ms / 1000)
             self._observer.on_token_refusal()
@@ -440,6 +506,7 @@ class ProtocolClient:
             FORMAT_KEY: FORMAT_RECORD,
             TICKETS_KEY: encode_frame(tickets),
             NETWORKS_KEY: encode_frame(self.scheduler.networks.record),
+            PACK_SPENDING_KEY: encode_frame(self.packs.spending),
             _LOGOUT_KEY: self.logout_token_digest,
         }
         self.store.commit({**changes, **own_changes})

@@ -54,7 +54,7 @@ class GatewayList:
 
         So a device keeps its connection, leaves a draining gateway, and gives one that joins its share.
         """
-        previous, self.listed = self.listed, tuple(filter(self._is_usable, listed))[:MAX_GATEWAY_COUNT]
+        previous, self.listed = self.listed, tuple(filter(self.is_usable, listed))[:MAX_GATEWAY_COUNT]
         listed_urls = {gateway.url for gateway in self.listed}
         current_url = current.url if current else None
         is_dropped = current_url not in listed_urls and (
@@ -79,7 +79,7 @@ class GatewayList:
         first_index %= len(self.ordered)
         return self.ordered[first_index:] + self.ordered[:first_index]
 
-    def _is_usable(self, gateway: GatewayAddress) -> bool:
+    def is_usable(self, gateway: GatewayAddress) -> bool:
         try:
             is_tls = parse_endpoint(gateway.url).is_tls
         except ValueError:

@@ -21,7 +21,7 @@ from splitrank.protocol.items import (
     compute_price_bucket,
 )
 from splitrank.protocol.messages import BLOCK_SIZE
-from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable
+from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
 # Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
 EMPTY_SLOT = np.zeros(
@@ -130,20 +130,33 @@ class _Editor:
         self._library = library
         self._columns = dict(library.columns)
         self._texts: dict[str, dict[int, bytes]] = {name: {} for name in TEXT_NAMES}
+        self._emptied_slots: list[NDArray[np.uint16]] = []
 
     def apply_update(self, table: ItemTable) -> None:
         assert table.slots is not None
         rows = np.flatnonzero(table.slots < self._library.slot_count)
         values: dict[str, NDArray[Any]] = {}
         texts: dict[str, list[bytes]] = {}
-        if table.displays is None:
+        if table.empties_slots:
+            self._empty_slots(table.slots[rows])
+            self._emptied_slots.append(table.slots)
+            return
+        if table.related_slots is not None:
+            self._delete_related_slots()
+        if table.attributes is None:
             rows = rows[self._columns["item_number"][table.slots[rows]] != NO_ITEM_NUMBER]
         else:
             values = {name: EMPTY_SLOT[name] for name in COLUMN_NAMES} | {"availability": np.ones(1, "u1")}
             texts = dict.fromkeys(TEXT_NAMES, [b""] * len(rows))
-            texts["display"] = [table.displays[row] for row in rows.tolist()]
         if not len(rows):
             return
+        if table.displays is not None:
+            texts["display"] = [table.displays[row] for row in rows.tolist()]
+        if table.kept_lengths is not None:
+            values["item_number"] = self._columns["item_number"][table.slots[rows]]
+            for index, (row, slot) in enumerate(zip(rows.tolist(), table.slots[rows].tolist(), strict=True)):
+                held = self._texts["display"].get(slot) or self._library.get_text("display", slot)
+                texts["display"][index] = held[: table.kept_lengths[row]] + texts["display"][index]
         for prefix, records in (("", table.attributes), ("", table.priors), ("sale_", table.sale_periods)):
             if records is not None:
                 values.update((prefix + name, records[name][rows]) for name in records.dtype.names or ())
@@ -167,9 +180,12 @@ class _Editor:
             derived = np.array([self._derive_fields(display) for display in texts["display"]])
             is_valid, values["identifier_code"], values["image_key"] = derived.T
             values["item_number"][is_valid == 0] = NO_ITEM_NUMBER
+            for index in np.flatnonzero(is_valid == 0).tolist():
+                texts["display"][index] = b""
         self._set_rows(table.slots[rows], values, texts)
 
     def build_library(self) -> Library:
+        self._delete_related_slots()
         library, texts = self._library, {}
         for name, changes in self._texts.items():
             changes_by_block: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
@@ -185,6 +201,20 @@ class _Editor:
         ):
             return library
         return Library(self._columns, texts, library.dictionary)
+
+    def _empty_slots(self, slots: NDArray[np.uint16]) -> None:
+        values = {name: EMPTY_SLOT[name] for name in COLUMN_NAMES}
+        self._set_rows(slots, values, dict.fromkeys(TEXT_NAMES, [b""] * len(slots)))
+
+    def _delete_related_slots(self) -> None:
+        """One pass over the column serves consecutive tables that empty slots."""
+        if self._emptied_slots:
+            is_emptied = np.zeros(NO_SLOT + 1, np.bool_)
+            is_emptied[np.concatenate(self._emptied_slots)], self._emptied_slots = True, []
+            related = self._columns["related_slots"]
+            slots = np.unique(np.flatnonzero(is_emptied.take(related)) // MAX_RELATED_COUNT)
+            rows = np.where(is_emptied[related[slots]], NO_SLOT, related[slots])
+            self._set_rows(slots.astype(np.uint16), {"related_slots": move_unused_last(rows)}, {})
 
     def _derive_fields(self, display: bytes) -> tuple[bool, int, int]:
         try:

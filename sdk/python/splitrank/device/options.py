@@ -46,12 +46,14 @@ class DeviceOptions:
     max_library_item_count: int = MAX_SLOT_COUNT
     max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
     uses_datagrams: bool = True  # False sends every request over HTTPS.
+    metered_daily_pack_bytes: int = 4_000_000  # The default allows two whole libraries.
     observer: Observer = Observer()  # noqa: RUF009
     clock: Clock = Clock()  # noqa: RUF009
     random_source: Random = OS_RANDOM  # For jitter and the kind of upload; never for noise or identifiers.
     # For simulators and offline evaluation:
     secret_random_source: Random = OS_RANDOM  # For noise, identifiers and nonces. Any other voids privacy.
     max_feature_schema: int = FEATURE_SCHEMA  # Act as an older app, which cannot run later models.
+    accepts_compact: bool = False  # False syncs like release 0.2.0, without packs.
     keeps_items: bool = True  # False follows the protocol with only a cursor, and has no tiles.
     stores_items: bool = True  # False keeps them only in memory, which halves the time of an install.
     initial_cache: Cache | None = None  # Share another device's cache instead of loading one from storage.
@@ -59,6 +61,7 @@ class DeviceOptions:
     def __post_init__(self) -> None:
         validate_count("max_library_item_count", self.max_library_item_count, MIN_BLOCK_COUNT * BLOCK_SIZE)
         validate_count("max_library_bytes", self.max_library_bytes, _MIN_LIBRARY_BYTES)
+        validate_count("metered_daily_pack_bytes", self.metered_daily_pack_bytes)
 
 
 DEFAULT_OPTIONS = DeviceOptions()

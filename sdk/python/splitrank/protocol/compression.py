@@ -9,9 +9,10 @@ RAW_DEFLATE = -15
 _MIN_OWN_CODE_BYTES = 128  # A shorter part does not repay a Huffman code of its own.
 
 
-def deflate(parts: Sequence[bytes]) -> bytes:
+def deflate(parts: Sequence[bytes], *, has_repeats: bool = True) -> bytes:
     """Return one stream of the concatenated `parts`, with a Huffman code for each long one."""
-    compressor = zlib.compressobj(6, wbits=RAW_DEFLATE, memLevel=7)
+    strategy = zlib.Z_DEFAULT_STRATEGY if has_repeats else zlib.Z_HUFFMAN_ONLY
+    compressor = zlib.compressobj(6, wbits=RAW_DEFLATE, memLevel=7, strategy=strategy)
     output = []
     for part in parts[:-1]:
         output.append(compressor.compress(part))

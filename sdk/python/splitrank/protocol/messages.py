@@ -126,7 +126,7 @@ class SlateGroup(Message, frozen=True, kw_only=True):
     score: Annotated[int, msgspec.Meta(ge=0, le=255)] = 0
     slots: bytes = b""
     score_offsets: bytes = b""
-    rows: bytes = b""
+    items: bytes = b""
 
 
 class SyncResponse(Message, frozen=True, kw_only=True):

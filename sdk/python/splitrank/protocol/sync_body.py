@@ -1,12 +1,19 @@
 """The whole answer to a sync: the response, the library's updates and the slate's groups."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from itertools import chain, islice
 from typing import NamedTuple
 
+import msgspec
+import numpy as np
+
 from splitrank.protocol.framing import ProtocolError, read_frame
-from splitrank.protocol.messages import SyncResponse
+from splitrank.protocol.integers import decode_rice_list, decode_slot_list
+from splitrank.protocol.messages import Offers, SlateGroup, SyncResponse
+from splitrank.protocol.rows import decode_items, decode_rows
 from splitrank.protocol.rules import MAX_PROMOTED_ITEM_COUNT
-from splitrank.protocol.tables import MAX_SLOT_COUNT, ItemTable, decode_table
+from splitrank.protocol.tables import SALE_PERIOD_DTYPE, ItemTable, decode_table
 from splitrank.protocol.wire import decode_content
 
 MAX_UPDATE_COUNT = 2048
@@ -18,45 +25,85 @@ MAX_PROMOTED_UPDATE_COUNT = 8
 
 class SyncBody(NamedTuple):
     response: SyncResponse
-    updates: Sequence[ItemTable]
+    updates: Sequence[ItemTable]  # With those of the applied packs, the offers and the rows.
     groups: Sequence[ItemTable]
 
 
-def _read_tables(
-    body: bytes, offset: int, table_count: int, max_row_count: int
-) -> tuple[list[ItemTable], int]:
-    tables = []
-    for _ in range(table_count):
-        content, offset = read_frame(body, offset)
-        tables.append(decode_table(content, min(max_row_count, MAX_SLOT_COUNT)))
-        max_row_count -= tables[-1].row_count
-    return tables, offset
+def _iterate_frames(frames: bytes) -> Iterator[bytes]:
+    offset = 0
+    while offset < len(frames):
+        content, offset = read_frame(frames, offset)
+        yield content
+
+
+def _limit_tables(
+    tables: Iterable[ItemTable], name: str, max_count: int, max_row_count: int
+) -> list[ItemTable]:
+    """Stop decoding at the first table that exceeds a limit."""
+    result, row_count = list[ItemTable](), 0
+    for table in tables:
+        row_count += table.row_count
+        if len(result) == max_count or row_count > max_row_count:
+            raise ProtocolError(f"a response has at most {max_count} {name} with {max_row_count} rows in all")
+        result.append(table)
+    return result
 
 
 def decode_promoted_updates(frames: bytes) -> list[ItemTable]:
-    tables: list[ItemTable] = []
-    offset = 0
-    while offset < len(frames):
-        [table], offset = _read_tables(frames, offset, 1, MAX_PROMOTED_ITEM_COUNT)
-        if table.slots is None or len(tables) == MAX_PROMOTED_UPDATE_COUNT:
-            raise ProtocolError(
-                f"promoted_updates has at most {MAX_PROMOTED_UPDATE_COUNT} tables, with slots"
-            )
-        tables.append(table)
+    contents = islice(_iterate_frames(frames), MAX_PROMOTED_UPDATE_COUNT + 1)
+    tables = [decode_table(content, MAX_PROMOTED_ITEM_COUNT) for content in contents]
+    if len(tables) > MAX_PROMOTED_UPDATE_COUNT or any(table.slots is None for table in tables):
+        raise ProtocolError(f"promoted_updates has at most {MAX_PROMOTED_UPDATE_COUNT} tables, with slots")
     return tables
 
 
-def skim_sync_body(body: bytes) -> SyncBody:
-    """Verify every checksum, but decode no table."""
-    content, offset = read_frame(body)
-    response = decode_content(content, SyncResponse)
-    for _ in range(response.update_count + len(response.group_scores)):
-        _, offset = read_frame(body, offset)
-    return SyncBody(response, (), ())
+def format_price(units: int, decimal_digits: int) -> str:
+    whole, fraction = divmod(units, 10**decimal_digits)
+    return f"{whole}.{fraction:0{decimal_digits}}" if decimal_digits else str(whole)
 
 
-def decode_sync_body(body: bytes) -> SyncBody:
-    """Verify every checksum and limit that needs no device state. Frames after the slate are ignored."""
+def _decode_slot_table(slot_list: bytes) -> ItemTable:
+    slots = decode_slot_list(slot_list)
+    return ItemTable(row_count=len(slots), slots=slots)
+
+
+def _decode_offers(offers: Offers) -> Iterator[ItemTable]:
+    for availability, slot_list in enumerate((offers.unavailable_slots, offers.available_slots)):
+        if slot_list:
+            table = _decode_slot_table(slot_list)
+            yield replace(table, availabilities=np.full(table.row_count, availability, np.uint8))
+    if offers.emptied_slots:
+        yield replace(_decode_slot_table(offers.emptied_slots), empties_slots=True)
+    if offers.priced_slots:
+        table, units = _decode_slot_table(offers.priced_slots), decode_rice_list(offers.prices).tolist()
+        if len(units) != table.row_count:
+            raise ProtocolError(f"{table.row_count} priced_slots have {len(units)} prices")
+        prices = [format_price(each, offers.decimal_digits) for each in units]
+        yield replace(
+            table,
+            prices=prices,
+            currencies=[offers.currency] * len(units),
+            sale_prices=[""] * len(units),
+            sale_periods=np.zeros(len(units), SALE_PERIOD_DTYPE),
+        )
+    if offers.table:
+        yield decode_table(offers.table)
+
+
+def _decode_group(group: SlateGroup) -> ItemTable:
+    if bool(group.slots) == bool(group.items):
+        raise ProtocolError("a slate group must have either slots or items")
+    table = (
+        _decode_slot_table(group.slots) if group.slots else decode_items(group.items, MAX_SLATE_ITEM_COUNT)
+    )
+    codes = decode_rice_list(group.score_offsets) if group.score_offsets else np.zeros(table.row_count, int)
+    if len(codes) != table.row_count:
+        raise ProtocolError(f"a slate group of {table.row_count} items has {len(codes)} score_offsets")
+    return replace(table, score_offsets=group.score + (codes >> 1 ^ -(codes & 1)))
+
+
+def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:
+    """Return the response, with its model's weights restored, and the contents of the frames after it."""
     content, offset = read_frame(body)
     response = decode_content(content, SyncResponse)
     group_count = len(response.group_scores)
@@ -65,15 +112,53 @@ def decode_sync_body(body: bytes) -> SyncBody:
             f"a response has at most {MAX_UPDATE_COUNT} updates and {MAX_SLATE_GROUP_COUNT} groups, "
             f"got {response.update_count} and {group_count}"
         )
-    if max(response.kept_block_count, response.vector_block_count) > response.block_count:
-        raise ProtocolError(
-            f"kept_block_count {response.kept_block_count} or vector_block_count "
-            f"{response.vector_block_count} exceeds block_count {response.block_count}"
+    contents = []
+    for _ in range(response.update_count + group_count):
+        content, offset = read_frame(body, offset)
+        contents.append(content)
+    if response.model and (half_weights := response.half_weights):
+        weights = np.frombuffer(half_weights, "<f2", len(half_weights) // 2).astype("<f4").tobytes()
+        response = msgspec.structs.replace(
+            response, model=msgspec.structs.replace(response.model, weights=weights)
         )
-    updates, offset = _read_tables(body, offset, response.update_count, MAX_UPDATE_ROW_COUNT)
-    groups, _ = _read_tables(body, offset, group_count, MAX_SLATE_ITEM_COUNT)
+    return response, contents
+
+
+def skim_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
+    """Verify every checksum of `body`, but decode no table and none of `packs`."""
+    return SyncBody(_split_body(body)[0], (), ())
+
+
+def decode_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
+    """Verify every checksum and limit that needs no device state. Frames after the slate are ignored.
+
+    `packs` are the contents of those that the request reported as downloaded.
+    """
+    response, contents = _split_body(body)
+    counts = response.kept_block_count, response.vector_block_count, response.hidden_block_count
+    if max(counts) > response.block_count:
+        raise ProtocolError(
+            f"kept_block_count, vector_block_count and hidden_block_count are {counts}, "
+            f"and one exceeds block_count {response.block_count}"
+        )
+    if response.applied_pack_count > len(packs) or response.detail_lag > response.catalog_revision:
+        raise ProtocolError(
+            f"applied_pack_count {response.applied_pack_count} exceeds the {len(packs)} downloaded packs, "
+            f"or detail_lag {response.detail_lag} exceeds catalog_revision"
+        )
+    frames = chain(
+        *map(_iterate_frames, packs[: response.applied_pack_count]), contents[: response.update_count]
+    )
+    offers = chain.from_iterable(map(_decode_offers, response.offers))
+    tables = chain(map(decode_table, frames), offers, decode_rows(response.rows))
+    updates = _limit_tables(tables, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT)
     if any(update.slots is None for update in updates):
         raise ProtocolError("a library update must have slots")
-    if any(group.scores is None or (group.slots is None) == (group.attributes is None) for group in groups):
+    tables = chain(map(decode_table, contents[response.update_count :]), map(_decode_group, response.groups))
+    groups = _limit_tables(tables, "groups", MAX_SLATE_GROUP_COUNT, MAX_SLATE_ITEM_COUNT)
+    if any(
+        group.scores is None or (group.slots is None) == (group.attributes is None)
+        for group in groups[: len(response.group_scores)]
+    ):
         raise ProtocolError("a slate group must have scores, and either slots or attributes")
     return SyncBody(response, updates, groups)

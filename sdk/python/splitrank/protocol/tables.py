@@ -22,6 +22,8 @@ MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE
 NO_SLOT = 0xFFFF
 MAX_RELATED_COUNT = 8
 MAX_PRICE_LENGTH = 32
+PRICE_PATTERN = rb"(?:[0-9]{1,20}(?:\.[0-9]{1,11})?)?"
+VECTOR_SIZE = VECTOR_DIMENSION // 2
 
 # These fields have the same names and meanings as in ITEM_DTYPE.
 ATTRIBUTE_DTYPE = np.dtype(
@@ -31,7 +33,6 @@ PRIOR_DTYPE = np.dtype([("popularity", "u1"), ("typical_price_bucket", "u1")])
 # Unix seconds. A sale applies from `start` until just before `end`; 0 means no bound.
 SALE_PERIOD_DTYPE = np.dtype([("start", "<u4"), ("end", "<u4")])
 
-_VECTOR_SIZE = VECTOR_DIMENSION // 2
 _ARRAY_COLUMNS: dict[str, DTypeLike] = {
     "attributes": ATTRIBUTE_DTYPE,
     "priors": PRIOR_DTYPE,
@@ -39,7 +40,7 @@ _ARRAY_COLUMNS: dict[str, DTypeLike] = {
     "sale_periods": SALE_PERIOD_DTYPE,
     "scores": "u1",
 }
-_PRICE_LINES = re.compile(rb"(?:(?:[0-9]{1,20}(?:\.[0-9]{1,11})?)?\n)*+")
+_PRICE_LINES = re.compile(rb"(?:%b\n)*+" % PRICE_PATTERN)
 _TEXT_COLUMNS = {
     "prices": _PRICE_LINES,
     "sale_prices": _PRICE_LINES,
@@ -52,10 +53,10 @@ class ItemTable:
     """Each column has `row_count` rows, or is None if absent."""
 
     row_count: int
-    slots: NDArray[np.uint16] | None = None  # Strictly ascending.
+    slots: NDArray[np.uint16] | None = None  # Distinct, and ascending in an encoded table.
     attributes: NDArray[np.void] | None = None
     priors: NDArray[np.void] | None = None
-    feature_space: bytes = b""
+    feature_space: bytes | None = b""  # None for a response's own rows, which have its tag.
     vectors: NDArray[np.uint8] | None = None
     displays: Sequence[bytes] | None = None  # Each for `decode_display`.
     availabilities: NDArray[np.uint8] | None = None  # 0 hides the item; 1, the default, lists it.
@@ -65,6 +66,28 @@ class ItemTable:
     sale_periods: NDArray[np.void] | None = None
     related_slots: NDArray[np.uint16] | None = None  # MAX_RELATED_COUNT a row, best first, then NO_SLOT.
     scores: NDArray[np.uint8] | None = None
+    # Only the other parts of a compact response are decoded to these.
+    kept_lengths: Sequence[int] | None = None  # Each of `displays` follows this many bytes of the held one.
+    score_offsets: NDArray[np.int64] | None = None  # The server score minus the item's popularity.
+    empties_slots: bool = False
+
+
+def compute_slot_gaps(slots: NDArray[np.integer]) -> NDArray[np.int64]:
+    gaps = slots.astype(np.int64)
+    gaps[1:] -= gaps[:-1] + 1
+    return gaps
+
+
+def accumulate_slots(gaps: NDArray[np.integer]) -> NDArray[np.uint16]:
+    slots = np.cumsum(gaps.astype(np.int64) + 1) - 1
+    if len(slots) and slots[-1] >= MAX_SLOT_COUNT:
+        raise ProtocolError(f"a slot must be below {MAX_SLOT_COUNT}, got {slots[-1]}")
+    return slots.astype(np.uint16)
+
+
+def move_unused_last(related_slots: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    order = np.argsort(related_slots == NO_SLOT, axis=1, kind="stable")
+    return np.take_along_axis(related_slots, order, axis=1)
 
 
 def _encode_planes(rows: NDArray[Any], dtype: DTypeLike) -> bytes:
@@ -85,7 +108,7 @@ def encode_table(table: ItemTable) -> bytes:
     """Return the frame of a table with at least one row."""
     columns: dict[str, bytes] = {}
     if table.slots is not None:
-        columns["slots"] = _encode_planes(np.diff(table.slots.astype(np.int32), prepend=-1) - 1, "<u2")
+        columns["slots"] = _encode_planes(compute_slot_gaps(table.slots), "<u2")
     for name, dtype in _ARRAY_COLUMNS.items():
         if (rows := getattr(table, name)) is not None:
             columns[name] = _encode_planes(rows, dtype)
@@ -93,7 +116,7 @@ def encode_table(table: ItemTable) -> bytes:
         if (lines := getattr(table, name)) is not None:
             columns[name] = deflate([("\n".join(lines) + "\n").encode()])
     if table.vectors is not None:
-        columns.update(feature_space=table.feature_space, vectors=table.vectors.tobytes())
+        columns.update(feature_space=table.feature_space or b"", vectors=table.vectors.tobytes())
     if table.displays is not None:
         columns["display_lengths"] = _encode_planes(np.array(list(map(len, table.displays))), "<u2")
         columns["displays"] = b"".join(table.displays)
@@ -105,13 +128,6 @@ def encode_table(table: ItemTable) -> bytes:
     return create_frame(
         MESSAGE_CLASSES["ItemTable"](row_count=table.row_count, **columns).SerializeToString()
     )
-
-
-def _decode_slots(column: bytes, row_count: int) -> NDArray[np.uint16]:
-    slots = np.cumsum(_decode_planes(column, row_count, "<u2").astype(np.int64) + 1) - 1
-    if slots[-1] >= MAX_SLOT_COUNT:
-        raise ProtocolError(f"a slot must be below {MAX_SLOT_COUNT}, got {slots[-1]}")
-    return slots.astype(np.uint16)
 
 
 def _decode_lines(column: bytes, row_count: int, name: str) -> list[str]:
@@ -147,17 +163,18 @@ def decode_table(content: bytes, max_row_count: int = MAX_SLOT_COUNT) -> ItemTab
         raise ProtocolError(f"row_count must be in [1, {max_row_count}], got {row_count}")
     columns: dict[str, Any] = {}
     if column := message.slots:
-        columns["slots"] = _decode_slots(column, row_count)
+        columns["slots"] = accumulate_slots(_decode_planes(column, row_count, "<u2"))
     for name, dtype in _ARRAY_COLUMNS.items():
         if column := getattr(message, name):
             columns[name] = _decode_planes(column, row_count, dtype)
     for name in _TEXT_COLUMNS:
         if column := getattr(message, name):
             columns[name] = _decode_lines(column, row_count, name)
-    if column := message.vectors:
-        if len(column) != row_count * _VECTOR_SIZE:
-            raise ProtocolError(f"vectors must have {row_count * _VECTOR_SIZE} bytes, got {len(column)}")
-        columns["vectors"] = np.frombuffer(column, np.uint8).reshape(row_count, _VECTOR_SIZE)
+    deflated_vectors = message.deflated_vectors
+    if column := inflate(deflated_vectors, row_count * VECTOR_SIZE) if deflated_vectors else message.vectors:
+        if len(column) != row_count * VECTOR_SIZE:
+            raise ProtocolError(f"vectors must have {row_count * VECTOR_SIZE} bytes, got {len(column)}")
+        columns["vectors"] = np.frombuffer(column, np.uint8).reshape(row_count, VECTOR_SIZE)
     if message.attributes:
         columns["displays"] = _split_displays(message.display_lengths, message.displays, row_count)
     if column := message.related_slots:

@@ -47,6 +47,10 @@ class DownloadService:
         self._bytes_per_second = bytes_per_second
         self._refill_time = 0.0  # When the token bucket of bytes will be full again.
 
+    def has_spare_capacity(self) -> bool:
+        """Return whether further devices should be sent here. A refusal would waste their handshakes."""
+        return self._refill_time < get_monotonic_time() + _BURST_SECONDS / 2
+
     def answer_download(self, head: RequestHead, content: bytes | memoryview) -> Response:
         """Return the requested part of `content` without copying it, or raise the `overloaded` refusal."""
         if self._load_monitor.shed_level >= ShedLevel.UPLOADS:

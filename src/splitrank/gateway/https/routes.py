@@ -6,6 +6,8 @@ from collections.abc import Callable
 from http import HTTPStatus
 from pathlib import Path
 
+from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.candidates.packs import PackStore
 from splitrank.environment import get_unix_time
 from splitrank.gateway.admission import LoadMonitor
 from splitrank.gateway.datagram.tickets import TicketSealer
@@ -25,6 +27,7 @@ from splitrank.protocol.messages import (
     CONTENT_TYPE,
     MAX_RESPONSE_BYTES,
     MODELS_PATH,
+    PACKS_PATH,
     SYNC_PATH,
     UPLOADS_PATH,
     SyncRequest,
@@ -69,6 +72,7 @@ class HttpRoutes:
         downloads: DownloadService,
         preview_directory: Path,
         versions: VersionFollower,
+        packs: PackStore,
         get_unready_reason: Callable[[], str],
     ) -> None:
         self._handle_message = handle_message
@@ -77,6 +81,7 @@ class HttpRoutes:
         self._downloads = downloads
         self._preview_directory = preview_directory
         self._versions = versions
+        self._packs = packs
         self._get_unready_reason = get_unready_reason
         self._model_reads: set[asyncio.Task[Response]] = set()
         self._loop = asyncio.get_running_loop()
@@ -116,6 +121,11 @@ class HttpRoutes:
         if head.method == "OPTIONS":
             return _PREFLIGHT
         if head.method in ("GET", "HEAD"):
+            if head.path.startswith(PACKS_PATH):
+                try:
+                    return self._answer_pack(head)
+                except EncodingPendingError as error:
+                    return self._loop.create_task(self._finish_pack(head, error.future))
             if head.path == "/healthz":
                 return _OK
             if head.path == "/readyz":  # A failed probe is no refused device, so no metric counts it.
@@ -147,6 +157,20 @@ class HttpRoutes:
             f"no endpoint for {head.method} {head.path[:100]!r}; "
             f"use POST {SYNC_PATH}, POST {UPLOADS_PATH} or GET {MODELS_PATH}VERSION",
         )
+
+    def _answer_pack(self, head: RequestHead) -> Response:
+        if (content := self._packs.read_pack(head.path)) is None:
+            raise RefusalError(
+                RefusalCode.NOT_FOUND, "this gateway has no such pack; a sync lists current ones"
+            )
+        return self._downloads.answer_download(head, content)
+
+    async def _finish_pack(self, head: RequestHead, encoding: asyncio.Future[object]) -> Response:
+        try:
+            await asyncio.shield(encoding)
+            return self._answer_pack(head)
+        except Exception as error:
+            return format_refusal(convert_error(error))
 
     async def _read_manifest(self, name: str) -> Response:
         try:

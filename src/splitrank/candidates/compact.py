@@ -1,0 +1,315 @@
+"""What a device lacks of its library, as the fields of a compact response of a limited size.
+
+docs/contributor/packs.md has the protocol, and journal/packs.md the measurements.
+"""
+
+from bisect import bisect_left, bisect_right
+from functools import lru_cache
+from itertools import pairwise
+from typing import Annotated
+
+import msgspec
+
+from splitrank.candidates.details import DETAIL_UNIT_BYTES, INDEX_BITS
+from splitrank.candidates.encoding_budget import EncodingPendingError
+from splitrank.candidates.fields import encode_cursor, encode_prefix, encode_value
+from splitrank.candidates.library import RegionLibrary
+from splitrank.candidates.offers import select_chunks
+from splitrank.candidates.packs import PACK_BOUNDARIES, Pack, PackKey, PackKind, PackStore, round_start
+from splitrank.environment import get_monotonic_time
+from splitrank.protocol.framing import UInt32, UInt53
+from splitrank.protocol.messages import BLOCK_SIZE, BlockCount, SyncRequest, SyncResponse
+from splitrank.protocol.refusals import RefusalError
+from splitrank.protocol.wire import encode_fields
+
+MAX_COMPACT_BYTES = 64_000  # Over HTTPS. A slow link completes a response in seconds.
+CURSOR_BYTES = 100  # The most that the frame, the cursor's fields and the prefix of the rows take.
+_MAX_BACKLOG_BYTES = 128_000  # Details that cost a gateway less in syncs than on a connection of their own.
+# Devices get these packs at once up to this rate, and otherwise each at one of this many syncs.
+_UNSPREAD_PACKS_PER_SECOND = 5.0
+_UNSPREAD_BURST_SECONDS = 20.0
+_SPREAD_SYNC_COUNTS = {PackKind.VECTORS: 18, PackKind.DETAILS: 4}
+_HIDDEN_INTERVAL_MS = 1000
+_PENDING_PACK_INTERVAL_MS = 2000
+_BACKLOG_INTERVAL_MS = 15_000  # While over _SHORT_BACKLOG_BYTES of details remain.
+_SHORT_BACKLOG_BYTES = 20_000
+_OVERLOAD_ROW_BYTES = 300
+_INDEX_MASK = (1 << INDEX_BITS) - 1
+
+
+class Continuation(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """A lag is a distance below the `catalog_revision` of the response. New fields are appended."""
+
+    directory_code: UInt32 = 0  # Of the device's list of gateways.
+    detail_lag: UInt53 = 0
+    detail_index: Annotated[int, msgspec.Meta(ge=0, le=_INDEX_MASK)] = 0  # In the revision after that one.
+    shown_block_count: BlockCount = 0  # 0 unless the later ones are hidden.
+    hidden_lag: UInt53 = 0  # Of the hidden blocks' offers.
+    pack_kind: Annotated[int, msgspec.Meta(ge=0, le=len(PackKind))] = 0
+    pack_lag: UInt53 = 0
+    pack_first_block: BlockCount = 0
+    pack_block_count: BlockCount = 0
+
+
+_encode_continuation = msgspec.msgpack.Encoder().encode
+_decode_continuation = msgspec.msgpack.Decoder(Continuation).decode
+
+
+def decode_continuation(encoded: bytes) -> Continuation | None:
+    """Return None for an invalid one. The device then starts a new library."""
+    try:
+        return _decode_continuation(encoded) if encoded else Continuation()
+    except msgspec.DecodeError:
+        return None
+
+
+@lru_cache(maxsize=1 << 16)
+def _encode_plain_continuation(directory_code: int) -> bytes:
+    return encode_value("continuation", _encode_continuation((directory_code,)))
+
+
+class LibraryUpdate:
+    """One device's library, as it changes while its response is assembled."""
+
+    __slots__ = (
+        "_applied_count",
+        "_hidden_revision",
+        "_library",
+        "_max_count",
+        "_min_count",
+        "_offer_revision",
+        "_position",
+        "_request",
+        "_sent",
+        "block_count",
+        "frames",
+        "kept_count",
+        "shown_count",
+        "vector_count",
+    )
+
+    def __init__(
+        self, library: RegionLibrary, request: SyncRequest, sent: Continuation | None, has_space: bool
+    ) -> None:
+        """Apply the downloaded packs. `sent` is None if the device holds nothing of `library`."""
+        self._library, self._request, self._applied_count = library, request, 0
+        self.frames: list[bytes] = []
+        revision, max_count = request.catalog_revision, library.encoder.plan.block_count
+        if request.max_block_count < max_count:
+            max_count = request.max_block_count
+        self._max_count = max_count
+        self._min_count = library.min_block_count if library.min_block_count < max_count else max_count
+        count = request.block_count if request.block_count < max_count else max_count
+        if not (sent and count) or revision - sent.detail_lag < library.first_revision:
+            sent, count, revision = Continuation(), 0, library.get_fill_revision()
+        self._sent, self._offer_revision = sent, revision
+        self.kept_count = self.block_count = self.shown_count = self.vector_count = count
+        if not has_space or request.vector_block_count < count:
+            self.vector_count = request.vector_block_count * has_space
+        self._position = revision - sent.detail_lag + 1 << INDEX_BITS | sent.detail_index
+        self._hidden_revision = revision
+        if 0 < sent.shown_block_count < count:
+            self.shown_count = sent.shown_block_count
+            self._hidden_revision -= min(sent.hidden_lag, sent.detail_lag)
+        if request.downloaded_pack_count and has_space and revision - sent.pack_lag >= library.first_revision:
+            self._apply_packs(revision - sent.pack_lag)
+        if self._min_count <= self.vector_count == self.block_count < max_count:
+            first_assignment = library.encoder.plan.revisions[self.block_count * BLOCK_SIZE :].min()
+            if int(first_assignment) << INDEX_BITS >= self._position:  # The details have all their items.
+                self.block_count = self.vector_count = max_count
+                self._repeat_offers(revision)
+
+    def _apply_packs(self, pack_revision: int) -> None:
+        sent, pack_position = self._sent, pack_revision + 1 << INDEX_BITS
+        if sent.pack_kind == PackKind.VECTORS:
+            self._applied_count = 1
+            self.vector_count = max(self.vector_count, min(self.block_count, sent.pack_block_count))
+            self.frames += self._library.list_changed_vectors(pack_revision)
+            return
+        if sent.pack_kind == PackKind.DETAILS:
+            self._applied_count, self._position = 1, pack_position
+        elif sent.pack_kind == PackKind.BLOCKS and sent.pack_first_block <= self.vector_count:
+            first_index = bisect_left(PACK_BOUNDARIES, sent.pack_first_block)
+            ends = PACK_BOUNDARIES[first_index : first_index + 1 + self._request.downloaded_pack_count]
+            self._applied_count = len(ends) - 1
+            self.vector_count = max(self.vector_count, min(ends[-1], sent.pack_block_count, self._max_count))
+            self.block_count = max(self.block_count, self.vector_count)
+            self._position = min(self._position, pack_position)
+        else:
+            return
+        self._repeat_offers(pack_revision)
+
+    def _repeat_offers(self, since_revision: int) -> None:
+        self._offer_revision = self._hidden_revision = min(self._hidden_revision, since_revision)
+        self.shown_count = self.block_count
+
+    def add_first_blocks(self, max_bytes: int) -> None:
+        """Add the blocks and vectors that a slate needs, and of the first blocks' vectors those that fit."""
+        library = self._library
+        while (index := self.vector_count) < self._min_count:
+            frames = library.list_block_frames(index, index < self.block_count, self._offer_revision)
+            max_bytes -= sum(map(len, frames))
+            if max_bytes < 0 and library.slate_block_count <= index and self._min_count <= self.block_count:
+                break
+            self.frames += frames
+            self.vector_count += 1
+        if self.vector_count > self.block_count or self.shown_count < self._min_count:
+            self.block_count = max(self.block_count, self.vector_count)
+            self._repeat_offers(self._offer_revision)
+
+    def encode_offers(self, max_bytes: int) -> bytes:
+        """Return the offers of as many leading blocks as fit, and hide the other blocks."""
+        max_bytes -= CURSOR_BYTES
+        content, count = self._encode_offers(
+            self._offer_revision, 0, self.shown_count, self._min_count, max_bytes
+        )
+        if count == self.shown_count < self.block_count:
+            # Without offers for the shown blocks, a response must progress even if one chunk is too large.
+            min_count = count + (len(content) < max_bytes // 2)
+            later_content, count = self._encode_offers(
+                self._hidden_revision, count, self.block_count, min_count, max_bytes - len(content)
+            )
+            content += later_content
+        self.shown_count = count
+        return content
+
+    def _encode_offers(
+        self, since_revision: int, first_block: int, block_count: int, min_count: int, max_bytes: int
+    ) -> tuple[bytes, int]:
+        overlays = self._library.list_offer_overlays(since_revision)
+        content = select_chunks(overlays, first_block, block_count)
+        if len(content) > max_bytes:
+            counts = range(min_count + 1, block_count)
+            block_count = min_count + bisect_right(
+                counts, max_bytes, key=lambda count: len(select_chunks(overlays, first_block, count))
+            )
+            content = select_chunks(overlays, first_block, block_count) if block_count > first_block else b""
+        for overlay in overlays if content else ():  # The details must refill every slot that is emptied.
+            if (position := overlay.unemptied_revision + 1 << INDEX_BITS) < self._position:
+                self._position = position
+        return content, block_count
+
+    def select_packs(self, checkpoint_revision: int) -> tuple[list[PackKey], bool]:
+        """Return the packs that the device needs next, and whether it is its turn to download them."""
+        library, count, detail_revision = self._library, self.block_count, (self._position >> INDEX_BITS) - 1
+        end = PACK_BOUNDARIES[bisect_left(PACK_BOUNDARIES, count, 1)]
+        if self.needs_detail_pack(checkpoint_revision):
+            kind, ranges = PackKind.DETAILS, [(round_start(detail_revision, checkpoint_revision), end)]
+        elif self.vector_count < count:
+            kind, ranges = PackKind.VECTORS, [(0, end)]
+        else:
+            first_index = bisect_right(PACK_BOUNDARIES, count) - 1
+            boundaries = PACK_BOUNDARIES[first_index : bisect_left(PACK_BOUNDARIES, self._max_count) + 1]
+            kind, ranges = PackKind.BLOCKS, list(pairwise(boundaries))
+        tag, region = library.encoder.feature_space, library.encoder.region
+        keys = [PackKey(kind, checkpoint_revision, tag, start, end, region) for start, end in ranges]
+        return keys, kind in (PackKind.BLOCKS, self._sent.pack_kind) or count < self._max_count
+
+    def needs_detail_pack(self, checkpoint_revision: int) -> bool:
+        detail_revision = (self._position >> INDEX_BITS) - 1
+        return (
+            detail_revision < checkpoint_revision
+            and self._library.detail_counts.count_changes(detail_revision)
+            - self._library.detail_counts.count_changes(checkpoint_revision)
+            > _MAX_BACKLOG_BYTES // DETAIL_UNIT_BYTES
+        )
+
+    def encode_rest(self, lister: "PackLister", step: int, directory_code: int, max_bytes: int) -> bytes:
+        """Return the packs, the details that fit and the cursor. `step` grows by 1 with each sync."""
+        library = self._library
+        revision, checkpoint_revision = library.encoder.revision, lister.packs.revision
+        fields, continuation, interval_ms = b"", None, 0
+        needs_detail_pack = self.needs_detail_pack(checkpoint_revision)
+        if self.shown_count < self.block_count:
+            continuation = Continuation(0, 0, 0, self.shown_count, revision - self._hidden_revision)
+            interval_ms = _HIDDEN_INTERVAL_MS
+        else:
+            if (needs_detail_pack or self.vector_count < self._max_count) and not lister.is_overloaded:
+                fields, continuation, interval_ms = self._list_packs(lister, step, max_bytes)
+            if self._position >> INDEX_BITS > library.detail_counts.revisions[-1]:
+                self._position = revision + 1 << INDEX_BITS
+            elif not needs_detail_pack:
+                log = library.get_detail_log(self._position, self.block_count)
+                max_bytes = (
+                    max_bytes - len(fields)
+                    if not lister.is_overloaded
+                    else min(max_bytes, _OVERLOAD_ROW_BYTES)
+                )
+                rows, position, remaining_bytes = log.read_rows(self._position, max_bytes)
+                self._position = position or revision + 1 << INDEX_BITS
+                fields += encode_prefix("rows", len(rows)) + rows
+                if remaining_bytes > _SHORT_BACKLOG_BYTES and not lister.is_overloaded:
+                    interval_ms = interval_ms or _BACKLOG_INTERVAL_MS
+        fields += encode_cursor(self.kept_count, self.block_count, self.vector_count, len(self.frames))
+        if self._applied_count:
+            fields += encode_value("applied_pack_count", self._applied_count)
+        if 0 < interval_ms < lister.sync_interval_ms:
+            fields += encode_value("next_sync_ms", interval_ms)  # It overrides the earlier field.
+        detail_lag = revision + 1 - (self._position >> INDEX_BITS)
+        if not (detail_lag or continuation):
+            return fields + _encode_plain_continuation(directory_code)
+        continuation = continuation or Continuation()
+        continuation.directory_code, continuation.detail_lag = directory_code, detail_lag
+        continuation.detail_index = self._position & _INDEX_MASK
+        return fields + encode_fields(
+            SyncResponse,
+            continuation=_encode_continuation(continuation),
+            hidden_block_count=self.block_count - self.shown_count,
+            detail_lag=detail_lag,
+        )
+
+    def _list_packs(
+        self, lister: "PackLister", step: int, max_bytes: int
+    ) -> tuple[bytes, Continuation | None, int]:
+        """Return the fields, a continuation that describes the packs, and a shorter interval or 0."""
+        library, checkpoint_revision = self._library, lister.packs.revision
+        keys, is_due = self.select_packs(checkpoint_revision)
+        kind, free_bytes = PackKind(keys[0].kind), self._request.max_pack_bytes
+        if not (free_bytes and lister.lists_packs) or checkpoint_revision < library.first_revision:
+            return b"", None, 0
+        if not (is_due or step % _SPREAD_SYNC_COUNTS[kind] == 0 or lister.admit_unspread_pack()):
+            return b"", None, 0
+        packs = lister.get_packs(keys)
+        if packs is None:
+            return b"", None, _PENDING_PACK_INTERVAL_MS
+        fields, block_count = lister.url_field, 0
+        for pack in packs:
+            free_bytes -= len(pack.content)
+            if free_bytes < 0 or not pack.is_usable:
+                break
+            if len(fields) + len(pack.reference_field) > max_bytes:
+                return b"", None, _HIDDEN_INTERVAL_MS
+            fields, block_count = fields + pack.reference_field, pack.block_count
+        if not block_count:
+            return b"", None, 0
+        pack_lag, first_block = library.encoder.revision - checkpoint_revision, keys[0].start
+        first_block *= kind == PackKind.BLOCKS
+        return fields, Continuation(0, 0, 0, 0, 0, kind, pack_lag, first_block, block_count), 0
+
+
+class PackLister:
+    """A worker's policy for the packs that its responses list."""
+
+    def __init__(self, packs: PackStore, pack_url: str = "", sync_interval_ms: int = 60_000) -> None:
+        self.packs = packs
+        self.url_field = encode_value("pack_url", pack_url)
+        self.sync_interval_ms = sync_interval_ms
+        self.lists_packs = True
+        self.is_overloaded = False  # It then lists none, and responses have few details.
+        self._refill_time = 0.0
+
+    def admit_unspread_pack(self) -> bool:
+        now = get_monotonic_time()
+        if is_admitted := self._refill_time < now + _UNSPREAD_BURST_SECONDS:
+            self._refill_time = max(self._refill_time, now) + 1 / _UNSPREAD_PACKS_PER_SECOND
+        return is_admitted
+
+    def get_packs(self, keys: list[PackKey]) -> list[Pack] | None:
+        """Return None while any is being encoded, for which a sync does not wait."""
+        packs, is_pending = [], False
+        for key in keys:
+            try:
+                packs.append(self.packs.get_pack(key))
+            except (EncodingPendingError, RefusalError):
+                is_pending = True
+        return None if is_pending else [pack for pack in packs if pack]

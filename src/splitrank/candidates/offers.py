@@ -1,0 +1,139 @@
+"""A library's changes of prices and stock, and its emptied slots, as fields of a compact response."""
+
+import re
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import lru_cache, partial
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from splitrank.candidates.change_counts import ChangeCounts
+from splitrank.candidates.frames import Change, FrameEncoder
+from splitrank.candidates.overlays import OverlayCache
+from splitrank.candidates.steps import LibraryStep
+from splitrank.catalog.view import PRICE_DTYPE, PRICES, Availability
+from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.protocol.framing import read_frame
+from splitrank.protocol.integers import MAX_RICE_VALUE, encode_rice_list, encode_slot_list
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncResponse
+from splitrank.protocol.tables import encode_table
+from splitrank.protocol.wire import encode_fields
+
+OFFER_CHANGES = [Change.AVAILABILITY, Change.PRICE, Change.ASSIGNMENT]
+_CHUNK_ROW_COUNT = 512
+# A cursor is rounded down by less than 2**-bits of the changes since. The second applies to a busy gateway.
+_PRECISION_BITS = 5, 1
+_MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
+_MAX_FORMAT_COUNT = 4  # Combinations of a currency and decimal digits in a chunk.
+_PRICE_PATTERN = re.compile(rb"(0|[1-9][0-9]*)(?:\.([0-9]{1,9}))?")
+
+
+class OfferOverlay(NamedTuple):
+    """Consists of chunks, each for a range of blocks."""
+
+    content: bytes
+    revision: int  # It holds the state as of this revision.
+    first_blocks: list[int]  # Of each chunk.
+    offsets: list[int]  # Of each chunk in `content`, and then of its end.
+    unemptied_revision: int  # Every slot that it empties was assigned after this revision.
+
+
+def select_chunks(overlays: Sequence[OfferOverlay], first_block: int, block_count: int) -> bytes:
+    """Return the fields that make the blocks in [first_block, block_count) current, and outdate no other."""
+    content = b""
+    for overlay_content, _, first_blocks, offsets, _ in overlays:
+        index = bisect_right(first_blocks, first_block) - 1
+        first_block = first_blocks[index]
+        content += overlay_content[offsets[index] : offsets[bisect_left(first_blocks, block_count)]]
+    return content
+
+
+def list_offer_overlays(
+    cache: OverlayCache[OfferOverlay],
+    counts: ChangeCounts,
+    step: LibraryStep,
+    since_revision: int,
+    is_busy: bool,
+) -> list[OfferOverlay]:
+    overlays = []
+    while since_revision < counts.revisions[-1]:
+        max_later_count = counts.count_changes(since_revision) >> _MAX_LATER_CHANGE_BITS
+        for bits in _PRECISION_BITS[: 1 + is_busy]:
+            overlay = cache.entries.get(key := (counts.round_revision(since_revision, bits), 0))
+            if overlay and counts.count_changes(overlay.revision) <= max_later_count:
+                break
+        else:
+            cache.require_idle(key)
+            slots = step.find_slots(OFFER_CHANGES, key[0])
+            is_changed = step.slot_revisions[:, slots] > key[0]
+            encode = partial(_encode_offers, step, slots, is_changed)
+            overlay = cache.encode_overlay(key, len(slots), encode)
+        overlays.append(overlay)
+        since_revision = overlay.revision
+    return overlays
+
+
+@lru_cache(maxsize=1 << 15)
+def _parse_price(price: bytes) -> tuple[int, int]:
+    """Return the units and the decimal digits; or (0, -1) if they would not reproduce `price`."""
+    match = _PRICE_PATTERN.fullmatch(price)
+    if not match or (units := int(price.replace(b".", b""))) > MAX_RICE_VALUE:
+        return 0, -1
+    return units, len(match[2] or b"")
+
+
+def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, Any]]:
+    if not len(slots):
+        return [{}]
+    rows = encoder.view.get_regional_rows(
+        PRICES, encoder.region, encoder.plan.item_numbers[slots], PRICE_DTYPE
+    )
+    formats, other_slots = defaultdict[tuple[bytes, int], list[tuple[int, int]]](list), []
+    columns = slots.tolist(), rows["price"].tolist(), rows["currency"].tolist(), rows["sale_price"].tolist()
+    for slot, price, currency, sale_price in zip(*columns, strict=True):
+        units, digits = _parse_price(price)
+        if (
+            sale_price
+            or digits < 0
+            or (len(formats) == _MAX_FORMAT_COUNT and (currency, digits) not in formats)
+        ):
+            other_slots.append(slot)
+        else:
+            formats[currency, digits].append((slot, units))
+    messages: list[dict[str, Any]] = []
+    for (currency, digits), pairs in formats.items():
+        priced_slots, prices = np.array(pairs).T
+        lists = {"priced_slots": encode_slot_list(priced_slots), "prices": encode_rice_list(prices)}
+        messages.append(lists | {"decimal_digits": digits, "currency": currency.decode()})
+    if other_slots:
+        messages.append({"table": read_frame(encode_table(encoder.read_prices(np.array(other_slots))))[0]})
+    return messages
+
+
+def _encode_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray) -> OfferOverlay:
+    """`is_changed` has a row for each Change, and a column for each of `slots`."""
+    encoder, is_emptied = step.encoder, is_changed[Change.ASSIGNMENT]
+    availabilities = encoder.get_availabilities(slots)
+    has_availability = is_changed[Change.AVAILABILITY] & ~is_emptied
+    # An item that returns to a region missed its price changes, and may be shown before its details arrive.
+    has_price = is_changed[Change.PRICE] | has_availability & is_changed[Change.WHOLE_ITEM]
+    selections = {
+        "unavailable_slots": has_availability & (availabilities != Availability.AVAILABLE),
+        "available_slots": has_availability & (availabilities == Availability.AVAILABLE),
+        "emptied_slots": is_emptied,
+    }
+    has_price &= ~is_emptied & (availabilities != Availability.HIDDEN)
+    first_blocks = sorted({0, *(slots[_CHUNK_ROW_COUNT::_CHUNK_ROW_COUNT] // BLOCK_SIZE).tolist()})
+    chunks = []
+    for start, end in pairwise(slots.searchsorted(np.array([*first_blocks, MAX_BLOCK_COUNT]) * BLOCK_SIZE)):
+        lists = {
+            name: encode_slot_list(slots[start:end][mask[start:end]]) for name, mask in selections.items()
+        }
+        prices = _encode_prices(encoder, slots[start:end][has_price[start:end]])
+        chunks.append(encode_fields(SyncResponse, offers=[lists | prices[0], *prices[1:]]))
+    first_assignment = int(encoder.plan.revisions[slots[is_emptied]].min(initial=2**63))
+    offsets = list(accumulate(map(len, chunks), initial=0))
+    return OfferOverlay(b"".join(chunks), encoder.revision, first_blocks, offsets, first_assignment - 1)

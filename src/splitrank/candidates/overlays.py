@@ -1,0 +1,53 @@
+"""A cache of overlays, which devices at nearby revisions share.
+
+Rows are states, so an overlay may start before a device's revision, and one that ends before the current
+revision stays usable if the overlay since then follows it. A new revision therefore invalidates nothing.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any, Generic, Protocol, TypeVar
+
+from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+
+_ENTRY_BYTES = 256  # The memory of an empty entry.
+_MAX_INLINE_ROW_COUNT = 1000  # About 1 ms. A larger overlay is encoded outside the event loop.
+
+
+class _Overlay(Protocol):
+    @property
+    def content(self) -> bytes: ...
+
+
+_OverlayT = TypeVar("_OverlayT", bound=_Overlay)
+OverlayKey = tuple[int, int]  # The starting revision, and a block count.
+
+
+class OverlayCache(Generic[_OverlayT]):
+    def __init__(self, budget: EncodingBudget) -> None:
+        self.entries: dict[OverlayKey, _OverlayT] = {}
+        self.max_bytes = 0
+        self._budget = budget
+        self._byte_count = 0
+        self._pending: dict[OverlayKey, asyncio.Future[Any]] = {}
+
+    def require_idle(self, key: OverlayKey) -> None:
+        if key in self._pending:
+            raise EncodingPendingError(self._pending[key])
+
+    def encode_overlay(self, key: OverlayKey, row_count: int, encode: Callable[[], _OverlayT]) -> _OverlayT:
+        budget = self._budget
+        if not budget.executor or row_count <= _MAX_INLINE_ROW_COUNT:
+            return self.add_overlay(key, budget.run_encoding(encode))
+        future = self._pending[key] = budget.start_encoding(encode)
+        future.add_done_callback(lambda _: self.add_overlay(key, self._pending.pop(key).result()))
+        raise EncodingPendingError(future)
+
+    def add_overlay(self, key: OverlayKey, overlay: _OverlayT) -> _OverlayT:
+        entries = self.entries
+        while entries and (key in entries or self._byte_count > self.max_bytes):
+            evicted = entries.pop(key if key in entries else next(iter(entries)))
+            self._byte_count -= len(evicted.content) + _ENTRY_BYTES
+        entries[key] = overlay
+        self._byte_count += len(overlay.content) + _ENTRY_BYTES
+        return overlay

@@ -1,0 +1,243 @@
+"""Packs, which every gateway encodes alike without coordination, because it reads them from a checkpoint.
+
+A checkpoint is the catalog without its newest segments. Gateways hold the same chain of segments, and its
+older part changes seldom, so they agree on a checkpoint although they are at different revisions.
+"""
+
+import asyncio
+import re
+from enum import IntEnum
+from functools import partial
+from typing import Any, NamedTuple
+
+from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
+from splitrank.catalog.segments import Segment
+from splitrank.catalog.view import (
+    DICTIONARY,
+    ITEMS,
+    PAGES,
+    PLANS,
+    PRIORS,
+    RELATED,
+    RETIREMENTS,
+    VECTORS,
+    CatalogView,
+)
+from splitrank.environment import get_monotonic_time
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.messages import (
+    MAX_BLOCK_COUNT,
+    MAX_PACK_BYTES,
+    PACKS_PATH,
+    PackReference,
+    SyncResponse,
+)
+from splitrank.protocol.refusals import RefusalCode, RefusalError
+from splitrank.protocol.wire import encode_fields
+
+PACK_BOUNDARIES = (0, *range(4, MAX_BLOCK_COUNT, 12), MAX_BLOCK_COUNT)  # In blocks.
+RETENTION_SECONDS = 600.0  # Of a replaced checkpoint.
+_MAX_RETAINED_COUNT = 16
+_MAX_CACHED_BYTES = 64 << 20
+# The rows that a checkpoint may lack. A device gets their changes in syncs.
+_MIN_TAIL_ROW_COUNT, _MAX_TAIL_ROW_COUNT, _ITEMS_PER_TAIL_ROW = 1 << 13, 1 << 15, 32
+_DETAIL_ROW_WEIGHT = 8
+_MAX_PENDING_COUNT = 64
+_MAX_TIME_FRACTION = 0.2
+_ENTRY_BYTES = 1024
+_NAME_PATTERN = re.compile(
+    r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[2-7][0-9a-f]){0,16})"
+)
+
+
+class PackKind(IntEnum):
+    BLOCKS = 1
+    VECTORS = 2
+    DETAILS = 3
+
+
+class PackKey(NamedTuple):
+    kind: int
+    revision: int  # Of the checkpoint.
+    feature_space: bytes
+    start: int  # The first block; for details, the revision that they follow.
+    block_count: int  # One of PACK_BOUNDARIES. It may exceed that of the library.
+    region: str
+
+    def format_name(self) -> str:
+        kind, revision, feature_space, start, block_count, region = self
+        return f"{kind:d}-{revision}-{feature_space.hex()}-{start}-{block_count}-{region.encode().hex()}"
+
+
+class Pack(NamedTuple):
+    content: bytes
+    is_usable: bool  # False, and without content, if it would exceed MAX_PACK_BYTES.
+    digest: bytes
+    reference_field: bytes
+    block_count: int  # That of its key, but at most that of the checkpoint's library.
+
+
+def round_start(start_revision: int, end_revision: int) -> int:
+    """Round `start_revision` down by less than an eighth of its distance, so that devices share a pack."""
+    step = 1 << max((end_revision - start_revision).bit_length() - 4, 0)
+    return max(end_revision + (start_revision - end_revision & -step), 0)
+
+
+def parse_pack_name(name: str) -> PackKey | None:
+    """Return None unless a gateway may have listed `name`, so that requests cause few encodings."""
+    if not (match := _NAME_PATTERN.fullmatch(name)):
+        return None
+    kind, revision, start, block_count = map(int, match.group(1, 2, 4, 5))
+    if block_count not in PACK_BOUNDARIES[1:]:
+        return None
+    expected_start = {
+        PackKind.BLOCKS: PACK_BOUNDARIES[PACK_BOUNDARIES.index(block_count) - 1],
+        PackKind.VECTORS: 0,
+        PackKind.DETAILS: round_start(min(start, revision), revision),
+    }[PackKind(kind)]
+    region = bytes.fromhex(match[6]).decode()
+    key = PackKey(kind, revision, bytes.fromhex(match[3]), expected_start, block_count, region)
+    return key if key.format_name() == name else None
+
+
+def _get_revision(segments: list[Segment]) -> int:
+    return max((table.max_revision for segment in segments for table in segment.values()), default=0)
+
+
+def _weigh_segment(segment: Segment, earlier_names: set[str]) -> float:
+    """Return its weighted row count, or infinity if devices could not use packs that lack it."""
+    row_count = 0
+    for name, table in segment.items():
+        replaces_plan = name.startswith(PLANS) and PAGES + name.removeprefix(PLANS) in segment
+        adds_space = name.startswith(VECTORS) and name not in earlier_names
+        if replaces_plan or adds_space or name.startswith((DICTIONARY, RETIREMENTS)):
+            return float("inf")
+        is_detail = name.startswith((ITEMS, PLANS, PRIORS, RELATED))
+        row_count += len(table.keys) * (_DETAIL_ROW_WEIGHT if is_detail else 1)
+    return row_count
+
+
+def list_checkpoints(view: CatalogView) -> dict[int, list[Segment]]:
+    """Return segments by revision: first the checkpoint of `view`, then those that later views may select."""
+    segments, items = list(view.segments), view.segments[0].get(ITEMS)
+    row_count = len(items.keys) // _ITEMS_PER_TAIL_ROW if items else 0
+    free_row_count: float = min(max(row_count, _MIN_TAIL_ROW_COUNT), _MAX_TAIL_ROW_COUNT)
+    checkpoints = {_get_revision(segments): segments}
+    while len(segments) > 1:
+        *segments, last = segments
+        free_row_count -= _weigh_segment(last, set().union(*segments))
+        if free_row_count < 0:
+            break
+        revision = _get_revision(segments)
+        columns = (table.columns["revision"] for name, table in last.items() if not name.startswith(PAGES))
+        if not any(revision in column for column in columns):  # A revision may span two segments.
+            checkpoints[revision] = segments
+    return dict(reversed(checkpoints.items()))
+
+
+def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
+    plan = Plan(*view.get_plan(key.region))
+    encoder = FrameEncoder(view, key.revision, key.region, key.feature_space, plan)
+    block_count = min(key.block_count, plan.block_count)
+    if key.kind == PackKind.DETAILS:
+        revisions = encoder.read_slot_revisions(plan.sorted_slots)
+        revisions[Change.LOST_RELATIVE] = 0  # The offers have deleted those.
+        changed = find_changed_slots(revisions, max(key.start, encoder.first_revision), block_count)
+        no_slots = changed.items[:0]
+        frames = encoder.encode_overlay(
+            changed._replace(availabilities=no_slots, prices=no_slots), MAX_PACK_BYTES
+        )
+    else:
+        encode = encoder.encode_block if key.kind == PackKind.BLOCKS else encoder.encode_vectors
+        frames = encode(key.start, block_count - key.start)
+    content = deflate_vectors(frames.content) if len(frames.item_numbers) else frames.content
+    is_usable = len(content) <= MAX_PACK_BYTES and frames.max_block_count >= block_count
+    content = content if is_usable else b""
+    reference = PackReference(key.format_name(), compute_digest(content), len(content))
+    field = encode_fields(SyncResponse, packs=(reference,))
+    return Pack(content, is_usable, reference.digest, field, block_count)
+
+
+class PackStore:
+    """A worker's packs, of all regions and feature spaces."""
+
+    def __init__(self, budget: EncodingBudget) -> None:
+        self.revision = 0  # Of the checkpoint whose packs are listed in responses.
+        self._budget = budget
+        self._pack_budget = EncodingBudget(_MAX_TIME_FRACTION)
+        self._encoding_lock = asyncio.Lock()
+        self._catalog_id = b""
+        self._checkpoints: dict[int, list[Segment]] = {}
+        self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
+        self._packs: dict[PackKey, Pack] = {}  # The least recently used is first.
+        self._byte_count = 0
+        self._pending: dict[PackKey, asyncio.Future[Any]] = {}
+        self._regions: set[str] = set()
+
+    def adopt_view(self, catalog_id: bytes, view: CatalogView) -> None:
+        if catalog_id != self._catalog_id:
+            self._catalog_id, self._byte_count = catalog_id, 0
+            self._checkpoints, self._retained, self._packs, self._pending = {}, {}, {}, {}
+        previous, now = self._checkpoints.get(self.revision), get_monotonic_time()
+        if previous:
+            self._retained[self.revision] = now + RETENTION_SECONDS, previous
+        retained = [(revision, entry) for revision, entry in self._retained.items() if entry[0] > now]
+        self._retained = dict(retained[-_MAX_RETAINED_COUNT:])
+        self._checkpoints, self._regions = list_checkpoints(view), view.named_regions | {""}
+        self.revision = next(iter(self._checkpoints))
+        for key in [key for key in self._packs if not self._get_segments(key.revision)]:
+            self._delete_pack(key)
+
+    def _get_segments(self, revision: int) -> list[Segment]:
+        return self._checkpoints.get(revision) or self._retained.get(revision, (0, []))[1]
+
+    def _delete_pack(self, key: PackKey) -> None:
+        self._byte_count -= _ENTRY_BYTES + len(self._packs.pop(key).content)
+
+    def read_pack(self, path: str) -> bytes | None:
+        """Return the content for the path of a request, like `get_pack`."""
+        name, _, digest = path.removeprefix(PACKS_PATH).partition("/")
+        pack = self.get_pack(key) if (key := parse_pack_name(name)) else None
+        return pack.content if pack and pack.digest.hex() == digest else None
+
+    def get_pack(self, key: PackKey) -> Pack | None:
+        """Return None if this worker lacks its checkpoint. It may raise EncodingPendingError."""
+        if pack := self._packs.pop(key, None):
+            self._packs[key] = pack
+            return pack
+        if key not in self._pending:
+            view = CatalogView(self._get_segments(key.revision))
+            if (
+                key.region not in self._regions
+                or not view.get_chain(VECTORS + key.feature_space.hex()).tables
+            ):
+                return None
+            if not self._budget.executor:
+                return self._add_pack(key, _encode_pack(view, key))
+            if len(self._pending) >= _MAX_PENDING_COUNT:
+                raise RefusalError(RefusalCode.OVERLOADED, "too many packs are being encoded")
+            self._pending[key] = asyncio.create_task(self._encode_in_turn(view, key, self._pending))
+        raise EncodingPendingError(self._pending[key])
+
+    async def _encode_in_turn(
+        self, view: CatalogView, key: PackKey, pending: dict[PackKey, asyncio.Future[Any]]
+    ) -> None:
+        """Use at most _MAX_TIME_FRACTION of a core, whatever requests without a token ask for."""
+        try:
+            async with self._encoding_lock:
+                await asyncio.sleep(self._pack_budget.get_wait_seconds())
+                pack = await asyncio.to_thread(
+                    self._pack_budget.run_encoding, partial(_encode_pack, view, key)
+                )
+            if pending is self._pending:
+                self._add_pack(key, pack)
+        finally:
+            del pending[key]
+
+    def _add_pack(self, key: PackKey, pack: Pack) -> Pack:
+        while self._byte_count > _MAX_CACHED_BYTES:
+            self._delete_pack(next(iter(self._packs)))
+        self._packs[key] = pack
+        self._byte_count += _ENTRY_BYTES + len(pack.content)
+        return pack

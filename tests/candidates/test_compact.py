@@ -1,0 +1,235 @@
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from fixtures.catalog import (
+    DATAGRAM_LIMIT,
+    CompactClient,
+    IndexClient,
+    create_items,
+    create_model,
+)
+from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
+from splitrank.candidates.encoding_budget import EncodingBudget
+from splitrank.candidates.local import LocalCatalog
+from splitrank.candidates.packs import RETENTION_SECONDS, PackStore
+from splitrank.catalog.indexing import get_display_fields
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.view import CatalogView, compact_segments
+from splitrank.device.cache import apply_sync_response
+from splitrank.protocol.datagrams import get_message_limit
+from splitrank.protocol.messages import GatewayAddress
+from splitrank.protocol.sync_body import decode_sync_body
+
+
+def list_displays(catalog):
+    return {get_display_fields(entry.item) for entry in catalog.entries.values()}
+
+
+def check_offers(catalog, client, past_displays):
+    """Prices and stock are current after every sync, while text may lag."""
+    region = client.claims.region.decode()
+    for item_id, item in client.get_items().items():
+        entry = catalog.entries[item_id]
+        assert (item.item_number, item.offer) == (entry.item_number, entry.item.resolve_offer(region))
+        assert item.display in past_displays
+
+
+def check_equals_new_library(catalog, client):
+    check_client(catalog, client)
+    reference = IndexClient(client.max_block_count, region=client.claims.region.decode())
+    reference.sync(catalog.get_index(client.cache.feature_space))
+    is_available = reference.cache.library.columns["availability"] == 1
+    for name, column in reference.cache.library.columns.items():
+        if not name.startswith("sale_"):  # A period outlasts its sale price.
+            assert np.array_equal(client.cache.library.columns[name][is_available], column[is_available]), (
+                name
+            )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_offers_are_always_current_and_the_library_converges(seed, monkeypatch):
+    rng = random.Random(seed)
+    monkeypatch.setattr(EncodingBudget, "is_exhausted", property(lambda _: rng.random() < 0.2))
+    for name, value in {
+        "offers._PRECISION_BITS": (1 + seed % 3, 0),
+        "offers._CHUNK_ROW_COUNT": 32,
+        "compact._MAX_BACKLOG_BYTES": 10_000,
+        "compact.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
+        "packs.PACK_BOUNDARIES": (0, 2, 5, 6, 255),
+        "packs._MIN_TAIL_ROW_COUNT": 2000,
+    }.items():
+        monkeypatch.setattr(f"splitrank.candidates.{name}", value)
+    catalog = LocalCatalog(create_items(1400 + 500 * (seed % 2)), slot_count=1700)
+    spaces, past_displays, applied_count, hidden_count = [catalog.feature_space], list_displays(catalog), 0, 0
+    clients = [CompactClient(rng.choice([5, 255, 255]), region=region) for region in REGIONS * 2]
+    for _ in range(100):
+        client = change_catalog_and_client(rng, catalog, spaces, clients)
+        past_displays |= list_displays(catalog)
+        for _ in range(rng.choice([1, 1, 3])):
+            if rng.random() < 0.05:  # A gateway of release 0.2.0 answers.
+                client.sync(catalog.get_index(spaces[-1]), 1)
+                client.packs = ()
+                check_client(catalog, client)
+            else:
+                max_bytes, download_count = rng.choice([1500, 2500, 11_000]), rng.choice([0, 1, None])
+                response = client.sync_catalog(catalog, spaces[-1], max_bytes, download_count)
+                applied_count += response.applied_pack_count
+                hidden_count += response.hidden_block_count
+                check_offers(catalog, client, past_displays)
+            if client.is_current():
+                check_equals_new_library(catalog, client)
+    assert applied_count and hidden_count
+    for client in clients:
+        client.catch_up(catalog, spaces[-1])
+        check_equals_new_library(catalog, client)
+
+
+@pytest.fixture
+def catalog():
+    return LocalCatalog(create_items(7000))
+
+
+@pytest.fixture
+def client(catalog):
+    client = CompactClient()
+    client.catch_up(catalog)
+    return client
+
+
+def change_items(catalog, count, create_values):
+    rng = random.Random(catalog.revision)
+    catalog.apply_changes(
+        [ItemPatch(f"item-{index}", create_values(rng)) for index in rng.sample(range(7000), count)]
+    )
+
+
+def draw_price(rng):
+    return {"price": f"{rng.randrange(100, 10**6) / 100:.2f}"}
+
+
+def draw_image(rng):
+    return {"image": f"https://images.example/{rng.randbytes(16).hex()}.jpg"}
+
+
+def test_new_device_gets_a_slate_at_once_and_the_library_at_its_second_sync(catalog):
+    client = CompactClient()
+    response = client.sync_catalog(catalog, max_bytes=4 << 20)
+    assert (response.block_count, len(response.packs), len(client.get_slate()) >= 300) == (4, 2, True)
+    assert client.sync_catalog(catalog).block_count == 28 and client.response_size < 1000
+    check_equals_new_library(catalog, client)
+
+
+def test_sync_in_mid_session_fits_one_datagram_and_repeats_no_directory(catalog, client):
+    model, gateway_counts = create_model(catalog.feature_space), []
+    for names in ("abcd", "abcd", "abce"):
+        change_items(catalog, 20, draw_price)
+        change_items(catalog, 2, draw_image)
+        gateways = tuple(GatewayAddress(f"https://{name}.example") for name in names)
+        request = client.cache.create_request(b"", accepts_compact=True)
+        content = catalog.answer_sync(request, client.claims, model, gateways=gateways)
+        client.cache = apply_sync_response(client.cache, body := decode_sync_body(content), 0.0)
+        gateway_counts.append(len(body.response.gateways))
+        assert len(content) <= get_message_limit(1, 1) and len(client.get_slate()) >= 300
+    assert gateway_counts == [4, 0, 4]
+    check_equals_new_library(catalog, client)
+
+
+def test_compact_slate_has_the_order_of_a_plain_one(catalog, client):
+    plain = IndexClient(orders=["item-5", "item-700", "item-3000"])
+    plain.cache, client.claims = client.cache, plain.claims
+    plain.sync(catalog.get_index())
+    client.sync_catalog(catalog)
+    assert list(client.get_slate().items()) == list(plain.get_slate().items())
+
+
+def test_sale_hides_the_blocks_whose_prices_do_not_fit_and_needs_no_pack(catalog, client):
+    change_items(catalog, 7000, draw_price)
+    displays = list_displays(catalog)
+    response = client.sync_catalog(catalog)
+    assert 0 < response.hidden_block_count < 20 and response.next_sync_ms == 1000 and not response.packs
+    assert DATAGRAM_LIMIT - 3000 < client.response_size <= DATAGRAM_LIMIT and len(client.get_slate()) >= 300
+    check_offers(catalog, client, displays)
+    assert len(client.catch_up(catalog)) <= 2
+    check_equals_new_library(catalog, client)
+
+
+@pytest.mark.parametrize(("image_count", "pack_count"), [(1000, 0), (7000, 1)])
+def test_prices_precede_a_backlog_of_images(catalog, client, image_count, pack_count):
+    displays = list_displays(catalog)
+    change_items(catalog, image_count, draw_image)
+    change_items(catalog, 1000, draw_price)
+    displays |= list_displays(catalog)
+    response = client.sync_catalog(catalog)
+    assert response.detail_lag and not response.hidden_block_count and len(response.packs) == pack_count
+    assert client.response_size <= DATAGRAM_LIMIT and len(client.get_items()) == 7000
+    check_offers(catalog, client, displays)
+    assert len(client.catch_up(catalog)) <= 5
+    check_equals_new_library(catalog, client)
+
+
+def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client, monkeypatch):
+    monkeypatch.setattr(catalog.pack_lister, "admit_unspread_pack", lambda: False)
+    catalog.reencode()
+    sync_counts = []
+    for index in range(24):
+        other = CompactClient(device=f"device-{index}")
+        other.cache = client.cache
+        other.sync_catalog(catalog)
+        assert other.response_size <= DATAGRAM_LIMIT
+        slate = other.get_slate()
+        responses = other.catch_up(catalog)
+        assert sum(each.applied_pack_count for each in responses) == 1
+        sync_counts.append(len(responses))
+    assert len(slate) >= 300 and all(any(item.vector) for item in slate.values())
+    assert max(sync_counts) <= 18 and len(set(sync_counts)) > 9
+    check_equals_new_library(catalog, other)
+
+
+def test_gateways_at_other_revisions_serve_a_pack_until_its_retention_ends(catalog, monkeypatch):
+    change_items(catalog, 7000, draw_price)
+    change_items(catalog, 1000, draw_image)
+    client, other_store = CompactClient(), PackStore(EncodingBudget())
+    path = client.sync_catalog(catalog, max_bytes=4 << 20).packs[0].path
+    for _ in range(20):
+        change_items(catalog, 30, draw_price)
+    other_store.adopt_view(b"", catalog.view)
+    assert other_store.read_pack(path) == client.packs[0]
+    assert other_store.read_pack(path[:-1] + "01"[path[-1] == "0"]) is None
+
+    is_served = []
+    for delay_seconds in (RETENTION_SECONDS - 1, RETENTION_SECONDS + 1):
+        store, views = PackStore(EncodingBudget()), (catalog.view, *[compact_view(catalog)] * 2)
+        for view, now in zip(views, (0, 0, delay_seconds), strict=True):
+            monkeypatch.setattr("splitrank.candidates.packs.get_monotonic_time", lambda now=now: now)
+            store.adopt_view(b"", view)
+            content = store.read_pack(path)
+        is_served.append(content == client.packs[0])
+    assert is_served == [True, False]
+
+
+def compact_view(catalog):
+    return CatalogView([compact_segments(catalog.view.segments, [catalog.feature_space])])
+
+
+def test_forged_continuation_gets_a_valid_response(catalog, client):
+    rng, model = random.Random(1), create_model(catalog.feature_space)
+    for create_values in (draw_price, draw_image) * 3:
+        change_items(catalog, 300, create_values)
+    for _ in range(400):
+        values = [rng.choice([0, 0, 1, 2, 3, 5, 27, 255, 2**40]) for _ in range(rng.randrange(11))]
+        request = msgspec.structs.replace(
+            client.cache.create_request(b"", accepts_compact=True),
+            continuation=msgspec.msgpack.encode(values)[: rng.choice([64, 64, 64, 3])],
+            catalog_revision=rng.randrange(catalog.revision + 1),
+            block_count=rng.choice([1, 5, 28, 255]),
+            vector_block_count=rng.choice([0, 5, 255]),
+            downloaded_pack_count=rng.choice([0, 1, 32]),
+            max_pack_bytes=rng.choice([0, 1000, 2**32 - 1]),
+        )
+        content = catalog.answer_sync(request, client.claims, model, max_bytes=DATAGRAM_LIMIT)
+        response = decode_sync_body(content, [b""] * request.downloaded_pack_count).response
+        assert len(content) <= DATAGRAM_LIMIT or response.kept_block_count < 4
