@@ -97,7 +97,7 @@ async def prepare_population(commands: OperatorCommands, item_count: int) -> Pop
     items = list_items_by_rank(item_count)
     await commands.import_rows("import", ITEM_FIELDS, map(attrgetter(*ITEM_FIELDS), items))
     await commands.import_rows("import-related", ("item_id", "related_item_id"), _draw_related_pairs(items))
-    revisions = await CatalogChanger(commands.config, item_count).change_prices_of_a_day()
+    revisions = await CatalogChanger(commands.config, item_count).apply_past_day()
     await commands.run("publish")  # A returning device holds the previous version.
     while not await is_gateway_ready(commands.config):
         await asyncio.sleep(0.2)

@@ -20,15 +20,20 @@ from splitrank.simulation.workload import CatalogConfig
 REPOSITORY = Path(__file__).parents[2]
 PEER_PYTHON = REPOSITORY / ".venv-peers" / "bin" / "python"
 CLIENT_TLS_CONFIG = Path(__file__).with_name("client-openssl.cnf")
-CATEGORY_COUNT = 1000
+CATEGORY_COUNT = 3000
+FIRST_ITEM_ID = 10_000_000  # Of the synthetic catalog.
 ITEM_FIELDS = ("item_id", "title", "category", "brand", "price", "currency", "image", "url", "sales_rank")
 
 
 @cache
+def create_catalog(item_count: int) -> SyntheticCatalog:
+    config = CatalogConfig(item_count=item_count, category_count=CATEGORY_COUNT)
+    return SyntheticCatalog(config, 1, reserve_count=item_count // 100)
+
+
+@cache
 def create_items(item_count: int) -> list[CatalogItem]:
-    return SyntheticCatalog(
-        CatalogConfig(item_count=item_count, category_count=CATEGORY_COUNT), 1
-    ).create_items()
+    return create_catalog(item_count).create_items()
 
 
 def list_items_by_rank(item_count: int) -> list[CatalogItem]:

@@ -3,20 +3,24 @@
 import asyncio
 import contextlib
 import math
+from collections import Counter
 from dataclasses import dataclass
 from random import Random
 
 import aiohttp
+import msgspec
 from msgspec.structs import replace
 
-from benchmarks.serving.cluster import ITEM_FIELDS, list_items_by_rank
+from benchmarks.serving.cluster import FIRST_ITEM_ID, ITEM_FIELDS, REPOSITORY, create_catalog
 from benchmarks.serving.verification import advance_cursor, draw_token, verify_sync_response
 from splitrank.config.node import NodeConfig
 from splitrank.protocol.messages import SYNC_PATH, SyncRequest
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
+from splitrank.simulation.shop.changes import CatalogEditor
+from splitrank.simulation.workload import load_workload
 
-_DAILY_CHANGE_FRACTION = 0.1
+_DAILY_REVISION_COUNT = 120
 CHANGE_INTERVAL_SECONDS = 2.0
 
 
@@ -27,42 +31,49 @@ class CursorHistory:
 
 
 class CatalogChanger:
-    """Reprices items through the admin API. An item's chance falls with the square root of its sales rank."""
+    """Makes the changes of workloads/reference-fleet.toml through the admin API."""
 
     def __init__(self, config: NodeConfig, item_count: int) -> None:
         self.config = config
-        self._items = list_items_by_rank(item_count)
-        self._item_count = item_count
-        self._rng = Random()
-
-    async def change_prices(self, seconds: float) -> int:
-        """Apply the changes of `seconds` as one revision, and return it."""
-        count = int(_DAILY_CHANGE_FRACTION * self._item_count * seconds / 86400 + self._rng.random())
-        ranks = {int(self._item_count * self._rng.random() ** 2) for _ in range(max(count, 1))}
-        upserts = [
-            {name: getattr(item, name) for name in ITEM_FIELDS}
-            | {"price": f"{float(item.price) * self._rng.uniform(0.8, 1.1):.2f}"}
-            for item in map(self._items.__getitem__, ranks)
+        workload = load_workload(REPOSITORY / "workloads" / "reference-fleet.toml")
+        self._editor = CatalogEditor(create_catalog(item_count), workload)
+        self._weights = msgspec.structs.asdict(workload.catalog.churn_weights)
+        self._change_rate = workload.catalog.churn_fraction_per_sim_hour * item_count / 3600
+        self._rng = Random(0)
+        self._past_changes = [
+            self._draw_changes(86400 / _DAILY_REVISION_COUNT) for _ in range(_DAILY_REVISION_COUNT)
         ]
+
+    def _draw_changes(self, seconds: float) -> dict[str, list[object]]:
+        count = max(int(self._change_rate * seconds + self._rng.random()), 1)
+        kinds = self._rng.choices(list(self._weights), self._weights.values(), k=count)
+        upserts, removed_indexes, _ = self._editor.create_changes(Counter(kinds), "random")
+        return {
+            "upserts": [
+                {name: getattr(item, name) for name in (*ITEM_FIELDS, "available")} for item in upserts
+            ],
+            "removed_item_ids": [str(FIRST_ITEM_ID + index) for index in removed_indexes],
+        }
+
+    async def _apply_changes(self, changes: dict[str, list[object]]) -> int:
         credential = SecretFiles(self.config.secrets_directory).admin_credential.read_text()
         async with (
             aiohttp.ClientSession(
                 headers={"Authorization": f"Bearer {credential}"}, raise_for_status=True
             ) as session,
-            session.post(
-                f"{self.config.admin_url}/v1/catalog/changes", json={"upserts": upserts}, ssl=False
-            ) as response,
+            session.post(f"{self.config.admin_url}/v1/catalog/changes", json=changes, ssl=False) as response,
         ):
             return int((await response.json())["revision"])
 
-    async def change_prices_of_a_day(self, revision_count: int = 240) -> list[int]:
-        return [await self.change_prices(86400 / revision_count) for _ in range(revision_count)][::-1]
+    async def apply_past_day(self) -> list[int]:
+        """Apply the changes that precede those of `run`, and return their revisions, newest first."""
+        return [await self._apply_changes(changes) for changes in self._past_changes][::-1]
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(CHANGE_INTERVAL_SECONDS)
             with contextlib.suppress(aiohttp.ClientError):  # The store may be electing a leader.
-                await self.change_prices(CHANGE_INTERVAL_SECONDS)
+                await self._apply_changes(self._draw_changes(CHANGE_INTERVAL_SECONDS))
 
 
 async def record_history(config: NodeConfig, revisions: list[int] | None = None) -> CursorHistory:

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/sha3"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -89,19 +91,57 @@ func (c *connection) sendHTTP(method, target, headers string, body []byte) (*htt
 	return http.ReadResponse(c.reader, nil)
 }
 
-func (c *connection) post(target string, body []byte, reportProgress func()) (result httpResponse, err error) {
-	response, err := c.sendHTTP("POST", target, fmt.Sprintf("Content-Length: %d\r\n", len(body)), body)
-	if err != nil {
-		return result, err
-	}
-	reportProgress()
-	result = httpResponse{
+func readResponse(response *http.Response) (httpResponse, error) {
+	result := httpResponse{
 		isSuccess: response.StatusCode == http.StatusOK, isPersistent: !response.Close,
 		body:    make([]byte, response.ContentLength),
 		tickets: must(base64.URLEncoding.DecodeString(response.Header.Get("SplitRank-Tickets"))),
 	}
-	_, err = io.ReadFull(response.Body, result.body)
+	_, err := io.ReadFull(response.Body, result.body)
 	return result, err
+}
+
+func (c *connection) post(target string, body []byte, reportProgress func()) (httpResponse, error) {
+	response, err := c.sendHTTP("POST", target, fmt.Sprintf("Content-Length: %d\r\n", len(body)), body)
+	if err != nil {
+		return httpResponse{}, err
+	}
+	reportProgress()
+	return readResponse(response)
+}
+
+// download is the part of a pack that has arrived. Only its digest is kept.
+type download struct {
+	hash *sha3.SHAKE
+	size int64
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new([1 << 15]byte) }}
+
+func (e *streamExchange) downloadPack(c *connection) (httpResponse, error) {
+	headers := ""
+	if e.offset > 0 {
+		headers = fmt.Sprintf("Range: bytes=%d-\r\n", e.offset)
+	}
+	response, err := c.sendHTTP("GET", e.path, headers, nil)
+	if err != nil {
+		return httpResponse{}, err
+	} else if response.StatusCode > http.StatusPartialContent {
+		return readResponse(response)
+	}
+	buffer := chunkBuffers.Get().(*[1 << 15]byte)
+	defer chunkBuffers.Put(buffer)
+	for position := e.offset; position < e.offset+response.ContentLength && err == nil; {
+		var count int
+		count, err = io.ReadFull(response.Body, buffer[:min(int64(len(buffer)), e.offset+response.ContentLength-position)])
+		e.updateIfOpen(func(d *device) {
+			if d.recordProgress(e.attempt, false); d.download.size == position {
+				d.download.size += int64(must(d.download.hash.Write(buffer[:count])))
+			}
+		})
+		position += int64(count)
+	}
+	return httpResponse{isSuccess: true, isPersistent: !response.Close}, err
 }
 
 func (c *connection) upgrade() error {
@@ -146,6 +186,7 @@ func (c *connection) exchangeMessage(t requestType, body []byte) (result httpRes
 type streamExchange struct {
 	*request
 	cancel context.CancelFunc
+	offset int64 // Of a resumed download.
 }
 
 func (e *streamExchange) abandon() { e.cancel() }
@@ -200,7 +241,9 @@ func (e *streamExchange) send(c *connection, usesWebSocket bool) (httpResponse, 
 	f := e.device.fleet
 	f.waitRoundTrips(1)
 	reportProgress := func() { e.updateIfOpen(func(d *device) { d.recordProgress(e.attempt, false) }) }
-	if !usesWebSocket {
+	if e.requestType == packRequest {
+		return e.downloadPack(c)
+	} else if !usesWebSocket {
 		return c.post(e.path+e.query, e.body, reportProgress)
 	}
 	if !c.isWebSocket {

@@ -3,6 +3,7 @@ package main
 // One session of one device, after sdk/python/splitrank/device/client.py. It keeps no items, and neither ranks nor trains.
 
 import (
+	"crypto/sha3"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -24,13 +25,13 @@ const (
 // request is one attempt with its content.
 type request struct {
 	*attempt
-	device      *device
-	gateway     *gateway
-	path, query string
-	body        []byte
-	hasReceipt  bool
-	isAnswered  bool
-	exchange    interface {
+	device       *device
+	gateway      *gateway
+	path, query  string
+	body         []byte
+	receiptCount int
+	isAnswered   bool
+	exchange     interface {
 		transmit()
 		abandon()
 	}
@@ -52,6 +53,8 @@ type device struct {
 	token, receipt, uploadID          string
 	uploadBody                        []byte
 	cursor                            cursor
+	packs                             []packReference
+	download                          download
 	tickets                           ticketStore
 	gateways                          gatewayList
 	hasUDP, reconnects, usesWebSocket bool
@@ -59,6 +62,7 @@ type device struct {
 	idleConnections                   [2]*connection
 	requests                          []*request
 	firstDueTimes                     [3]float64 // Of the unanswered request of each type; 0 if there is none.
+	returnTime                        float64    // Of a device with UDP, until all its prices are current; otherwise 0.
 	lastSyncTime, endTime             float64
 	timer                             *time.Timer
 	isClosed                          bool
@@ -75,6 +79,7 @@ func (d *device) update(change func()) {
 	// A session lasts until its due sync is answered, so that no latency is cut short.
 	if d.isInSession && d.now >= d.endTime && d.firstDueTimes[syncRequest] == 0 {
 		d.endSession()
+		d.cancelDownload()
 	}
 	for {
 		a := d.poll(len(d.tickets) > 0, d.cursor.featureSpace != "")
@@ -126,6 +131,9 @@ func (d *device) close() {
 			d.finishRequest(requestType(t), infinity)
 		}
 	}
+	if d.returnTime > 0 && d.lastSyncTime == 0 {
+		d.fleet.addLatency("current_prices", d.returnTime, infinity)
+	}
 	if d.timer != nil {
 		d.timer.Stop()
 	}
@@ -148,7 +156,13 @@ func (d *device) createRequest(a *attempt) *request {
 	f.addLatency("generator_lag", a.dueTime, d.now)
 	f.addCount(requestTypeNames[a.requestType]+"_attempt_"+routeNames[a.route], 1)
 	if a.requestType == syncRequest {
-		r.path, r.body, r.hasReceipt = "/v2/sync", d.cursor.encodeSync(d.token, d.receipt), d.receipt != ""
+		r.path, r.body, r.receiptCount = "/v2/sync", d.cursor.encodeSync(d.token, d.receipt), min(len(d.receipt), 1)
+	} else if a.requestType == packRequest {
+		if d.download.size == 0 {
+			d.download.hash = sha3.NewSHAKE128()
+		}
+		r.path, r.exchange = d.packs[d.cursor.downloadedPackCount].path, &streamExchange{request: r, offset: d.download.size}
+		return r
 	} else {
 		if d.uploadBody == nil {
 			d.uploadID = string(appendRandomBytes(nil, 16))
@@ -182,8 +196,6 @@ func (d *device) finishRequest(t requestType, endTime float64) {
 		if d.lastSyncTime > 0 { // A removal just after one sync reaches the device with the next.
 			d.fleet.addLatency("removal_delay", d.lastSyncTime, endTime)
 		}
-	} else if t == syncRequest && d.hasUDP && d.cursor.featureSpace != "" {
-		d.fleet.addLatency("returning_udp_sync", d.firstDueTimes[t], endTime)
 	}
 	d.firstDueTimes[t] = 0
 }
@@ -202,6 +214,8 @@ func (d *device) handleResponse(r *request, isSuccess bool, body []byte) {
 		d.handleRefusal(r, body)
 	case r.requestType == syncRequest:
 		d.install(r, body)
+	case r.requestType == packRequest:
+		d.finishPack(r)
 	default:
 		d.receipt = verifyAcknowledgment(d.uploadID, body)
 		d.fleet.addCount("upload", 1)
@@ -227,6 +241,10 @@ func (d *device) handleRefusal(r *request, body []byte) {
 	switch refusal.Code {
 	case "stale": // The upload has crossed a feature space change.
 		d.finishUpload(r)
+	case "not_found":
+		require(r.requestType == packRequest, "a message's path was not found")
+		d.finishRequest(packRequest, infinity)
+		d.recordSuccess(r.attempt)
 	case "retry_elsewhere":
 		d.recordFailure(r.attempt, retryAtOnce)
 	case "overloaded", "rate_limited", "unavailable":
@@ -237,11 +255,7 @@ func (d *device) handleRefusal(r *request, body []byte) {
 }
 
 func (d *device) install(r *request, body []byte) {
-	f, receiptCount := d.fleet, 0
-	if r.hasReceipt {
-		receiptCount = 1
-	}
-	result := verifySync(d.cursor, receiptCount, body)
+	f, result := d.fleet, verifySync(d.cursor, r.receiptCount, body)
 	f.addCount("slate", 1)
 	f.addCount("slate_from_"+r.gateway.authority, 1)
 	if result.intervalSeconds > f.SyncIntervalSeconds {
@@ -253,9 +267,22 @@ func (d *device) install(r *request, body []byte) {
 	if result.hasFinalOutcome {
 		d.receipt = ""
 	}
+	if d.returnTime > 0 && d.lastSyncTime == 0 {
+		f.addLatency("current_prices", d.returnTime, d.now)
+	}
+	if result.hasHiddenBlocks {
+		f.addCount("slate_with_hidden_blocks", 1)
+	} else if d.returnTime > 0 {
+		f.addLatency("whole_library", d.returnTime, d.now)
+		d.returnTime = 0
+	}
 	d.finishRequest(syncRequest, d.now)
+	result.cursor.downloadedPackCount = d.replacePacks(result.packs)
 	d.cursor, d.lastSyncTime = result.cursor, d.now
-	var listed []*gateway
+	listed := d.gateways.listed
+	if result.gatewayURLs != nil {
+		listed = nil
+	}
 	for _, each := range result.gatewayURLs {
 		listed = append(listed, f.getGateway(each))
 	}
@@ -271,7 +298,52 @@ func (d *device) install(r *request, body []byte) {
 	if d.hasUpload {
 		d.request(uploadRequest)
 	}
+	if int(d.cursor.downloadedPackCount) < len(d.packs) && d.isInSession {
+		d.request(packRequest)
+	} else {
+		d.setIdleConnection(packConnection, nil)
+	}
+	if r.route == datagramRoute {
+		d.setIdleConnection(messageConnection, nil)
+	}
 	if d.leavesAfterSync {
 		d.endTime = d.now
+	}
+}
+
+func (d *device) cancelDownload() {
+	if d.firstDueTimes[packRequest] != 0 {
+		d.fleet.addCount("cancelled_pack", 1)
+		d.finishRequest(packRequest, d.now)
+	}
+	d.download = download{}
+	d.cancel(packRequest)
+}
+
+// replacePacks returns how many of the leading `packs` the device has already downloaded.
+func (d *device) replacePacks(packs []packReference) uint64 {
+	commonCount := 0
+	for commonCount < min(len(packs), len(d.packs)) && packs[commonCount] == d.packs[commonCount] {
+		commonCount++
+	}
+	if d.packs = packs; uint64(commonCount) <= d.cursor.downloadedPackCount {
+		d.cancelDownload()
+	}
+	return min(uint64(commonCount), d.cursor.downloadedPackCount)
+}
+
+func (d *device) finishPack(r *request) {
+	expected, received, digest := d.packs[d.cursor.downloadedPackCount], d.download, make([]byte, digestSize)
+	d.download = download{}
+	received.hash.Read(digest)
+	require(received.size == expected.size && string(digest) == expected.digest, "a pack does not match its size or digest")
+	d.fleet.addCount("pack", 1)
+	d.finishRequest(packRequest, d.now)
+	d.recordSuccess(r.attempt)
+	if d.cursor.downloadedPackCount++; int(d.cursor.downloadedPackCount) < len(d.packs) {
+		d.request(packRequest)
+	} else {
+		d.fleet.addCount("pack_list", 1)
+		d.expireSyncTimer()
 	}
 }

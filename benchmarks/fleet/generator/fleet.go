@@ -194,7 +194,9 @@ func (f *fleet) scheduleSessionEnd(d *device, startTime float64) {
 
 func (f *fleet) startSession(d *device, dueTime float64) {
 	if rand.Float64() >= f.NewInstallationFraction {
-		f.restoreReturningDevice(d)
+		if f.restoreReturningDevice(d); d.hasUDP {
+			d.returnTime = dueTime
+		}
 	}
 	d.now = dueTime
 	d.startSession()

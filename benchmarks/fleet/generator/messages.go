@@ -5,8 +5,11 @@ package main
 import (
 	"bytes"
 	"crypto/sha3"
+	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -23,8 +26,9 @@ const (
 // cursor is what a device holds, as far as its next sync tells.
 type cursor struct {
 	modelVersion, slateCounter, catalogRevision, blockCount, vectorBlockCount uint64
-	maxBlockCount, maxFeatureSchema                                           uint64
-	featureSpace, libraryID                                                   string
+	maxBlockCount, maxFeatureSchema, acceptsCompact, maxPackBytes             uint64
+	downloadedPackCount                                                       uint64
+	featureSpace, libraryID, continuation                                     string
 }
 
 func decodeCursor(syncRequest message) cursor {
@@ -33,22 +37,69 @@ func decodeCursor(syncRequest message) cursor {
 		modelVersion: fields[2].integer, featureSpace: string(fields[3].content), slateCounter: fields[4].integer,
 		libraryID: string(fields[6].content), catalogRevision: fields[7].integer, blockCount: fields[8].integer,
 		vectorBlockCount: fields[9].integer, maxBlockCount: fields[10].integer, maxFeatureSchema: fields[11].integer,
+		acceptsCompact: fields[14].integer, continuation: string(fields[15].content), maxPackBytes: fields[17].integer,
 	}
 }
 
 func (c *cursor) encodeSync(token, receipt string) []byte {
-	return make(message, 0, 256).addBytes(1, token).addInteger(2, c.modelVersion).addBytes(3, c.featureSpace).
+	return make(message, 0, 320).addBytes(1, token).addInteger(2, c.modelVersion).addBytes(3, c.featureSpace).
 		addInteger(4, c.slateCounter).addBytes(5, receipt).addBytes(6, c.libraryID).addInteger(7, c.catalogRevision).
 		addInteger(8, c.blockCount).addInteger(9, c.vectorBlockCount).addInteger(10, c.maxBlockCount).
-		addInteger(11, c.maxFeatureSchema).encodeFrame()
+		addInteger(11, c.maxFeatureSchema).addInteger(14, c.acceptsCompact).addBytes(15, c.continuation).
+		addInteger(16, c.downloadedPackCount).addInteger(17, c.maxPackBytes).encodeFrame()
+}
+
+type packReference struct {
+	path, digest string
+	size         int64
 }
 
 type syncResult struct {
 	cursor                             cursor
 	gatewayURLs                        []string
-	hasFinalOutcome                    bool
+	packs                              []packReference
+	hasFinalOutcome, hasHiddenBlocks   bool
 	intervalSeconds, catalogAgeSeconds float64
 	retry                              retryParameters
+}
+
+// widenWeights converts little-endian float16 values to float32.
+func widenWeights(halfWeights []byte) (weights []byte) {
+	for pair := range slices.Chunk(halfWeights, 2) {
+		half := uint32(littleEndian.Uint16(pair))
+		value := math.Float32frombits(half&0x8000<<16|half&0x7fff<<13) * 0x1p112
+		weights = littleEndian.AppendUint32(weights, math.Float32bits(value))
+	}
+	return weights
+}
+
+// verifyModel returns the model's feature space.
+func verifyModel(encoded message, halfWeights []byte, version uint64) string {
+	model := encoded.decodeFields()
+	digest := sha3.SumSHAKE128(append(widenWeights(halfWeights), model[4].content...), digestSize)
+	require(model[1].integer == version, "the model has another version than the response")
+	require(bytes.Equal(digest, model[5].content), "the weights do not match their digest")
+	return string(model[2].content)
+}
+
+// countGroupRows returns the number of items in a SlateGroup.
+func countGroupRows(group message) (count uint64) {
+	fields := group.decodeFields()
+	if slots := fields[2].content; len(slots) > 0 {
+		return slots.readInteger() / 32
+	}
+	for rows := fields[4].content; len(rows) > 0; count++ {
+		flags := rows.readBytes(1)[0]
+		require(flags&3 == 3, "a row of a slate group is not a whole item")
+		rows.readInteger()
+		rows.readBytes(uint64(rows.readBytes(18)[17])) // The attributes, the vector and the offer.
+		rows.readInteger()
+		rows.readBytes(rows.readInteger() + uint64(flags&4/2)) // The display fields and the priors.
+		if flags&8 != 0 {
+			rows.readBytes(2 * uint64(bits.OnesCount8(rows.readBytes(1)[0])))
+		}
+	}
+	return count
 }
 
 // verifySync checks `body` as the response to the sync of `previous` with `receiptCount` receipts.
@@ -56,16 +107,14 @@ func verifySync(previous cursor, receiptCount int, body message) syncResult {
 	head, next := body.readFrame(), previous
 	fields := head.decodeFields()
 	next.modelVersion, next.libraryID, next.catalogRevision = fields[1].integer, string(fields[3].content), fields[4].integer
-	next.blockCount, next.vectorBlockCount = fields[6].integer, fields[7].integer
-	next.slateCounter++
+	next.blockCount, next.vectorBlockCount, next.continuation = fields[6].integer, fields[7].integer, string(fields[24].content)
+	next.slateCounter, next.downloadedPackCount = next.slateCounter+1, 0
 	require(next.modelVersion >= previous.modelVersion, "the model version decreased")
 	require(next.catalogRevision >= previous.catalogRevision, "the catalog revision decreased")
 	require(fields[5].integer <= previous.blockCount, "the response keeps blocks that the device lacks")
+	require(fields[27].integer <= previous.downloadedPackCount, "the response applies packs that the device lacks")
 	if fields[2].content != nil {
-		model := fields[2].content.decodeFields()
-		require(model[1].integer == next.modelVersion, "the model has another version than the response")
-		require(bytes.Equal(sha3.SumSHAKE128(model[4].content, digestSize), model[5].content), "the weights do not match their digest")
-		next.featureSpace = string(model[2].content)
+		next.featureSpace = verifyModel(fields[2].content, fields[33].content, next.modelVersion)
 	} else {
 		require(next.modelVersion == previous.modelVersion, "the response lacks the new model")
 	}
@@ -73,27 +122,35 @@ func verifySync(previous cursor, receiptCount int, body message) syncResult {
 	slateRowCount, updateCount := uint64(0), int(fields[9].integer)
 	for index := range updateCount + len(fields[10].content) {
 		table := body.readFrame().decodeFields()
-		require(table[6].content == nil || string(table[5].content) == next.featureSpace, "vectors are of another feature space")
+		hasVectors := table[6].content != nil || table[16].content != nil
+		require(!hasVectors || string(table[5].content) == next.featureSpace, "vectors are of another feature space")
 		if index >= updateCount {
 			slateRowCount += table[1].integer
 		}
 	}
-	require(slateRowCount >= minSlateRowCount, "the slate has too few rows")
 	retry := fields[17].content.decodeFields()
 	result := syncResult{
 		cursor: next, intervalSeconds: float64(fields[13].integer) / 1000, catalogAgeSeconds: float64(fields[20].integer),
-		retry: retryParameters{retry[1].integer, retry[2].integer, retry[3].integer},
+		hasHiddenBlocks: fields[25].integer > 0, retry: retryParameters{retry[1].integer, retry[2].integer, retry[3].integer},
 	}
 	for number, value := range head.iterateFields() {
-		if number == 11 {
+		switch number {
+		case 11:
 			status := value.content.decodeFields()[1].integer
 			require(status <= maxRegularOutcome, "an acknowledged upload is lost, or its receipt is invalid")
 			result.hasFinalOutcome = status != pendingOutcome
 			receiptCount--
-		} else if number == 12 {
+		case 12:
 			result.gatewayURLs = append(result.gatewayURLs, string(value.content.decodeFields()[1].content))
+		case 30:
+			slateRowCount += countGroupRows(value.content)
+		case 31:
+			pack := value.content.decodeFields()
+			path := fmt.Sprintf("/v2/packs/%s/%x", pack[1].content, pack[2].content)
+			result.packs = append(result.packs, packReference{path, string(pack[2].content), int64(pack[3].integer)})
 		}
 	}
+	require(slateRowCount >= minSlateRowCount, "the slate has too few rows")
 	require(receiptCount == 0, "the numbers of outcomes and receipts differ")
 	return result
 }

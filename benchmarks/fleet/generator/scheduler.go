@@ -142,6 +142,12 @@ func (s *scheduler) request(t requestType) {
 	each.isRequested = true
 }
 
+func (s *scheduler) expireSyncTimer() {
+	if syncs := &s.schedules[syncRequest]; syncs.state == waiting && syncs.failureCount == 0 {
+		syncs.dueTime = min(syncs.dueTime, s.now)
+	}
+}
+
 func (s *scheduler) cancel(t requestType) {
 	s.schedules[t].isRequested = false
 	s.schedules[t].endRound()

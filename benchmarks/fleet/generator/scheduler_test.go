@@ -31,12 +31,6 @@ func (r *scheduleRun) shortenBackoff() {
 	}
 }
 
-func (r *scheduleRun) expireSyncTimer() {
-	if syncs := &r.schedules[syncRequest]; syncs.state == waiting && syncs.failureCount == 0 {
-		syncs.dueTime = min(syncs.dueTime, r.now)
-	}
-}
-
 func (r *scheduleRun) makeCall(call string, arguments []any) {
 	getNumber := func(index int) float64 { return arguments[index].(float64) }
 	getAttempt := func() *attempt { return r.attempts[int(getNumber(0))] }
