@@ -30,6 +30,7 @@ from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
 _RELATED_ITEM_COUNT = 16
+_MAX_PACK_BYTES = 4 << 20
 
 
 class Population(msgspec.Struct, kw_only=True, rename="pascal"):
@@ -43,7 +44,7 @@ class Population(msgspec.Struct, kw_only=True, rename="pascal"):
     revisions: list[int]  # Evenly spread over the last day, newest first.
     revisions_per_sync: int
     sync_interval_seconds: float
-    tickets_query: str  # Empty if the cluster offers no datagrams.
+    tickets_query: str  # Empty for release 0.2.0, which has neither datagrams nor compact syncs.
     tickets: bytes  # They name the address of the preparing machine, and so make a device's address new.
     ticket_unix_time: float
 
@@ -116,14 +117,15 @@ async def record_population(
         session.post(url, data=encode_message(SyncRequest(token=cursor.token)), ssl=False) as response,
     ):
         tickets = b"".join(map(b"".join, parse_tickets(response.headers.get(TICKETS_HEADER, ""))))
+    capabilities = {"accepts_compact": True, "max_pack_bytes": _MAX_PACK_BYTES} if tickets else {}
     return Population(
         gateway_urls=[config.get_gateway_address(node).url for node in config.nodes],
         authority_certificate=files.ca_certificate.read_bytes(),
         token_key_id=token_keys.active_key_id,
         token_key=token_keys.keys[token_keys.active_key_id],
         item_keys=b"".join(compute_item_key(item.item_id) for item in items),
-        first_sync=encode_message(SyncRequest(token=b"")),
-        full_library_sync=encode_message(cursor),
+        first_sync=encode_message(SyncRequest(token=b"", **capabilities)),
+        full_library_sync=encode_message(replace(cursor, **capabilities)),
         revisions=history.revisions,
         revisions_per_sync=int(config.gateway.sync_interval_seconds / CHANGE_INTERVAL_SECONDS),
         sync_interval_seconds=config.gateway.sync_interval_seconds,
