@@ -115,6 +115,24 @@ async def test_import_overrides_earlier_changes_and_keeps_later_ones(tmp_path):
         assert (await catalog.writer.get_summary()).item_count == len(served)
 
 
+@pytest.mark.virtual_time
+async def test_waiting_import_does_not_replay_a_removal_that_another_import_has_overridden(tmp_path):
+    async with open_catalog(tmp_path, create_items(4)) as catalog:
+
+        async def import_after_a_delay():
+            importer = CatalogWriter(catalog.store, tmp_path)
+            async with importer.start_import():
+                await asyncio.sleep(60)
+                await importer.import_items(create_items(5))
+
+        waiting_import = asyncio.create_task(import_after_a_delay())
+        await asyncio.sleep(1)
+        await catalog.writer.apply_changes([], ["item-0"])
+        await catalog.writer.import_items(create_items(4))
+        await waiting_import
+        assert len(await catalog.get_served_items()) == 5
+
+
 async def test_patch_during_an_import_keeps_the_fields_of_both(tmp_path):
     async with open_catalog(tmp_path, create_items(4)) as catalog:
         loop = asyncio.get_running_loop()

@@ -15,7 +15,7 @@ from splitrank.catalog.differences import (
 from splitrank.catalog.head import FORMAT_VERSION, CatalogHead, commit_head, read_head
 from splitrank.catalog.held_out import Source
 from splitrank.catalog.item import CatalogError, CatalogItem
-from splitrank.catalog.journal import Journal, replay_operations
+from splitrank.catalog.journal import Journal, replay_operations, supersede_operations
 from splitrank.catalog.orders import (
     RelatedItems,
     RelationCounts,
@@ -195,7 +195,7 @@ class Importer:
             conflicts = await asyncio.to_thread(
                 lambda: {item_id: replay_item(item_id) for item_id in item_ids}
             )
-            head = await delta.append_revision(head, current, conflicts)
+            head = await delta.append_revision(supersede_operations(head), current, conflicts)
             return forget_new_items(head) if added_count > _MAX_NEW_FRACTION * head.item_count else head
 
         await self._rebuilder.commit_rebuild(base, append_entries)

@@ -138,6 +138,13 @@ class Journal:
         return await asyncio.to_thread(group_operations)
 
 
+def supersede_operations(head: CatalogHead) -> CatalogHead:
+    """Keep waiting imports from replaying the changes that the current import overrides."""
+    start = next((each.journal_start for each in head.imports if each.import_id == _import_id.get()), 0)
+    imports = (replace(each, journal_start=max(each.journal_start, start)) for each in head.imports)
+    return replace(head, imports=tuple(imports))
+
+
 def replay_operations(
     imported: CatalogItem | None,
     operations: Sequence[Operation],
