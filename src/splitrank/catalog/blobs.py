@@ -132,8 +132,8 @@ class BlobStore:
         finally:
             _uploads.reset(token)
             with suppress(SplitRankError):  # Garbage collection deletes the rest.
-                for reference in uploads:
-                    await delete_blob(self._store, reference.marker_key, PENDING)
+                for marker_key in sorted(reference.marker_key for reference in uploads):
+                    await delete_blob(self._store, marker_key, PENDING)
 
     async def put_blob(self, content: bytes) -> BlobReference:
         """Upload `content` as a pending blob."""

@@ -105,7 +105,8 @@ async def commit_head(
 ) -> bool:
     """Replace `stored_head`, unless it, a new blob or the served space that `new_head` rests on changed."""
     old_head = decode_head(stored_head) if stored_head else None
-    new_blobs = set(new_head.list_blobs()).difference(old_head.list_blobs() if old_head else ())
+    old_blobs = set(old_head.list_blobs() if old_head else ())
+    new_blobs = [blob for blob in new_head.list_blobs() if blob not in old_blobs]
     marker_keys = [blob.marker_key for blob in new_blobs if not blob.content]
     expected = {HEAD_KEY: stored_head, **dict.fromkeys(marker_keys, PENDING), **conditions}
     puts = {HEAD_KEY: encode_head(new_head), **dict.fromkeys(marker_keys, COMMITTED)}

@@ -5,10 +5,13 @@ import resource
 import sys
 
 from splitrank.config.gateway import GatewayConfig
+from splitrank.environment import get_environment
 
 
 def get_available_cores() -> list[int]:
     """Return the cores on which this process may run."""
+    if get_environment().is_virtual:
+        return [0]
     if sys.platform == "linux":
         return sorted(os.sched_getaffinity(0))
     return list(range(os.cpu_count() or 1))

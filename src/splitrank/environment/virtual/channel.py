@@ -4,9 +4,10 @@ import asyncio
 import itertools
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Self
-from urllib.parse import urlsplit
 
 import grpc
+
+from splitrank.environment.virtual.network import parse_url
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _RECONNECT_DELAY_SECONDS = 0.5
@@ -45,11 +46,10 @@ class _StreamingCall:
 
 
 class VirtualChannel(asyncio.Protocol):
-    """Has the methods of `grpc.aio.Channel`. `url` is `SCHEME://HOST:PORT` or `unix://PATH`."""
+    """Has the methods of `grpc.aio.Channel`."""
 
     def __init__(self, url: str) -> None:
-        parts = urlsplit(url)
-        self._address: Any = parts.hostname or "localhost", parts.port or parts.path
+        self._address: Any = parse_url(url)
         self._loop = asyncio.get_running_loop()
         self._transport: Any = None
         self._is_connecting = False

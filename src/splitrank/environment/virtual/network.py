@@ -1,12 +1,14 @@
 """Hosts, and the streams and datagrams between them. A payload is bytes, or an object of a simulated peer."""
 
 import asyncio
-from collections import Counter, deque
+import functools
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from contextvars import copy_context
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
+from urllib.parse import urlsplit
 
 from splitrank.environment.virtual.scheduler import ScheduledLoop, Scheduler
 
@@ -15,6 +17,13 @@ _RETRANSMISSION_SECONDS = 0.2
 _MAX_RETRANSMISSION_SECONDS = 3.2
 
 Address = tuple[str, int | str]  # A host's IP address, and a port or the path of a Unix socket.
+
+
+@functools.lru_cache
+def parse_url(url: str) -> Address:
+    """Parse `SCHEME://HOST:PORT` or `unix://PATH`."""
+    parts = urlsplit(url)
+    return parts.hostname or "localhost", parts.port or parts.path
 
 
 @dataclass(slots=True, eq=False)
@@ -34,8 +43,9 @@ class Network:
         self.loss_fraction = self.duplicate_fraction = 0.0
         self.hosts: dict[str, Host] = {}
         self.block_counts: Counter[tuple[str, str]] = Counter()  # By source and destination address.
-        self.listeners: dict[Address, Listener] = {}
-        self.datagram_sockets: dict[Address, DatagramSocket] = {}
+        # Sockets share a port, as with SO_REUSEPORT.
+        self.listeners: dict[Address, list[Listener]] = defaultdict(list)
+        self.datagram_sockets: dict[Address, list[DatagramSocket]] = defaultdict(list)
         self.random = scheduler.random
 
     def get_host(self, address: str) -> Host:
@@ -182,8 +192,7 @@ class Listener(Socket):
 
     def __init__(self, owner: SocketOwner, port: int | str, create_protocol: Callable[[], object]) -> None:
         self._address = owner.host.address, port
-        if owner.network.listeners.setdefault(self._address, self) is not self:
-            raise OSError(f"{self._address} is already in use")
+        owner.network.listeners[self._address].append(self)
         super().__init__(owner, asyncio.Protocol(), {})
         self.create_protocol = create_protocol
 
@@ -193,7 +202,7 @@ class Listener(Socket):
         self.call_owner(server.start_protocol, self.create_protocol)
 
     def _release(self) -> None:
-        del self.owner.network.listeners[self._address]
+        self.owner.network.listeners[self._address].remove(self)
 
     async def wait_closed(self) -> None:
         """Closing takes no time."""
@@ -203,7 +212,7 @@ class DatagramSocket(Socket):
     def __init__(self, owner: SocketOwner, port: int, protocol: Any, remote_address: Address | None) -> None:
         self._address, self._remote_address = (owner.host.address, port), remote_address
         super().__init__(owner, protocol, {"sockname": self._address, "peername": remote_address})
-        owner.network.datagram_sockets[self._address] = self
+        owner.network.datagram_sockets[self._address].append(self)
         protocol.connection_made(self)
 
     def sendto(self, payload: bytes, address: Address | None = None) -> None:
@@ -219,7 +228,8 @@ class DatagramSocket(Socket):
                 network.kernel.call_later(delay, self._deliver, bytes(payload), address)
 
     def _deliver(self, payload: bytes, address: Address) -> None:
-        if receiver := self.owner.network.datagram_sockets.get(address):
+        if receivers := self.owner.network.datagram_sockets.get(address):
+            receiver = receivers[self._address[1] % len(receivers)]
             receiver.call_owner(receiver._read, payload, self._address)
 
     def _read(self, payload: bytes, source_address: Address) -> None:
@@ -227,4 +237,4 @@ class DatagramSocket(Socket):
             self.protocol.datagram_received(payload, source_address)
 
     def _release(self) -> None:
-        del self.owner.network.datagram_sockets[self._address]
+        self.owner.network.datagram_sockets[self._address].remove(self)

@@ -149,6 +149,10 @@ class VirtualProcess(SocketOwner):
         self._signal_handlers[signal_number] = handler
 
     def create_task(self, coroutine: Any, **options: Any) -> asyncio.Task[Any]:  # type: ignore[override]
+        if (
+            context := options.get("context")
+        ) is not None:  # It may be empty, or from outside the simulation.
+            context.run(CURRENT_ENVIRONMENT.set, self.context[CURRENT_ENVIRONMENT])
         task = _OrderedTask(coroutine, next(self.scheduler.sequence), loop=self, **options)
         self.tasks[task] = None
         task.add_done_callback(self.tasks.pop)
@@ -191,13 +195,15 @@ class VirtualProcess(SocketOwner):
     ) -> tuple[Any, Any]:
         address = self._resolve_address(*self._socket_addresses.pop(options.get("sock"), (host, port)))
         await self.network.complete_handshake(self.host, self.network.get_host(address[0]))
-        if (listener := self.network.listeners.get(address)) is None:
+        if not (listeners := self.network.listeners.get(address)):
             raise ConnectionRefusedError(f"nothing listens on {address}")
         own_address = self.host.address, next(self._ports)
         socket = StreamSocket(self, {"sockname": own_address, "peername": address})
         # Nothing is encrypted or verified. A context with a node's files counts as having its certificate.
         certificate = getattr(ssl, "secret_files", None)
-        listener.accept_connection(socket, {"peername": own_address, "peercert": certificate})
+        self.network.random.choice(listeners).accept_connection(
+            socket, {"peername": own_address, "peercert": certificate}
+        )
         socket.start_protocol(create_protocol)
         return socket, socket.protocol
 
@@ -209,7 +215,7 @@ class VirtualProcess(SocketOwner):
     ) -> tuple[Any, Any]:
         sockets, address = self.network.datagram_sockets, self.host.address
         port = local_addr and local_addr[1]
-        port = port or next(each for each in self._ports if (address, each) not in sockets)
+        port = port or next(each for each in self._ports if not sockets.get((address, each)))
         socket = DatagramSocket(
             self, port, create_protocol(), remote_addr and self._resolve_address(*remote_addr)
         )

@@ -2,11 +2,11 @@
 
 import asyncio
 import gc
+import logging
 import sys
 from collections.abc import AsyncGenerator, Coroutine
 from typing import Any, TypeVar
 
-from splitrank.environment import CURRENT_ENVIRONMENT
 from splitrank.environment.virtual.network import Network
 from splitrank.environment.virtual.process import ProcessTable, VirtualProcess
 from splitrank.environment.virtual.scheduler import Scheduler
@@ -37,7 +37,6 @@ def _unwind_tasks(table: ProcessTable) -> None:
         process.exit(0)  # Unwinding an earlier process may have started this one.
         process.suspension_count = 1
         process.resume()
-        process.scheduler.run_ready_callbacks()
         while process.tasks:
             for task in list(process.tasks):
                 task.cancel()
@@ -53,11 +52,6 @@ class MainProcess(VirtualProcess):
         super().__init__(ProcessTable(network), network.get_host(_MAIN_ADDRESS), "main")
         gc.disable()  # Finalizers close sockets, so their time must not depend on earlier allocations.
 
-    def create_task(self, coroutine: Any, **options: Any) -> asyncio.Task[Any]:  # type: ignore[override]
-        if options.get("context") is not None and not asyncio._get_running_loop():
-            options["context"].run(CURRENT_ENVIRONMENT.set, self.context[CURRENT_ENVIRONMENT])
-        return super().create_task(coroutine, **options)
-
     def run_until_complete(self, future: Any) -> Any:
         future = asyncio.ensure_future(future, loop=self)
         hooks = sys.get_asyncgen_hooks()
@@ -69,7 +63,9 @@ class MainProcess(VirtualProcess):
         return future.result()
 
     def close(self) -> None:
+        logging.disable()  # What killed processes would now log has never happened.
         _unwind_tasks(self.table)
+        logging.disable(logging.NOTSET)
         gc.unfreeze()  # Each gateway worker has frozen the heap.
         gc.enable()
 

@@ -113,7 +113,6 @@ class VirtualFaults(ServerFaults):
     async def _create_cluster(self, stack: contextlib.AsyncExitStack) -> LocalCluster:
         get_current_process().table.start_command = start_command
         self._network = network = _VirtualNetwork()
-        self._cores = [[0]] * self._node_count  # A joining gateway's weight follows from them.
         return VirtualCluster.create(
             self._directory,
             node_count=self._node_count,

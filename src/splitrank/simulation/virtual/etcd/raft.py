@@ -6,9 +6,8 @@ A member calls its peers directly, so a message or its answer is either lost or 
 import asyncio
 from collections.abc import Callable
 from typing import Any, TypeVar
-from urllib.parse import urlsplit
 
-from splitrank.environment.virtual.network import Listener
+from splitrank.environment.virtual.network import Listener, parse_url
 from splitrank.environment.virtual.runner import get_current_process
 from splitrank.simulation.virtual.etcd.log import LogEntry, MemberLog
 
@@ -58,11 +57,11 @@ class RaftMember:
 
     def find_peer(self, url: str) -> "RaftMember | None":
         """Return the running member at `url`, if a packet reaches it now."""
-        parts, network = urlsplit(url), self.process.network
-        listener = network.listeners.get((parts.netloc.partition(":")[0], int(url.rpartition(":")[2])))
-        if not listener or listener.owner.suspension_count:
+        network = self.process.network
+        listeners = network.listeners.get(parse_url(url))
+        if not listeners or listeners[0].owner.suspension_count:
             return None
-        peer = listener.create_protocol()
+        peer = listeners[0].create_protocol()
         assert isinstance(peer, RaftMember)
         return peer if network.can_deliver(self.process.host, peer.process.host) else None
 
