@@ -6,7 +6,6 @@ The evidence is the recorded history and what the server received, never the fle
 import functools
 import itertools
 import math
-import time
 import tomllib
 from collections import Counter
 from typing import get_args
@@ -18,6 +17,7 @@ import pytest
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.deployment import merge_settings
 from splitrank.cluster.launcher import LocalCluster
+from splitrank.environment import get_unix_time
 from splitrank.model.weights import create_initial_weights, decode_weights
 from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH
 from splitrank.simulation import workload as schema
@@ -35,21 +35,25 @@ from splitrank.simulation.fleet.plan import compute_churn_rates, create_catalog
 from splitrank.simulation.harness.operations import Operations
 from splitrank.simulation.harness.phases import create_settings
 from splitrank.simulation.harness.timeline import Timeline
+from splitrank.simulation.harness.workers import InProcessWorker
 from splitrank.simulation.shop import shoppers
 from splitrank.simulation.shop.changes import CatalogEditor
+from splitrank.simulation.virtual.machines import VirtualFaults
 from splitrank.versions.manifests import require_manifest
 from tests.simulation import test_server_faults, test_simulate, test_virtual_faults, test_workload
-from tests.simulation.virtual_fleet import InProcessWorker, run_virtual_fleet
+from tests.simulation.virtual_run import VirtualRun
 
 BASE_WORKLOAD = """
 run = {warmup_s = 2, duration_s = 60, drain_s = 30}
 population = {registered_count = 1000, scrolling_count = 15, full_client_count = 0, empty_cache_fraction = 0}
 behaviour = {session_median_sim_s = 15, session_sigma = 0.1, tiles_per_sim_s = 1, tile_rate_sigma = 0}
 connectivity = {tls_enabled = false, rtt_median_ms = 20, rtt_sigma = 0, bandwidth_sigma = 0}
+releases = {interval_sim_s = 10}
 catalog = {item_count = 600, category_count = 12}
 """
 FULL = "population.full_client_count = 2"
 LONG = "behaviour.session_median_sim_s = 400\nrun.duration_s = 200\npopulation.scrolling_count = 5"
+HTTPS = "connectivity.udp_blocked_fraction = 1"
 OFFLINE = "connectivity = {offline_fraction = 0.3, offline_median_sim_s = 2, offline_sigma = 0}"
 
 
@@ -60,7 +64,7 @@ def parse_workload(*texts):
 
 
 def run_fleet(*texts, **options):
-    run = run_virtual_fleet(parse_workload(*texts), **options)
+    run = VirtualRun(parse_workload(*texts), **options)
     assert [check.examples for check in run.report.checks.values() if check.violation_count] == []
     return run
 
@@ -178,9 +182,14 @@ FLEET_CASES = [
     ("behaviour.tiles_per_sim_s = 2.5", count_records(Rank), FULL),
     ("behaviour.tile_rate_sigma = 0.5", compute_tile_rate_spread, FULL),
     ("behaviour.deferred_upload_fraction = 0.5", compute_upload_delay, ""),
-    ("connectivity.idle_timeout_sim_s = 5", lambda run: run.connection_count, LONG),
-    ("connectivity.reconnect_fraction = 1", lambda run: run.connection_count, LONG),
-    ("population.partial_library_fraction = 0.5", get_metric("download_kib_per_scroll_minute"), ""),
+    ("connectivity.idle_timeout_sim_s = 5", lambda run: run.connection_count, f"{LONG}\n{HTTPS}"),
+    ("connectivity.reconnect_fraction = 1", lambda run: run.connection_count, f"{LONG}\n{HTTPS}"),
+    (
+        "population.partial_library_fraction = 0.5",
+        get_metric("download_kib_per_scroll_minute"),
+        "catalog.item_count = 4000",
+    ),
+    ("connectivity.udp_blocked_fraction = 0.8", lambda run: run.connection_count, ""),
     ("connectivity.rtt_median_ms = 80", summarize_delays(np.median), ""),
     ("connectivity.rtt_sigma = 0.5", summarize_delays(np.std), ""),
     ("connectivity.downlink_median_kbit_s = 200", summarize_delays(np.median), ""),
@@ -222,7 +231,7 @@ FLEET_CASES = [
         count_negated_deltas,
         f"{FULL}\nbehaviour.tap_probability = 0.3",
     ),
-    ("misbehaviour.slow_reader_fraction = 0.3", lambda run: run.partial_write_count, ""),
+    ("misbehaviour.slow_reader_fraction = 0.3", lambda run: run.stalled_transfer_count, HTTPS),
     ("misbehaviour.app_kill_fraction = 0.5", count_transitions(Transition.RESTART), ""),
     ("misbehaviour.backup_restore_fraction = 0.5", count_transitions(Transition.STORAGE_REPLACED), ""),
     ("misbehaviour.corrupt_download_fraction = 0.6", count_records(Exchange, path=SYNC_PATH), ""),
@@ -382,7 +391,7 @@ def test_skewed_devices_give_the_sdk_a_wrong_time(monkeypatch):
 
     def record_offset(link, *arguments, **keywords):
         app = create_app(link, *arguments, **keywords)
-        offsets[link.device_index] = app.client.clock.get_unix_time() - time.time()
+        offsets[link.device_index] = app.client.clock.get_unix_time() - get_unix_time()
         return app
 
     monkeypatch.setattr(installation, "App", record_offset)
@@ -477,7 +486,7 @@ def test_preference_events_reach_the_scrolling_shoppers(monkeypatch):
     views, view_tiles = [], shoppers.ShopperSession.view_tiles
 
     def record_view(session, item_indexes):
-        views.append((time.time(), session.intent, session._model.coefficients))
+        views.append((get_unix_time(), session.intent, session._model.coefficients))
         return view_tiles(session, item_indexes)
 
     monkeypatch.setattr(shoppers.ShopperSession, "view_tiles", record_view)
@@ -502,6 +511,9 @@ def test_settings_without_an_effect_are_listed_as_not_exercised():
         "connectivity.idle_timeout_sim_s = 1000",
         "connectivity.reorder_delay_s = 1",
         "connectivity.offline_sigma = 1",
+        "connectivity.udp_blocked_fraction = 1e-9",
+        "releases.interval_sim_s = 10",
+        "server.cores_per_machine = 2",
         "connectivity.late_upload_fraction = 0.5",
         "connectivity.late_version_lag_weights = [1]",
         "misbehaviour.inverted_delta_fraction = 0.5",
@@ -537,13 +549,13 @@ async def run_operations(operator, *texts):
         async def call(self, method, notice):
             notices.append(notice)
 
-    operations = Operations(operator, workload)
-    if not await operator.get_latest_version():
-        await operations.import_catalog(None)
-    timeline = Timeline(
-        workload, create_settings(workload, time.time()), [NoticeReceiver()], InProcessWorker(operations)
-    )
-    await timeline.run()
+    async with InProcessWorker((), Operations.create, operator.config, workload) as operations:
+        if not await operator.get_latest_version():
+            await operations.call(Operations.import_catalog, None)
+        timeline = Timeline(
+            workload, create_settings(workload, get_unix_time()), [NoticeReceiver()], operations
+        )
+        await timeline.run()
     return timeline.log, notices
 
 
@@ -563,6 +575,7 @@ async def test_item_events_change_the_stored_catalog(operator, target, positions
 
 
 @pytest.mark.slow
+@pytest.mark.virtual_time
 @pytest.mark.covers("catalog.churn_fraction_per_sim_hour")
 async def test_churn_inserts_and_removes_equally_many_items(operator):
     _, (notice,) = await run_operations(
@@ -603,8 +616,12 @@ def test_churn_changes_the_weighted_field_of_popular_items(kind, field, exponent
 @pytest.mark.slow
 @pytest.mark.covers("release_compatible", "release_incompatible", "release_defective", "rollback")
 @pytest.mark.covers("during_publication", "after_publication")
+@pytest.mark.virtual_time
 async def test_release_events_publish_their_versions(tmp_path):
-    async with LocalCluster.create(tmp_path) as cluster, open_operator(cluster.config) as operator:
+    async with (
+        VirtualFaults(tmp_path, node_count=1, kinds=()) as faults,
+        open_operator(faults.cluster.config) as operator,
+    ):
 
         async def publish_models(*events, seconds=0.01):
             log, _ = await run_operations(operator, f"run.duration_s = {seconds}", "".join(events))

@@ -219,6 +219,9 @@ class ConnectivityConfig(Section, frozen=True):
     tls_enabled: bool = True  # Each device has its own connection, and verifies the certificate.
     idle_timeout_sim_s: NonNegativeFloat = 300.0  # A connection idle for longer must be opened again.
     reconnect_fraction: Fraction = 0.0  # Devices that open a connection for every request.
+    udp_blocked_fraction: Fraction = (
+        0.1  # Devices whose network drops every datagram, so that they use HTTPS.
+    )
     # By device. A connect, a handshake and a request each take one round trip.
     rtt_median_ms: NonNegativeFloat = 60.0
     rtt_sigma: Sigma = 0.5

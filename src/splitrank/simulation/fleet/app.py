@@ -16,7 +16,9 @@ from splitrank.device.observer import Ranking
 from splitrank.device.records import FORMAT_KEY, FORMAT_RECORD
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import BUDGET_KEY, Changes, MemoryStorage, StorageError
+from splitrank.device.tickets import HeldTicket, TicketsRecord, TicketStore
 from splitrank.device.uploads import UPLOADS_KEY, QueuedUpload
+from splitrank.environment import get_random, get_unix_time
 from splitrank.gateway.directory import MAX_LISTED_GATEWAYS
 from splitrank.model.weights import FEATURE_SCHEMA, Weights
 from splitrank.privacy.budget import PrivacyBudget
@@ -26,11 +28,16 @@ from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.versions import Model
 from splitrank.simulation.checker.observer import DeviceRecorder
 from splitrank.simulation.fleet.context import PartContext
-from splitrank.simulation.fleet.network import AccessLink, SimulatedTransport
+from splitrank.simulation.fleet.network import AccessLink
 from splitrank.simulation.fleet.traits import DeviceTraits
+from splitrank.simulation.fleet.transport import SimulatedTransport
 
 _NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
-_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways", "tickets")
+_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways", "tickets", "networks")
+
+
+def _shift_times(tickets: tuple[HeldTicket, ...], seconds: float) -> tuple[HeldTicket, ...]:
+    return tuple(held._replace(unix_time=held.unix_time + seconds) for held in tickets)
 
 
 class SimulatedStorage(MemoryStorage):
@@ -113,16 +120,17 @@ class App(DeviceRecorder):
     ) -> None:
         self._context = context = link.context
         self._traits = traits
-        super().__init__(context.checker, link.device_index, time.time)
+        super().__init__(context.checker, link.device_index, get_unix_time)
         self.on_slate: Callable[[Cache], None] | None = None
         self.on_upload_queued: Callable[[QueuedUpload], None] | None = None
         self.last_ranking: Ranking | None = None
         self.install_interval = (0.0, 0.0)  # Start time and duration of a full client's latest install.
-        link.eligible_time = time.time()
+        link.eligible_time = get_unix_time()
         options = DeviceOptions(
             observer=self,
             clock=link.clock,
             random_source=link.rng,
+            secret_random_source=get_random(),
             initial_cache=cache,
             keeps_items=is_full,
             stores_items=storage.holds_items or not is_full,
@@ -146,6 +154,11 @@ class App(DeviceRecorder):
             # A library snapshot omits the list of gateways that a returning device has saved.
             listed = directory.list_gateways(get_device_id(parse_token(token)))
             self.client.gateways.set_listed(listed[:MAX_LISTED_GATEWAYS])
+        if cache and cache.model_version and not self.client.tickets.has_ticket():
+            # A returning device would have tickets from before the run. No ticket names its device.
+            tickets = _shift_times(context.recent_tickets, link.clock.skew_seconds)
+            record = TicketsRecord(get_device_id(parse_token(token)), tickets)
+            self.client.tickets = TicketStore(link.clock, record)
         self.record_queue(self.client.uploader.queue)
         self.transport = _CountingTransport(link)
         self.transport.storage = storage
@@ -167,7 +180,7 @@ class App(DeviceRecorder):
             self.client.end_session(SampledTrainer(self._context, is_inverted=self._traits.is_inverted))
 
     def _time_install(self, cache: Cache) -> None:
-        start_time, start_cpu_seconds = time.time(), time.thread_time()
+        start_time, start_cpu_seconds = get_unix_time(), time.thread_time()
         self._install_pool(cache)
         self.install_interval = (start_time, time.thread_time() - start_cpu_seconds)
 
@@ -178,6 +191,8 @@ class App(DeviceRecorder):
     def on_install(self, cache: Cache) -> None:
         super().on_install(cache)
         self._context.observe_version(cache.model_version)
+        if self.on_slate is not None and (tickets := self.client.tickets.get_record().tickets):
+            self._context.recent_tickets = _shift_times(tickets, -self.transport.link.clock.skew_seconds)
         if self.on_slate is not None and cache.slate is not None:
             self.on_slate(cache)
 

@@ -3,12 +3,11 @@
 import asyncio
 import itertools
 import math
-import os
-import time
 from http import HTTPStatus
 
 from splitrank.device.exchange import Request, Response
 from splitrank.device.gateways import parse_endpoint
+from splitrank.environment import get_random, get_unix_time
 from splitrank.protocol.messages import (
     UPLOAD_ID_SIZE,
     UPLOADS_PATH,
@@ -17,9 +16,9 @@ from splitrank.protocol.messages import (
     UploadRequest,
 )
 from splitrank.protocol.token_format import parse_token
-from splitrank.protocol.tokens import issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import load_token_keys
+from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.records import Origin, Registration
 from splitrank.simulation.fleet.context import PartContext
 from splitrank.simulation.fleet.defects import DefectInjector, send_recorded
@@ -59,7 +58,7 @@ class BulkUploader:
         rng = self._context.rng
         return UploadRequest(
             token=token,
-            upload_id=os.urandom(UPLOAD_ID_SIZE),
+            upload_id=get_random().randbytes(UPLOAD_ID_SIZE),
             base_version=max(self._context.latest_version - int(rng.expovariate(1)), 1),
             kind=UploadKind.DELTA,
             payload=bytes([rng.randrange(_CODEWORD_COUNT)]),
@@ -70,8 +69,8 @@ class BulkUploader:
         connection = HarnessConnection(parse_endpoint(gateways[0].url))
         due_time = context.settings.start_time + rng.uniform(0, interval_seconds)
         for upload_count in itertools.count():
-            await asyncio.sleep(min(due_time, context.settings.end_time) - time.time())
-            if max(due_time, time.time()) >= context.settings.end_time:
+            await asyncio.sleep(min(due_time, context.settings.end_time) - get_unix_time())
+            if max(due_time, get_unix_time()) >= context.settings.end_time:
                 break
             due_time += interval_seconds
             if upload_count % _UPLOADS_PER_DEVICE == 0:

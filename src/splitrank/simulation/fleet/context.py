@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from splitrank.device.tickets import HeldTicket
 from splitrank.environment import get_unix_time
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.runtime.tokens import issue_token
@@ -47,6 +48,7 @@ class PartContext:
         self.usage_counts: Counter[str] = Counter()  # How often each parameter took effect.
         self.snapshots = LibrarySnapshots(plan)
         self.recent_deltas: deque[NDArray[np.float64]] = deque(maxlen=_RECENT_SAMPLE_COUNT)
+        self.recent_tickets: tuple[HeldTicket, ...] = ()
         self.latest_version = 0
         self.drain_started = asyncio.Event()
         self.acknowledged = asyncio.Event()

@@ -7,7 +7,6 @@ to at most 10% of the catalog. A light client that becomes a full one gets the c
 
 import asyncio
 import contextlib
-import uuid
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
@@ -21,12 +20,13 @@ from splitrank.device.exchange import Request, Response
 from splitrank.device.runner import ClientRunner
 from splitrank.device.storage import MemoryStorage
 from splitrank.device.transport import Transport, create_tls_context
-from splitrank.environment import get_unix_time
+from splitrank.environment import get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.messages import MAX_BLOCK_COUNT
 from splitrank.runtime.secrets import load_token_keys
 from splitrank.runtime.tokens import issue_token
 from splitrank.simulation.checker.records import LibrarySnapshot
+from splitrank.simulation.fleet.clock import DeviceClock
 from splitrank.simulation.fleet.plan import FleetPlan, compute_mean_absence_seconds, compute_sync_interval
 from splitrank.simulation.shop.vocabulary import REGIONS
 
@@ -64,13 +64,19 @@ class LibraryDownloader(ProtocolClient):
         self.region = region
         self.storage = MemoryStorage(initial.records if initial else None)
         self.installed_responses: list[bytes] = []
-        options = DeviceOptions(initial_cache=initial.cache if initial else None)
+        options = DeviceOptions(
+            initial_cache=initial.cache if initial else None,
+            clock=DeviceClock(),
+            random_source=get_random(),
+            secret_random_source=get_random(),
+            uses_datagrams=False,
+        )
         super().__init__(
             gateways=plan.gateways, token=self._issue_token(), storage=self.storage, options=options
         )
 
     def _issue_token(self) -> str:
-        return issue_token(self._token_keys, f"library-{uuid.uuid4()}", region=self.region)
+        return issue_token(self._token_keys, f"library-{get_random().getrandbits(64)}", region=self.region)
 
     def get_max_block_count(self) -> int:
         return self._installer.get_max_block_count()

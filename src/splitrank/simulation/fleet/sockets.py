@@ -9,7 +9,7 @@ from typing import ClassVar
 
 import utls
 
-from splitrank.device.connection import Connection, HttpResponse
+from splitrank.device.connection import Connection, DatagramSocket, HttpResponse
 from splitrank.device.gateways import Endpoint
 from splitrank.simulation.server_faults.network import DEVICE_OCTETS, PRIVATE_PREFIXES
 
@@ -33,9 +33,9 @@ def create_fleet_tls_context(ca_certificate: Path | None) -> ssl.SSLContext:
     return context
 
 
-def _choose_source(host: str) -> tuple[str, int] | None:
+def _choose_source(host: str, number: int | None) -> tuple[str, int] | None:
     """One source address has only about 28,000 ports, so connections to local servers spread over many."""
-    number, prefix = next(_source_numbers), host.rpartition(".")[0]
+    number, prefix = next(_source_numbers) if number is None else number, host.rpartition(".")[0]
     if prefix in PRIVATE_PREFIXES:
         return f"{prefix}.{DEVICE_OCTETS[number % len(DEVICE_OCTETS)]}", 0
     if sys.platform == "linux" and host == "127.0.0.1":
@@ -44,13 +44,25 @@ def _choose_source(host: str) -> tuple[str, int] | None:
     return None
 
 
+class HarnessSocket(DatagramSocket):
+    source_number: int
+
+    async def connect(self) -> str:
+        host, port = self.endpoint.host, self.endpoint.port
+        self._transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: self, _choose_source(host, self.source_number), (host, port)
+        )
+        return ""
+
+
 class HarnessConnection(Connection):
+    source_number: int | None = None  # Selects the source address. Default: the next one.
     _stall_seconds = 0.0
 
     async def connect(self) -> None:
         host, port = self.endpoint.host, self.endpoint.port
         await asyncio.get_running_loop().create_connection(
-            lambda: self, host, port, local_addr=_choose_source(host)
+            lambda: self, host, port, local_addr=_choose_source(host, self.source_number)
         )
 
     def stall_next_transfer(self, stall_seconds: float) -> None:

@@ -9,7 +9,7 @@ from typing import Self, TypeVar
 from msgspec.structs import replace
 
 from splitrank.admin.operator import Operator
-from splitrank.aggregation.version_records import LATEST_KEY
+from splitrank.aggregation.version_records import LATEST_KEY, VersionError
 from splitrank.catalog.item import CatalogItem
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_unix_time
@@ -25,6 +25,7 @@ from splitrank.simulation.shop.changes import CatalogEditor
 from splitrank.simulation.shop.shoppers import create_preferences
 from splitrank.simulation.shop.web_sessions import generate_views
 from splitrank.simulation.workload import Target, Workload
+from splitrank.store.interface import StoreUnavailableError
 from splitrank.store.sqlite import SqliteStore
 from splitrank.versions.lineage import read_parent
 
@@ -89,7 +90,13 @@ class Operations:
             pass
 
     async def publish(self) -> int:
-        return (await self._retry(self._operator.publish)).model.version
+        async def publish_once_restored() -> Manifest:
+            try:
+                return await self._operator.publish()
+            except VersionError as error:
+                raise StoreUnavailableError(str(error)) from error
+
+        return (await self._retry(publish_once_restored)).model.version
 
     async def release_incompatible(self) -> int:
         manifest = await self._retry(self._operator.reencode_catalog)

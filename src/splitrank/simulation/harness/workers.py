@@ -121,7 +121,7 @@ class Worker(Generic[TargetT]):
                     self._calls[number].set_exception(SplitRankError(error_message))
 
 
-class _InProcessWorker(Worker[TargetT]):
+class InProcessWorker(Worker[TargetT]):
     async def __aenter__(self) -> Worker[TargetT]:
         create_target, arguments = self._creation
         self._target = await create_target(*arguments)
@@ -141,7 +141,7 @@ class _InProcessWorker(Worker[TargetT]):
 
 
 def get_worker_type() -> type[Worker[Any]]:
-    return _InProcessWorker if get_environment().is_virtual else Worker
+    return InProcessWorker if get_environment().is_virtual else Worker
 
 
 def _exit_on_defect(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -25,7 +26,7 @@ ResultT = TypeVar("ResultT")
 _TIMEOUT_SECONDS = 300.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _POLL_INTERVAL_SECONDS = 1.0
-_MIN_WAITING_POLL_COUNT = 30  # The store continues without an absent member after 20 s, if it can.
+_MIN_WAITING_SECONDS = 25.0  # The store continues without an absent member after 20 s, if it can.
 _VERSION_FLOOR_STEP = 2_000_000
 
 
@@ -103,19 +104,20 @@ class Procedures:
 
     async def recover_when_asked(self, records: list[FaultRecord]) -> NoReturn:
         """Run `store recover` if the store keeps asking for it although every remaining machine works."""
-        waiting_count = 0
+        waiting_time = math.inf  # When the store began to ask.
         while True:
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS * (1 if waiting_count else 10))
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS * (1 if waiting_time < math.inf else 10))
             machines = [machine for machine in self._machines if not machine.is_lost]
             names = [machine.node.config.name for machine in machines]
             statuses = await fetch_member_statuses(self._cluster.config)
             states = [status.state for status in statuses if status.node_name in names]
             is_repaired = "unreachable" not in states and not any(each.fault_count for each in machines)
             is_waiting = is_repaired and any(OVERRIDE_COMMAND in state for state in states)
-            if (waiting_count := (waiting_count + 1) * is_waiting) >= _MIN_WAITING_POLL_COUNT:
+            waiting_time = min(waiting_time, get_monotonic_time()) if is_waiting else math.inf
+            if get_monotonic_time() > waiting_time + _MIN_WAITING_SECONDS:
                 records.append(record := FaultRecord("store_override", names, get_unix_time()))
                 await self.recover_store()
-                record.end_time, waiting_count = get_unix_time(), 0
+                record.end_time, waiting_time = get_unix_time(), math.inf
 
     async def back_up_store(self) -> Callable[[], Awaitable[None]]:
         """Return a function that restores the backup into the empty store."""
