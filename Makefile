@@ -3,7 +3,7 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-procedures test-quick test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
+.PHONY: install demo test test-lowest test-procedures test-quick test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
 
 install: .venv/installed
 
@@ -18,6 +18,9 @@ test: .venv/installed-dev etcd
 
 test-quick: .venv/installed-dev etcd
 	.venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m 'not slow' $(ARGS)
+
+test-seeds: .venv/installed
+	.venv/bin/splitrank simulate-seeds 1 200 $(ARGS)
 
 test-typescript:
 	cd sdk/typescript && npm ci --no-audit --no-fund && npm test

@@ -18,53 +18,19 @@ import msgspec
 from msgspec.structs import replace
 
 from splitrank.simulation.fleet.plan import compute_arrival_rate
+from splitrank.simulation.scenarios.workloads import DISK_LOSS_FAULTS, PROCESS_FAULTS, draw_faults
 from splitrank.simulation.workload import TimelineEvent, Workload, load_workload
 
 WORKLOAD_PATH = Path(__file__).parent.parent / "workloads" / "fault-campaign.toml"
-DISK_LOSS_KINDS = ["empty_disk", "old_disk", "machine_loss"]
-OTHER_FAULTS = [
-    *(
-        (kind, target)
-        for kind in ("process_kill", "process_pause", "power_loss")
-        for target in ("random", "all")
-    ),
-    *((kind, "random") for kind in ("partition", "partition_one_way", "disk_full", "disk_slow")),
-    ("server_clock_step", "random"),
-    ("process_kill", "busiest"),
-    ("rolling_restart", "all"),
-    *(
-        (kind, "random")
-        for kind in ("gateway_join", "gateway_join", "store_node_addition", "store_node_replacement")
-    ),
-]
-FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
+FAULTS = [*PROCESS_FAULTS, *DISK_LOSS_FAULTS * 2, ("process_kill", "busiest")]
+FAULTS += [(kind, "random") for kind in ("disk_full", "disk_slow", "gateway_join")]
 RELEASE_INTERVAL_SECONDS = 3
-FAULTS_PER_DISK_LOSS = 4
 
 
 def draw_timeline(seed: int, duration_seconds: float, gap_seconds: float) -> list[TimelineEvent]:
     """Return faults that sometimes overlap, and releases in between."""
-    rng, events, pending = random.Random(seed), [], []
-    at_s = gap_seconds / 2
-    while at_s < duration_seconds - gap_seconds:
-        pending = pending or rng.sample(OTHER_FAULTS, len(OTHER_FAULTS))
-        is_disk_loss = len(events) % FAULTS_PER_DISK_LOSS == FAULTS_PER_DISK_LOSS - 1
-        kind, target = (rng.choice(DISK_LOSS_KINDS), "random") if is_disk_loss else pending.pop()
-        # At the default gap, some faults outlast the 20 s after which a member leaves its group.
-        seconds = gap_seconds * rng.choice([0.05, 0.15, 0.3] + [0.5, 0.8, 2.2] * (target != "all"))
-        if kind in ("gateway_join", "store_node_addition"):
-            seconds += gap_seconds  # So that the new node starts before the removal.
-        events.append(
-            TimelineEvent(
-                at_s,
-                kind,
-                duration_s=min(seconds, gap_seconds) if kind == "old_disk" else seconds,
-                target=target,
-                factor=rng.choice(FACTORS.get(kind, [None])),
-                trigger=rng.choice([None, "after_ack", "during_publication", "after_publication"]),
-            )
-        )
-        at_s += gap_seconds * rng.uniform(0.4, 1.6)
+    rng = random.Random(seed)
+    events = draw_faults(rng, FAULTS, duration_seconds, gap_seconds)
     for kind, fraction in [("release_incompatible", 0.3), ("release_defective", 0.55), ("rollback", 0.7)]:
         events.append(TimelineEvent(duration_seconds * (fraction + rng.uniform(0, 0.05)), kind))
     return events

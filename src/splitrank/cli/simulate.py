@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from splitrank.cli.common import JsonOption, console, print_table, show_progress
+from splitrank.cli.common import JsonOption, console, print_json, print_table, show_progress
 from splitrank.errors import SplitRankError
 
 if TYPE_CHECKING:
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _DEFAULT_MAX_LAG_MS = 1000.0
+_MAX_PRINTED_VIOLATION_COUNT = 3
 
 
 def _print_report(report: "Report", workload: "Workload") -> None:
@@ -108,6 +109,9 @@ def simulate_workload(
     is_pooled: Annotated[
         bool, typer.Option("--pooled", help="Share plaintext connections, as a load balancer does.")
     ] = False,
+    is_virtual: Annotated[
+        bool, typer.Option("--virtual", help="Run in one process, in virtual time. Latencies omit computing.")
+    ] = False,
     is_cluster: Annotated[
         bool, typer.Option("--cluster", help="Apply the workload's [cluster] table.")
     ] = False,
@@ -131,6 +135,7 @@ def simulate_workload(
     """
     from msgspec.structs import replace
 
+    from splitrank.environment.virtual.runner import run_in_virtual_time
     from splitrank.simulation.harness.distributed import merge_fragments, read_fragment
     from splitrank.simulation.harness.local import LocalOptions, run_workload
     from splitrank.simulation.harness.report import apply_bounds, encode_report
@@ -165,7 +170,8 @@ def simulate_workload(
                 keeps_history=keeps_history,
                 is_pooled=is_pooled,
             )
-            report = asyncio.run(run_workload(workload, options, report_progress))
+            run = run_workload(workload, options, report_progress)
+            report = run_in_virtual_time(run, workload.run.seed) if is_virtual else asyncio.run(run)
     if machine_count not in (1, actual_count := report.details.get("simulator_machine_count", 1)):
         report.not_exercised_reasons["cluster.simulator_machine_count"] = f"the run had {actual_count}"
         apply_bounds(report, workload)
@@ -176,3 +182,48 @@ def simulate_workload(
     else:
         _print_report(report, workload)
     raise typer.Exit(0 if report.has_passed else 1)
+
+
+@app.command("simulate-seeds")
+def simulate_seeds(
+    first_seed: Annotated[int, typer.Argument(min=0)],
+    last_seed: Annotated[int | None, typer.Argument(min=0, help="Default: only FIRST_SEED.")] = None,
+    process_count: Annotated[
+        int | None, typer.Option("--processes", min=1, help="Default: one for each core.")
+    ] = None,
+    prints_log: Annotated[bool, typer.Option("--log", help="Print the log of every process.")] = False,
+    is_json: JsonOption = False,
+) -> None:
+    """Run random faults and commands on a cluster in virtual time, and exit with 1 if a check fails.
+
+    A seed gives the same run every time, so it replays a failure.
+
+    Example: splitrank simulate-seeds 1 200
+    """
+    from splitrank.runtime.resources import get_available_cores
+    from splitrank.simulation.scenarios.campaign import run_seeds
+
+    seeds = range(first_seed, (first_seed if last_seed is None else last_seed) + 1)
+    if not seeds:
+        raise SplitRankError(f"LAST_SEED must be at least FIRST_SEED, got {last_seed} and {first_seed}")
+    results = []
+    for result in run_seeds(
+        seeds, 1 if prints_log else process_count or len(get_available_cores()), prints_log=prints_log
+    ):
+        results.append(result)
+        if not is_json and (result.violations or len(seeds) == 1):
+            typer.echo(f"Seed {result.seed} has the trace {result.trace_digest}.")
+            for violation in result.violations[:_MAX_PRINTED_VIOLATION_COUNT]:
+                typer.echo(f"  Violation: {violation}")
+    failed_seeds = [result.seed for result in results if result.violations]
+    if is_json:
+        print_json(results)
+    else:
+        typer.echo(
+            f"{len(seeds) - len(failed_seeds)} of {len(seeds)} seeds passed:"
+            f" {sum(result.virtual_seconds for result in results):.0f} s of virtual time"
+            f" in {sum(result.cpu_seconds for result in results):.1f} s of CPU time."
+        )
+        if failed_seeds:
+            typer.echo(f"Replay the first failure with `splitrank simulate-seeds {failed_seeds[0]} --log`.")
+    raise typer.Exit(1 if failed_seeds else 0)

@@ -1,0 +1,1 @@
+"""Random scenarios of faults and operator commands in virtual time, one for each seed."""

@@ -1,0 +1,199 @@
+"""One seed's run: a random workload, concurrent operators, and the verdict."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import math
+import time
+import traceback
+from collections import Counter
+from pathlib import Path
+from typing import TextIO
+
+import msgspec
+
+from splitrank.admin.operator import open_operator
+from splitrank.config.node import NodeConfig
+from splitrank.environment.virtual.process import VirtualProcess
+from splitrank.environment.virtual.runner import get_current_process, run_in_virtual_time
+from splitrank.errors import SplitRankError
+from splitrank.simulation.harness.local import LocalOptions, LocalSimulation, open_simulation
+from splitrank.simulation.harness.phases import fetch_lineage
+from splitrank.simulation.sampling import create_random
+from splitrank.simulation.scenarios.commands import ITEM_COMMANDS, OTHER_COMMANDS, Command, Commands
+from splitrank.simulation.scenarios.invariants import Invariants
+from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
+from splitrank.simulation.scenarios.workloads import DISK_LOSS_FAULTS, draw_workload
+from splitrank.simulation.server_faults.procedures import ignore_progress
+from splitrank.simulation.virtual.machines import start_operator_process
+
+_TIMEOUT_SECONDS = 900.0
+_COMMAND_TIMEOUT_SECONDS = 300.0  # From the repair of the last fault.
+_SETTLING_SECONDS = 5.0
+_LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the harness's observations.
+# For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
+# records with their secrets, and a restore without those suspends every credential.
+_KEPT_PREFIXES: dict[str, tuple[str, ...]] = {
+    "cluster_loss": ("credential", "revoked", "accepted"),
+    **dict.fromkeys(("secrets_loss", "majority_loss", "store_override"), ("accepted",)),
+}
+_DISK_LOSS_KINDS = {"machine_replacement", "majority_loss", *(kind for kind, _ in DISK_LOSS_FAULTS)}
+
+logger = logging.getLogger(__name__)
+
+
+class SeedResult(msgspec.Struct, kw_only=True):
+    seed: int
+    violations: list[str]
+    trace_digest: str = ""
+    virtual_seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    counts: dict[str, int] = {}  # Of faults, successful commands and checks.
+
+
+class _LogChecker(logging.Handler):
+    """The nodes log a traceback only for an error that they did not expect."""
+
+    def __init__(self, ledger: Ledger, log_file: TextIO | None) -> None:
+        super().__init__()
+        self._ledger, self._log_file = ledger, log_file
+
+    def emit(self, record: logging.LogRecord) -> None:
+        process = get_current_process()
+        if self._log_file:
+            print(f"{process.scheduler.now:9.4f} {process.name}: {self.format(record)}", file=self._log_file)
+        if record.exc_info:
+            self._ledger.expect("no unexpected exception", False, f"{process.name}: {self.format(record)}")
+
+
+class _Scenario:
+    _simulation: LocalSimulation
+
+    def __init__(self, seed: int) -> None:
+        self._rng = create_random("scenario", seed)
+        self._workload = draw_workload(self._rng, seed)
+        self.ledger = Ledger(self._may_be_lost)
+        self.counts: Counter[str] = Counter()
+
+    def _may_be_lost(self, key: str, acknowledgment_time: float) -> bool:
+        for record in self._simulation.faults.records:
+            if record.kind in _KEPT_PREFIXES and not key.startswith(_KEPT_PREFIXES[record.kind]):
+                start_time = -math.inf if record.kind == "store_override" else record.start_time
+                end_time = record.end_time or math.inf
+                if start_time - _LOSS_MARGIN_SECONDS < acknowledgment_time < end_time + _LOSS_MARGIN_SECONDS:
+                    return True
+        return False
+
+    async def _run_operators(self, commands: Commands) -> list[VirtualProcess]:
+        """Each command is a process on a store node. None waits for another."""
+        rng, faults, processes = self._rng, self._simulation.faults, []
+        candidates = [*OTHER_COMMANDS, *ITEM_COMMANDS * (2 if commands.changed_items else 0)]
+        selected = rng.sample(candidates, rng.choice((3, 6, 12)))
+
+        async def run_command(command: Command, config: NodeConfig) -> None:
+            logger.info("%s starts", command.__name__)
+            try:
+                async with open_operator(config) as operator:
+                    await command(commands, operator)
+            except Exception as error:
+                logger.error(
+                    "%s failed: %s", command.__name__, error, exc_info=not isinstance(error, SplitRankError)
+                )
+            else:
+                logger.info("%s succeeded", command.__name__)
+                self.counts[f"command {command.__name__}"] += 1
+
+        end_time = get_true_time() + self._workload.run.duration_s
+        while get_true_time() < end_time:
+            await asyncio.sleep(rng.expovariate(0.3))
+            nodes = [node for node in faults.cluster.store_nodes if node.is_running]
+            for node in rng.choices(nodes, k=rng.randint(1, 3)) if nodes else ():
+                command = functools.partial(run_command, rng.choice(selected), node.config)
+                processes.append(start_operator_process(node, command))
+        return processes
+
+    async def _check_cluster(self, directory: Path) -> None:
+        simulation, ledger = self._simulation, self.ledger
+        faults, cluster = simulation.faults, simulation.faults.cluster
+        commands = Commands(ledger, self._workload, directory, self._rng)
+        async with open_operator(cluster.config) as operator, asyncio.TaskGroup() as tasks:
+            invariants = Invariants(cluster, operator, commands, ledger)
+            watcher = tasks.create_task(invariants.watch_cluster())
+            operators = tasks.create_task(self._run_operators(commands))
+            report = await simulation.run(ignore_progress)
+            for name, check in report.checks.items():
+                self.counts[f"check {name}"] += check.checked_count
+                ledger.violations += (f"{name}: {example}" for example in check.examples)
+            for event in report.details["events"]:
+                is_skipped = event.start_s is None or "before the drain" in event.error
+                ledger.expect(
+                    "procedures succeed", is_skipped or not event.error, f"{event.kind}: {event.error}"
+                )
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_COMMAND_TIMEOUT_SECONDS):
+                    for process in await operators:
+                        await process.wait_for_exit()
+            for process in await operators:
+                ledger.expect(
+                    "commands terminate", process.exit_code is not None, f"{process.name} still runs"
+                )
+            await faults.procedures.wait_for_store()
+            await cluster.wait_until_ready()
+            await asyncio.sleep(_SETTLING_SECONDS)
+            watcher.cancel()
+            await commands.check_values(operator)
+            for node in cluster.nodes:
+                await invariants.probe_node(node.config, 0.0)
+            await invariants.check_lineage(await fetch_lineage(simulation.plan))
+            for path, start_time in list(commands.backup_times.items())[-1:]:
+                await invariants.check_backup(path, start_time)
+        kinds = [record.kind for record in faults.records]
+        self.counts.update(f"fault {kind}" for kind in kinds)
+        ledger.expect(
+            "intact disks need no override",
+            "store_override" not in kinds or _DISK_LOSS_KINDS.intersection(kinds),
+            "the store asked for `store recover`",
+        )
+
+    async def run(self, result: SeedResult, log_file: TextIO | None) -> None:
+        process, rng = get_current_process(), self._rng
+        process.network.mean_delay_seconds = rng.choice((0.0002, 0.002, 0.02))
+        process.network.duplicate_fraction = rng.choice((0, 0.1))
+        settings = {
+            "aggregation": {"shard_count": rng.choice((1, 1, 2))},
+            "gateway": {"worker_count": 1 + (rng.random() < 0.1)},
+            "store": {"log_group_count": int(rng.random() < 0.2)},
+        }
+        options = LocalOptions(
+            process_count=1, holdout_session_count=0, calibration_session_count=1, server_settings=settings
+        )
+        root_logger, handler = logging.getLogger(), _LogChecker(self.ledger, log_file)
+        root_logger.addHandler(handler)
+        try:
+            async with (
+                asyncio.timeout(_TIMEOUT_SECONDS),
+                open_simulation(self._workload, options, ignore_progress) as self._simulation,
+            ):
+                logger.info("the settings are %s", settings)
+                await self._check_cluster(self._simulation.faults.cluster.nodes[0].config_path.parents[1])
+        except Exception:
+            self.ledger.expect("the cluster recovers", False, traceback.format_exc())
+        finally:
+            root_logger.removeHandler(handler)
+        result.trace_digest, result.virtual_seconds = (
+            process.scheduler.get_trace_digest(),
+            process.scheduler.now,
+        )
+        result.counts = {
+            **self.counts,
+            **{f"check {name}": count for name, count in self.ledger.check_counts.items()},
+        }
+
+
+def run_seed(seed: int, log_file: TextIO | None = None) -> SeedResult:
+    scenario, start_cpu_seconds = _Scenario(seed), time.process_time()
+    result = SeedResult(seed=seed, violations=scenario.ledger.violations)
+    run_in_virtual_time(scenario.run(result, log_file), seed)
+    result.cpu_seconds = time.process_time() - start_cpu_seconds
+    return result

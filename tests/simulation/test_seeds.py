@@ -1,0 +1,74 @@
+"""A seed determines its trace, and the ledger tells right reads from wrong ones."""
+
+import asyncio
+import contextlib
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from splitrank.simulation.scenarios.ledger import Ledger, get_true_time
+
+
+def start_seeds(first_seed, last_seed, *command_prefix, **variables):
+    command = [
+        *command_prefix,
+        sys.executable,
+        "-m",
+        "splitrank",
+        "simulate-seeds",
+        "--json",
+        "--processes=1",
+    ]
+    return subprocess.Popen(
+        [*command, str(first_seed), str(last_seed)], stdout=subprocess.PIPE, env=os.environ | variables
+    )
+
+
+@pytest.mark.slow
+def test_trace_depends_neither_on_earlier_seeds_nor_on_the_machine():
+    one_core = ("taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))) if sys.platform == "linux" else ()
+    processes = [
+        start_seeds(1, 4, PYTHONHASHSEED="1"),
+        start_seeds(
+            3,
+            4,
+            *one_core,
+            PYTHONHASHSEED="2",
+            OPENBLAS_CORETYPE="Prescott",
+            TZ="Asia/Tokyo",
+            USER="other",
+            LOGNAME="other",
+        ),
+    ]
+    digests, other_digests = (
+        [result["trace_digest"] for result in json.loads(process.communicate()[0])] for process in processes
+    )
+    assert len(set(digests)) == 4 and other_digests == digests[2:]
+
+
+@pytest.mark.virtual_time
+@pytest.mark.parametrize(
+    ("outcome", "expected_values"),
+    [
+        ("acknowledged", ["new"]),
+        ("failed", ["old", "new"]),
+        ("lost", ["old", "new"]),
+        ("recent", ["old", "new"]),
+    ],
+)
+async def test_read_may_miss_only_a_write_that_is_unacknowledged_lost_or_recent(outcome, expected_values):
+    ledger = Ledger(lambda key, time: outcome == "lost" and time > start_time)
+    with ledger.record_write({"key": "old"}):
+        start_time = get_true_time()
+    await asyncio.sleep(10)
+    with contextlib.suppress(OSError), ledger.record_write({"key": "new"}):
+        if outcome == "failed":
+            raise OSError
+    await asyncio.sleep(1)
+    for value in (None, "old", "new", "other"):
+        ledger.violations.clear()
+        ledger.check_read("invariant", "key", value, get_true_time() - 5 * (outcome == "recent"))
+        assert (not ledger.violations) == (value in expected_values)
