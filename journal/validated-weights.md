@@ -64,3 +64,26 @@ No setting recovers the rest. The learning rate stays, because the weights of la
 A client of 0.2.0 trains from the validated weights, so its deltas do not shrink as the training weights move. Treating them as late deltas would only slow that
 drift. The fold instead pulls the training weights toward the validated ones in proportion to such deltas, which bounds their distance. Its comparison
 is the log likelihood, which attackers can raise while the hit rate falls, so it is not asked in trials.
+
+## Result
+
+`python -m benchmarks.learning.validated_weights CATALOG EVENTS --seed N [--no-orders]` ran on test sessions with seeds 0 to 2. It takes the 60,000 uploads to arrive
+over eight days. The hit rate is that of each session's first 8 targets. The share is of the gain with the rule of 0.2.0, and for KuaiRand of that release's own
+gain, which reused events. Each row has the honest run and five attacks, one of which adapts to the gate. No served weights were below version 1 in any of the 162 runs.
+
+| Log | Gate | Honest share by seed | Greatest drop from earlier served weights | Worst final gain without the gate |
+|---|---|--:|--:|--:|
+| REES46 with orders | Views | 1.06, 1.06, 1.00 | 0.0030 | +0.005 |
+| | Orders | 0.99, 0.68, 0.83 | 0.0004 | |
+| | Comparisons | 0.83, 0.95, 0.83 | 0 | |
+| REES46 without orders | Views | 1.02, 1.01, 1.00 | 0.0013 | +0.020 |
+| | Comparisons | 0.86, 0.92, 0.90 | 0 | |
+| KuaiRand, AUC | Views | **0.83**, **0.899**, **0.83** | 0.0046 | -0.091 |
+| | Comparisons | 0.29, 0.35, 0.47 | 0 | |
+| Online Retail | Views | **0.87**, 0.95, 1.07 | 0.0021 | +0.004 |
+| | Comparisons | 0.66, **0**, 0.68 | 0 | |
+
+The last two logs have no orders. Bold figures miss the goal, which is 0.90 with views and any gain with comparisons. On KuaiRand the loss comes from ending the
+reuse of events. Online Retail has only 0.006 to gain, and under 400 reports in a round.
+
+The slower annealing has a price. With 90% of the uploads hours late, KuaiRand keeps 0.85 of the gain on one seed, against 0.95 to 0.99 before. REES46 keeps 0.94.
