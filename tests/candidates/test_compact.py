@@ -171,8 +171,8 @@ def test_prices_precede_a_backlog_of_images(catalog, client, image_count, pack_c
     check_equals_new_library(catalog, client)
 
 
-def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client, monkeypatch):
-    monkeypatch.setattr(catalog.pack_lister, "admit_unspread_pack", lambda: False)
+def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
+    catalog.pack_lister.unspread_packs_per_second = 0
     catalog.reencode()
     sync_counts = []
     for index in range(24):

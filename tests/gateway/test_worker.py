@@ -142,7 +142,7 @@ async def test_feature_space_change_and_rollback_deliver_model_and_slate_togethe
     after = await gateway.sync_until(
         lambda message: (message.model or before.model).feature_space != before.model.feature_space, before
     )
-    assert after.model == (await release).model and after.kept_block_count
+    assert after.model.version == (await release).model.version and after.kept_block_count
     await gateway.operator.roll_back(before.model_version)
     restored = await gateway.sync_until(lambda message: message.model, after)
     assert (

@@ -294,14 +294,15 @@ class PackLister:
         self.packs = packs
         self.url_field = encode_value("pack_url", pack_url)
         self.sync_interval_ms = sync_interval_ms
+        self.unspread_packs_per_second = _UNSPREAD_PACKS_PER_SECOND
         self.lists_packs = True
         self.is_overloaded = False  # It then lists none, and responses have few details.
         self._refill_time = 0.0
 
     def admit_unspread_pack(self) -> bool:
-        now = get_monotonic_time()
-        if is_admitted := self._refill_time < now + _UNSPREAD_BURST_SECONDS:
-            self._refill_time = max(self._refill_time, now) + 1 / _UNSPREAD_PACKS_PER_SECOND
+        now, rate = get_monotonic_time(), self.unspread_packs_per_second
+        if is_admitted := rate > 0 and self._refill_time < now + _UNSPREAD_BURST_SECONDS:
+            self._refill_time = max(self._refill_time, now) + 1 / rate
         return is_admitted
 
     def get_packs(self, keys: list[PackKey]) -> list[Pack] | None:

@@ -25,6 +25,7 @@ from splitrank.catalog.orders import RelatedItems, Sequences, index_related_item
 from splitrank.catalog.pages import plan_pages
 from splitrank.catalog.patches import Upsert
 from splitrank.catalog.plans import create_snapshot, plan_libraries
+from splitrank.catalog.related_items import relate_items
 from splitrank.catalog.revisions import find_merge_start
 from splitrank.catalog.rules import ChangeRules, has_descriptions
 from splitrank.catalog.segments import Segment, estimate_size, merge_segments
@@ -60,6 +61,7 @@ class LocalCatalog:
         self._seed = seed
         self._slot_count = slot_count
         self._counts = CatalogCounts(count_listing_changes({}, entries), len(items), len(items))
+        self._period_item_number = len(items)
         self._encoders: dict[bytes, ItemEncoder] = {}
         self._indexes: dict[bytes, CandidateIndex] = {}
         self.pack_lister = PackLister(PackStore(EncodingBudget()))
@@ -173,6 +175,19 @@ class LocalCatalog:
     def plan_libraries(self, swap_count: int = 0) -> None:
         self.revision += 1
         self._append_segment(plan_libraries(self.view, self.revision, swap_count, self._slot_count))
+
+    def relate_items(self, views: Sequences | None = None) -> None:
+        """Derive the related items again, after replacing the view log if `views` is given."""
+        if views is not None:
+            self.revision += 1
+            self._append_segment(index_sequences("views", views, self.view, self.entries)[0])
+        self.revision += 1
+        self._append_segment(relate_items(self.view, self.revision))
+
+    def start_new_item_period(self) -> None:
+        """The items that were added before the previous call stop counting as new."""
+        self._counts = self._counts._replace(first_new_item_number=self._period_item_number)
+        self._period_item_number = self._counts.next_item_number
 
     def reencode(self) -> bytes:
         self.feature_space = self._fit_encoder()

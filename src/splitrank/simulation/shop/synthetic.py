@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from splitrank.catalog.item import CatalogItem
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.items import CATEGORY_SEPARATOR
 from splitrank.simulation.sampling import create_generator
 from splitrank.simulation.shop import vocabulary
@@ -37,8 +38,9 @@ def _get_item_index(item_id: str) -> int:
     return int(item_id) - _FIRST_ITEM_ID
 
 
-def format_image_url(item_id: str, image_hash: int) -> str:
-    return f"https://images.sunvale.example/products/{item_id}/{image_hash:08x}_720x960.jpg"
+def format_image_url(item_id: str, image_seed: int) -> str:
+    image_hash = compute_digest(image_seed.to_bytes(4)).hex()
+    return f"https://images.sunvale.example/products/{item_id}/{image_hash}.jpg"
 
 
 def _list_categories(category_count: int) -> list[tuple[str, str]]:
