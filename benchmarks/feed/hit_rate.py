@@ -53,6 +53,7 @@ def measure_hit_rates(dataset, evaluator, target_count):
         "first_version": score_model(fleet, gates[1].weights),
         "new_device": score_model(Fleet(server, NEW_DEVICE_SYNC_COUNT), weights),
         "returning_device": score_model(fleet, weights),
+        "with_picture": score_model(fleet, weights, needs_picture=True),
         "with_product_pages": score_model(fleet, weights, has_product_pages=True),
         "cloud_item_knn": compute_hit_rate(list(rank_by_item_knn(dataset, targets))),
         "library_item_count": fleet.count_library_items(),

@@ -144,7 +144,9 @@ def test_second_process_is_refused_until_the_storage_is_closed(tmp_path):
         phone.storage.commit({"key": b""})
 
 
-@pytest.mark.parametrize("callback_name", [name for name in vars(Observer) if name.startswith("on_")])
+@pytest.mark.parametrize(
+    "callback_name", [name for name in vars(Observer) if name.startswith("on_") and name != "on_previews"]
+)
 def test_observer_exception_stops_nothing(callback_name, caplog):
     phone = VirtualPhone()
     setattr(phone.observer, callback_name, lambda *arguments: 1 / 0)

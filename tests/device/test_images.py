@@ -96,3 +96,18 @@ def test_behaviour_does_not_change_which_images_are_fetched():
         return list(files)
 
     assert list_downloads(True) == list_downloads(False) != []
+
+
+def test_anonymous_path_does_not_apply_between_a_failure_and_the_next_sync():
+    phone = create_phone(has_anonymous_path=True)
+    phone.device.record_anonymous_path_failure()
+    assert not any(tile.can_show_image for tile in phone.device.get_next_tiles(4))
+    phone.sync_again()
+    assert all(tile.can_show_image for tile in phone.device.get_next_tiles(4))
+
+
+def test_photo_from_an_earlier_slate_does_not_raise_its_item():
+    tiles = create_phone().device.get_next_tiles(200)
+    phone = create_phone()
+    phone.device.set_cached_images({next(tile.image for tile in tiles[::-1] if tile.is_in_library): 1})
+    assert [tile.item_id for tile in phone.device.get_next_tiles(200)] == [tile.item_id for tile in tiles]

@@ -176,7 +176,14 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     assert result.exit_code == 0, result.output
     report = json.loads((tmp_path / "report.json").read_text())
     hit_rates, counts = report["hit_rate_at_10"], report["counts"]
-    rankers = ["best_sellers", "server_order", "new_device", "returning_device", "cloud_item_knn"]
+    rankers = [
+        "best_sellers",
+        "server_order",
+        "new_device",
+        "returning_device",
+        "with_picture",
+        "cloud_item_knn",
+    ]
     assert list(hit_rates) == list(report["ndcg_at_10"]) == rankers
     assert hit_rates["best_sellers"] == pytest.approx(10 / 400, rel=0.01)
     for variant in ("initial_weights", "shuffled_identifiers"):

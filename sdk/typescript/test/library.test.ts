@@ -337,9 +337,9 @@ test.each([false, true])(
   async (hasAnonymousPath) => {
     await phone.restart(true, { imagePolicy: { hasAnonymousPath } });
     await syncLibrary();
-    phone.device.setCachedImages(new Map([["https://i.test/77", 5000]]));
+    phone.device.setCachedImages({ "https://i.test/1": 5000, "https://i.test/77": 5000 });
     const tiles = phone.device.getNextTiles(2);
-    expect(tiles[0].itemId).toBe(hasAnonymousPath ? "0" : "77");
+    expect(tiles[0].itemId).toBe(hasAnonymousPath ? "0" : "1");
     expect(tiles.map((tile) => tile.canShowImage)).toEqual([true, hasAnonymousPath]);
   },
 );

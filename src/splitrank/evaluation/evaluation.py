@@ -28,7 +28,7 @@ from splitrank.evaluation.scoring import (
 from splitrank.evaluation.sequences import Span, UserSequences
 from splitrank.model.arrays import IndexArray
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT
-from splitrank.model.history import EventKind
+from splitrank.model.history import EventKind, History
 from splitrank.model.training import score_batch, train_session
 from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
@@ -173,20 +173,14 @@ class Evaluator:
         fleet: Fleet,
         targets: Sequence[Target],
         models: Sequence[Weights | None],
-        *,
-        has_product_pages: bool = False,
+        **options: bool,
     ) -> tuple[list[Sequence[Ranks]], float]:
         """Return the ranks under each of `models`, and the fraction of the targets that the device holds."""
         ranks, held_count = [], 0
         for target in self._track_progress("Scoring", targets):
             device = fleet.get_device(target.session_index, target.recent_orders)
             held_count += len(device.find_rows([target.item_index]))
-            ranks.append(
-                [
-                    device.rank_target(target, weights, has_product_pages=has_product_pages)
-                    for weights in models
-                ]
-            )
+            ranks.append([device.rank_target(target, weights, History(), **options) for weights in models])
         return list(zip(*ranks, strict=True)), held_count / len(targets)
 
     def rank_for_users(
@@ -230,6 +224,7 @@ class Evaluator:
             "server_order": server_ranks,
             "new_device": new_ranks,
             "returning_device": ranks,
+            "with_picture": self.rank_targets(fleet, targets, [weights], needs_picture=True)[0][0],
             **(self.rank_for_users(dataset, fleet, targets, weights) if self.has_user_history else {}),
             "cloud_item_knn": list(rank_by_item_knn(dataset, targets)),
         }

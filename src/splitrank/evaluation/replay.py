@@ -15,13 +15,13 @@ from splitrank.device.cache import Cache, apply_sync_response
 from splitrank.device.candidates import CandidateSet, build_candidate_set
 from splitrank.device.clock import Clock
 from splitrank.device.feed import MAX_VIEWED_COUNT, Feed
-from splitrank.device.images import ImagePlanner, ImageSpending
+from splitrank.device.images import PREVIEW_BUDGET_SHARE, ImagePlanner, ImageSpending
 from splitrank.device.observer import Observer
 from splitrank.device.options import ImagePolicy
 from splitrank.device.tiles import Tile
 from splitrank.evaluation.dataset import Target
 from splitrank.evaluation.scoring import MISS, TILE_COUNT, Ranks
-from splitrank.model.arrays import IndexArray
+from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.model.examples import Session
 from splitrank.model.history import (
     EventArray,
@@ -35,11 +35,16 @@ from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.items import ItemArray, create_external_item
 from splitrank.protocol.messages import MAX_BLOCK_COUNT, MIN_BLOCK_COUNT, SyncRequest
+from splitrank.protocol.previews import PACK_LENGTH
 from splitrank.protocol.sync_body import decode_sync_body
 from splitrank.protocol.tokens import TokenClaims
 from splitrank.protocol.versions import Model
 
 NEW_DEVICE_SYNC_COUNT = 3
+_PREVIEW_PACK_BYTES = PACK_LENGTH * (535 + 8)  # A product photo's preview has about 535 bytes.
+_WEEKLY_PREVIEW_COUNT = (
+    7 * PACK_LENGTH * int(ImagePolicy().metered_daily_bytes * PREVIEW_BUDGET_SHARE / _PREVIEW_PACK_BYTES)
+)
 _EMPTY_HISTORY = History()
 _ANONYMOUS_DEVICE_COUNT = 64  # Sessions of users without orders take turns on this many devices.
 
@@ -140,6 +145,15 @@ class Fleet:
         return ReplayDevice(self.server, build_candidate_set(cache, 0.0))
 
 
+class _WeekOfPreviews(ImagePlanner):
+    """The pictures of a device after a week on a metered network: the previews of the leading slots."""
+
+    def get_image_mask(self, candidates: CandidateSet) -> MaskArray:
+        mask = np.zeros(len(candidates.pool.is_listed), np.bool_)
+        mask[: min(_WEEKLY_PREVIEW_COUNT, candidates.cache.library.slot_count)] = True
+        return mask
+
+
 class ReplayDevice:
     """Makes an app's calls on the SDK's feed, with the default options."""
 
@@ -210,9 +224,14 @@ class ReplayDevice:
         history: History = _EMPTY_HISTORY,
         *,
         has_product_pages: bool = False,
+        needs_picture: bool = False,
     ) -> Ranks:
-        if has_product_pages or len(self.find_rows([target.item_index])):
-            feed = self.open_feed(weights, history)
+        rows, images = self.find_rows([target.item_index]), None
+        if needs_picture:
+            images = _WeekOfPreviews(ImagePolicy(), ImageSpending(), Clock())
+            rows = rows[images.get_image_mask(self.candidates)[rows]]
+        if has_product_pages or len(rows):
+            feed = self.open_feed(weights, history, images)
             for rank, tile in enumerate(
                 self.get_next_tiles(feed, target, has_product_pages=has_product_pages)
             ):

@@ -16,6 +16,7 @@ from splitrank.previews.limits import ImageLimits
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.displays import decode_display
 from splitrank.protocol.previews import (
+    PACK_LENGTH,
     PreviewIndex,
     compute_image_key,
     decode_index,
@@ -25,7 +26,6 @@ from splitrank.protocol.previews import (
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 from splitrank.runtime.files import write_atomically
 
-PACK_LENGTH = 256
 _MIN_KEPT_LENGTH = PACK_LENGTH * 3 // 4  # Previews still in use, below which a pack is rebuilt.
 _RETENTION_SECONDS = 7 * 86400  # Since the last build that used a file. Devices may still follow its index.
 _LATEST_INDEX_NAME = "latest.json"

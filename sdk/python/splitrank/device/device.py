@@ -12,9 +12,10 @@ from splitrank.device.feed import Feed
 from splitrank.device.images import IMAGE_SPENDING_KEY, ImagePlanner, ImageSpending
 from splitrank.device.observer import guard_observer
 from splitrank.device.options import DEFAULT_OPTIONS, DeviceOptions
+from splitrank.device.previews import PreviewCache
 from splitrank.device.product_page import parse_related_items
 from splitrank.device.records import RecordStore, read_record
-from splitrank.device.storage import BUDGET_KEY, Storage
+from splitrank.device.storage import BUDGET_KEY, MemoryStorage, Storage
 from splitrank.device.tiles import Tile
 from splitrank.device.trainers import LearningState, SessionExamples
 from splitrank.model.history import EventKind, join_events
@@ -57,6 +58,8 @@ class Device:
         options: DeviceOptions = DEFAULT_OPTIONS,
     ) -> None:
         self._token = parse_token(token)
+        self.observer = guard_observer(options.observer)
+        self.on_sync: Callable[[], None] = lambda: None  # For the runner.
         self._random = options.secret_random_source
 
         def create_feed(store: RecordStore, records: Mapping[str, bytes]) -> None:
@@ -67,8 +70,11 @@ class Device:
             )
             spending = read_record(records, IMAGE_SPENDING_KEY, ImageSpending) or ImageSpending()
             self._saved_spending = spending
-            self._images = ImagePlanner(options.image_policy, spending, options.clock)
-            self._feed = Feed(behaviour, self._images, guard_observer(options.observer), options.clock)
+            previews = PreviewCache(
+                getattr(storage, "previews", MemoryStorage()), options.image_policy.preview_bytes
+            )
+            self.images = ImagePlanner(options.image_policy, spending, options.clock, previews)
+            self._feed = Feed(behaviour, self.images, self.observer, options.clock)
 
         self.client = ProtocolClient(
             gateways=gateways,
@@ -188,20 +194,30 @@ class Device:
 
     def set_cached_images(self, byte_counts: Mapping[str, int]) -> None:
         """At each start, pass the size of every prefetched image that the app still has, by URL."""
-        self._images.set_cached_images(byte_counts)
+        self.images.set_cached_images(byte_counts)
 
     def get_prefetch_urls(self, *, is_metered: bool = True) -> list[str]:
         """Return the next images to fetch, in order. Report each, and call again until the list is empty."""
-        urls = self._images.list_urls(is_metered=is_metered)
-        self.dispatch(self._save_image_spending)
+        urls = self.images.list_urls(is_metered=is_metered)
+        self.dispatch(self.save_image_spending)
         return urls
 
     def record_cached_image(self, url: str, byte_count: int) -> list[str]:
         """Return the URLs whose images the app must now delete."""
-        return self._images.record_image(url, byte_count, is_cached=True)
+        return self.images.record_image(url, byte_count, is_cached=True)
 
     def record_failed_image(self, url: str, byte_count: int = 0) -> None:
-        self._images.record_image(url, byte_count, is_cached=False)
+        self.images.record_image(url, byte_count, is_cached=False)
+
+    def record_anonymous_path_failure(self) -> None:
+        """Ignore `has_anonymous_path` until the next sync, so that tiles use the pictures that are held."""
+        self.images.record_anonymous_path_failure()
+
+    def set_metered(self, is_metered: bool) -> None:
+        """Call it at each start and change of the network. Until then, the network counts as metered."""
+        if not isinstance(is_metered, bool):
+            raise TypeError(f"is_metered must be True or False, got {is_metered!r}")
+        self.client.packs.is_metered = is_metered
 
     def set_consent(self, has_consent: bool) -> None:
         """Withdrawal deletes queued uploads. Events from before a grant are never trained on."""
@@ -290,6 +306,7 @@ class Device:
     def _handle_install(self, cache: Cache) -> None:
         self._install_cache(cache)
         self._save_behaviour()
+        self.on_sync()
 
     def _save_behaviour(self, *, must_replace: bool = False) -> None:
         device_id = self.client.uploader.queue.device_id
@@ -302,8 +319,8 @@ class Device:
             must_replace=must_replace,
         )
 
-    def _save_image_spending(self) -> None:
-        spending = self._images.spending
+    def save_image_spending(self) -> None:
+        spending = self.images.spending
         if spending != self._saved_spending:
             self._saved_spending = spending
             self.client.store.try_commit(IMAGE_SPENDING_KEY, encode_frame(spending))

@@ -200,6 +200,7 @@ class Feed:
     def _read_current_fields(self, row: int) -> dict[str, Any]:
         fields = read_catalog_fields(self._adopted, row, self._clock.get_unix_time())
         fields["can_show_image"] = self._images.can_show_image(fields["image"])
+        fields["preview"] = self._images.get_preview(fields["image"])
         fields["is_in_library"] = row < self._adopted.cache.library.slot_count
         return fields
 

@@ -9,16 +9,19 @@ from numpy.typing import NDArray
 
 from splitrank.device.candidates import NO_CANDIDATES, CandidateSet
 from splitrank.device.clock import Clock
-from splitrank.device.library import compute_image_key
 from splitrank.device.options import ImagePolicy, validate_count
+from splitrank.device.previews import PreviewCache, PreviewFile
+from splitrank.device.storage import MemoryStorage
 from splitrank.model.arrays import IndexArray, MaskArray
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.protocol.framing import Message
+from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.rules import RuleAction
 
 IMAGE_SPENDING_KEY = "images"
 MAX_PREFETCH_COUNT = 300
 SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
+PREVIEW_BUDGET_SHARE = 7 / 8  # Of a day's bytes. A photo costs as much as 40 previews.
 RETRY_INSTALL_COUNT = 10  # A failed image is listed again after this many installs.
 
 
@@ -36,7 +39,12 @@ class _Reservation(NamedTuple):
 class ImagePlanner:
     """Thread-safe. The app owns the image files, and reports which it has."""
 
-    def __init__(self, policy: ImagePolicy, spending: ImageSpending, clock: Clock) -> None:
+    def __init__(
+        self, policy: ImagePolicy, spending: ImageSpending, clock: Clock, previews: PreviewCache | None = None
+    ) -> None:
+        self._previews = previews or PreviewCache(MemoryStorage(), 0)
+        self._are_previews_postponed = False  # Like `_has_anonymous_path`, until the next install.
+        self._has_anonymous_path = policy.has_anonymous_path
         self.spending = spending
         self._policy = policy
         self._clock = clock
@@ -48,20 +56,55 @@ class ImagePlanner:
         self._retry_counters: dict[
             str, int
         ] = {}  # The slate counter from which a failed URL is listed again.
+        self._reserved_preview = _Reservation(True, 0)
+        self._preview_mask: MaskArray | None = None
         self._retained_keys: NDArray[np.uint32] = np.zeros(0, np.uint32)
         self._mask: tuple[CandidateSet, MaskArray | None] = NO_CANDIDATES, None
+        self._picture_mask: tuple[CandidateSet, MaskArray | None] = self._mask
+
+    @property
+    def preview_count(self) -> int:
+        return len(self._previews.keys)
 
     def can_show_image(self, url: str) -> bool:
-        return bool(url) and (self._policy.has_anonymous_path or url in self._sizes)
+        return bool(url) and (self._has_anonymous_path or url in self._sizes)
+
+    def get_preview(self, url: str) -> str:
+        return self._previews.get_preview(compute_image_key(url))
+
+    def record_anonymous_path_failure(self) -> None:
+        self._has_anonymous_path = False
+
+    def reserve_preview_file(self, is_metered: bool) -> PreviewFile | None:
+        """Return the next file to download, and spend its bytes. Only the network thread calls this."""
+        with self._lock:
+            if file := self._find_preview_file(is_metered):
+                self._reserved_preview = _Reservation(is_metered, file.max_bytes)
+                self._add_spending(*self._reserved_preview)
+            return file
+
+    def add_preview_file(self, file: PreviewFile, content: bytes) -> None:
+        with self._lock:
+            self._previews.add_file(file, content)
+            self._add_spending(self._reserved_preview.is_metered, len(content) - file.max_bytes)
+            self._rebuild_mask()
+
+    def postpone_previews(self) -> None:
+        """A failed download costs a tenth of its reservation, so that an outage leaves most of the budget."""
+        with self._lock:
+            is_metered, byte_count = self._reserved_preview
+            self._add_spending(is_metered, byte_count // 10 - byte_count)
+            self._are_previews_postponed = True
 
     def get_image_mask(self, candidates: CandidateSet) -> MaskArray | None:
-        """Return which rows of `candidates` have a cached image, or None if that makes no difference."""
-        masked_candidates, mask = self._mask
-        return mask if masked_candidates is candidates and not self._policy.has_anonymous_path else None
+        """Return which rows of `candidates` have a picture, or None if that makes no difference."""
+        masked_candidates, mask = self._picture_mask
+        return mask if masked_candidates is candidates and not self._has_anonymous_path else None
 
     def set_candidates(self, candidates: CandidateSet) -> None:
         with self._lock:
             self._candidates, counter = candidates, candidates.cache.state.slate_counter
+            self._are_previews_postponed, self._has_anonymous_path = False, self._policy.has_anonymous_path
             self._retry_counters = {url: each for url, each in self._retry_counters.items() if each > counter}
             self._rebuild_mask()
 
@@ -74,16 +117,10 @@ class ImagePlanner:
 
     def list_urls(self, *, is_metered: bool) -> list[str]:
         with self._lock:
-            if (day := int(self._clock.get_unix_time() // DAY_SECONDS)) != self.spending.day:
-                self.spending = ImageSpending(day)
-                self._reservations.clear()
-            policy, spending = self._policy, self.spending
-            reservation = _Reservation(is_metered, max(policy.max_image_bytes, self._get_mean_size()))
-            free_bytes = (
-                policy.metered_daily_bytes - spending.metered_bytes
-                if is_metered
-                else policy.unmetered_daily_bytes - spending.unmetered_bytes
-            )
+            free_bytes = self._get_free_bytes(is_metered)
+            if is_metered and self._find_preview_file(is_metered):
+                free_bytes = 0  # Previews come first.
+            reservation = _Reservation(is_metered, max(self._policy.max_image_bytes, self._get_mean_size()))
             urls = [url for url, each in self._reservations.items() if each.is_metered == is_metered]
             max_count = min(len(urls) + max(free_bytes, 0) // reservation.byte_count, MAX_PREFETCH_COUNT)
             for row in self._find_missing_rows().tolist() if len(urls) < max_count else ():
@@ -113,8 +150,21 @@ class ImagePlanner:
                 self._candidates.get_column("image_key") == compute_image_key(url),
                 self._mask[1],
             )
-            self._mask = self._candidates, is_same_image if mask is None else is_same_image | mask
+            self._set_photo_mask(is_same_image if mask is None else is_same_image | mask)
             return self._evict_images() if self._cached_bytes > self._policy.cache_bytes else []
+
+    def _get_free_bytes(self, is_metered: bool, budget_share: float = 1.0) -> int:
+        if (day := int(self._clock.get_unix_time() // DAY_SECONDS)) != self.spending.day:
+            self.spending = ImageSpending(day)
+            self._reservations.clear()
+        if is_metered:
+            return int(self._policy.metered_daily_bytes * budget_share) - self.spending.metered_bytes
+        return int(self._policy.unmetered_daily_bytes * budget_share) - self.spending.unmetered_bytes
+
+    def _find_preview_file(self, is_metered: bool) -> PreviewFile | None:
+        file = self._previews.get_next_file(self._candidates.cache.state.rules.preview_index_url)
+        is_affordable = file and file.max_bytes <= self._get_free_bytes(is_metered, PREVIEW_BUDGET_SHARE)
+        return file if is_affordable and not self._are_previews_postponed else None
 
     def _add_spending(self, is_metered: bool, byte_count: int) -> None:
         self.spending = ImageSpending(
@@ -138,7 +188,18 @@ class ImagePlanner:
             if self._sizes
             else None
         )
-        self._mask = self._candidates, mask
+        image_keys, preview_keys = self._candidates.get_column("image_key"), self._previews.keys
+        self._preview_mask = np.isin(image_keys, preview_keys) if len(preview_keys) else None
+        self._set_photo_mask(mask)
+
+    def _set_photo_mask(self, mask: MaskArray | None) -> None:
+        """A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's."""
+        has_picture = self._preview_mask
+        if mask is not None:
+            is_preferred = mask.copy()
+            is_preferred[len(self._sizes) : self._candidates.cache.library.slot_count] = False
+            has_picture = is_preferred if has_picture is None else has_picture | is_preferred
+        self._mask, self._picture_mask = (self._candidates, mask), (self._candidates, has_picture)
 
     def _find_missing_rows(self) -> IndexArray:
         """Return the rows without a cached image, among as many of the best rows as the cache can hold."""

@@ -1,7 +1,6 @@
 """The items that a device holds, by slot and by column, and how item tables change them."""
 
 import struct
-import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ from splitrank.protocol.items import (
     compute_price_bucket,
 )
 from splitrank.protocol.messages import BLOCK_SIZE
+from splitrank.protocol.previews import compute_image_key
 from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, ItemTable, move_unused_last
 
 # Every numeric column, with its value in an empty slot. `price_bucket` is that of the regular price.
@@ -42,11 +42,6 @@ TEXT_NAMES = ("display", "price", "sale_price", "currency")
 
 _TEXT_LENGTHS = struct.Struct(f"<{BLOCK_SIZE}H")
 _EMPTY_TEXTS = bytes(_TEXT_LENGTHS.size)
-
-
-def compute_image_key(url: str) -> int:
-    """Return 0 for no image. Keys can collide, so they decide only scores and the order of prefetching."""
-    return zlib.crc32(url.encode())
 
 
 @dataclass(frozen=True, slots=True, eq=False, weakref_slot=True)

@@ -45,6 +45,9 @@ class Observer:
     def on_install(self, cache: Cache) -> None:
         """`cache` became active, after a sync or at start-up."""
 
+    def on_previews(self) -> None:
+        """More previews have arrived, which `refresh_tile` adds to the tiles on screen."""
+
     def on_rank(self, ranking: Ranking) -> None:
         """`get_next_tiles` selected tiles."""
 

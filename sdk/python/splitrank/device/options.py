@@ -26,13 +26,14 @@ class ImagePolicy(msgspec.Struct, frozen=True, kw_only=True):
     metered_daily_bytes: int = 2_000_000
     unmetered_daily_bytes: int = 50_000_000
     cache_bytes: int = 100_000_000
+    preview_bytes: int = 16_000_000  # Kept in storage and in memory.
     max_image_bytes: int = 64_000  # Reserved for each listed image until the app reports its size.
     # Lets every tile show its image. It is off because a request on display reveals what the device chose.
     # Turn it on if images load through a relay such as Oblivious HTTP. See journal/device-library.md.
     has_anonymous_path: bool = False
 
     def __post_init__(self) -> None:
-        for name in ("metered_daily_bytes", "unmetered_daily_bytes", "cache_bytes"):
+        for name in ("metered_daily_bytes", "unmetered_daily_bytes", "cache_bytes", "preview_bytes"):
             validate_count(name, getattr(self, name))
         validate_count("max_image_bytes", self.max_image_bytes, 1)
         if not isinstance(self.has_anonymous_path, bool):

@@ -46,6 +46,7 @@ class ProductPage:
             "sale_end_time": None,
             "price_time": self._unix_time,
             "can_show_image": bool(item.image),
+            "preview": "",
             "is_in_library": False,
             "item": record,
             "server_score": int(record["popularity"]),

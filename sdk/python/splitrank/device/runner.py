@@ -13,6 +13,7 @@ from typing import Self
 from splitrank.device.client import ProtocolClient
 from splitrank.device.device import Device, call_now
 from splitrank.device.exchange import Request
+from splitrank.device.preview_downloader import download_previews
 from splitrank.device.scheduler import QUIET_PERIOD_SECONDS
 from splitrank.device.trainers import TimeLimitedTrainer, Trainer
 from splitrank.device.transport import Transport, TransportError
@@ -124,7 +125,9 @@ class BackgroundRunner:
         self._device = device
         self._drain_timeout_seconds = drain_timeout_seconds
         self._loop = asyncio.new_event_loop()
-        self._stop_event = asyncio.Event()
+        self._stop_event, self._sync_event = asyncio.Event(), asyncio.Event()
+        self._tls_context = tls_context
+        device.on_sync = self._sync_event.set
         self._thread = threading.Thread(
             target=self._run_thread, args=(Transport(tls_context),), name="splitrank", daemon=True
         )
@@ -149,8 +152,15 @@ class BackgroundRunner:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._run(transport))
 
+    async def _download_previews(self) -> None:
+        while await self._sync_event.wait():
+            self._sync_event.clear()
+            await download_previews(self._device, self._tls_context)
+
     async def _run(self, transport: Transport) -> None:
         with contextlib.closing(ClientRunner(self._device.client, transport)) as runner:
+            preview_task = asyncio.create_task(self._download_previews())
             await self._stop_event.wait()
+            preview_task.cancel()
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(runner.wait_until_idle(), self._drain_timeout_seconds)

@@ -5,6 +5,7 @@ import os
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
+from functools import cached_property
 from pathlib import Path
 from typing import Protocol
 from weakref import WeakValueDictionary, finalize
@@ -29,6 +30,8 @@ class StorageError(SplitRankError):
 
 
 class Storage(Protocol):
+    """If it has another Storage as the attribute `previews`, previews are kept there between runs."""
+
     def load(self) -> Mapping[str, bytes]:
         """Return every record. Called once, before any commit."""
 
@@ -41,6 +44,10 @@ class MemoryStorage:
 
     def __init__(self, records: Mapping[str, bytes] | None = None) -> None:
         self.records = dict(records or {})
+
+    @cached_property
+    def previews(self) -> Storage:
+        return MemoryStorage()
 
     def load(self) -> Mapping[str, bytes]:
         return dict(self.records)
@@ -68,6 +75,10 @@ class SqliteStorage:
         self._paths = {"main": self.path, "budget": Path(budget_path or f"{path}.budget").resolve()}
         self._release_locks: Callable[[], object] | None = None
 
+    @cached_property
+    def previews(self) -> "SqliteStorage":
+        return SqliteStorage(f"{self._paths['budget']}.previews")
+
     def load(self) -> Mapping[str, bytes]:
         if previous := _lock_holders.get((os.getpid(), self.path)):
             previous.close()
@@ -84,6 +95,7 @@ class SqliteStorage:
         if self._release_locks is not None:
             self._release_locks()
             self._release_locks = None
+            self.previews.close()
 
     def commit(self, changes: Changes) -> None:
         if self._release_locks is None or _lock_holders.get((os.getpid(), self.path)) is not self:

@@ -26,7 +26,8 @@ class Tile:
     currency: str
     sale_end_time: float | None  # Unix time on the device's clock, like `price_time`.
     price_time: float  # When the price and the availability were last known to be current; 0 if unknown.
-    can_show_image: bool  # If False, show a placeholder: a request for `image` would reveal this tile.
+    can_show_image: bool  # If False, show `preview`: a request for `image` would reveal this tile.
+    preview: str  # A small copy of `image` as a data URL; empty if the device holds none.
     label: str  # Of the campaign that placed this tile, such as "Sponsored". The app must display it.
     is_reranked: bool  # False for server order.
     model_version: int

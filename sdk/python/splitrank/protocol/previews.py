@@ -17,6 +17,7 @@ import msgspec
 from splitrank.protocol.framing import ProtocolError
 
 PREVIEWS_PATH = "/v2/previews/"  # Where a single node serves the files.
+PACK_LENGTH = 256
 MAX_INDEX_BYTES = MAX_PACK_BYTES = 250_000
 
 _PackName = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\.pack\Z")]

@@ -26,7 +26,7 @@ export class ProtocolClient {
   readonly state: DeviceState;
   readonly feed: Feed;
   private readonly scheduler: Scheduler;
-  private readonly runner: Runner;
+  readonly runner: Runner;
   private readonly syncer: Syncer;
   private readonly uploader: Uploader;
   private readonly waiters = new Set<() => void>(); // Called after every change.

@@ -167,6 +167,17 @@ export class Device {
     this.client.state.images.recordImage(url, byteCount, false);
   }
 
+  /** Ignore `hasAnonymousPath` until the next sync, so that tiles fall back to what the device holds. */
+  recordAnonymousPathFailure(): void {
+    this.client.state.images.recordAnonymousPathFailure();
+  }
+
+  /** Call it at each start and change of the network. Until then, the network counts as metered. */
+  setMetered(isMetered: boolean): void {
+    checkBoolean("isMetered", isMetered);
+    this.client.runner.isMetered = isMetered;
+  }
+
   /** Withdrawal deletes queued uploads. Events from before a grant are never trained on. */
   async setConsent(hasConsent: boolean): Promise<void> {
     await this.client.setConsent(hasConsent);

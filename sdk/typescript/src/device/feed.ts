@@ -19,7 +19,7 @@ import { ProductPage, isWithheld } from "./product-page.js";
 import { type RowFilter, findRelatives, listServerOrder, retrieveRows } from "../model/retrieval.js";
 import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Scorer } from "../model/scoring.js";
-import { CACHED_IMAGE_BONUS, TileSelector } from "../model/ranking.js";
+import { TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
 import { getUnixTime, runSteps } from "./timing.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
@@ -36,6 +36,7 @@ const MAX_UNCONFIRMED_SECONDS = 300; // For which a tile stays valid after the s
 /** Plain data: a JSON copy of a tile is as good as the tile. */
 export interface Tile extends DisplayFields, Offer {
   canShowImage: boolean; // False if loading `image` would reveal that this tile appeared.
+  preview: string; // A small copy of `image` as a data URL; empty if the device holds none.
   label: string; // Of the campaign that placed this tile, such as "Sponsored". The app must display it.
   isReranked: boolean; // False for server order.
   modelVersion: number;
@@ -245,7 +246,7 @@ export class Feed {
   private readCurrentFields(row: number) {
     const display = getDisplay(this.pool, row);
     const own = {
-      canShowImage: this.images.canShowImage(display.image),
+      ...this.images.getPictureFields(display.image),
       isInLibrary: row < this.pool.slotCount,
     };
     return Object.assign(display, getOffer(this.pool, row, getUnixTime()), own);
@@ -395,13 +396,10 @@ export class Feed {
   private rankRows(scorer: Scorer, rows: Int32Array, count: number): number[] {
     const { columns } = this.pool;
     const scores = scorer.scoreRows(rows);
-    const { preferredHashes } = this.images;
-    const hasImages = preferredHashes.size > 0;
+    this.images.addPictureBonus(this.pool, rows, scores);
     const categories = new Uint16Array(rows.length);
     for (let index = rows.length - 1; index >= 0; index--) {
       categories[index] = columns.category[rows[index]];
-      if (hasImages && preferredHashes.has(columns.imageHash[rows[index]]))
-        scores[index] += CACHED_IMAGE_BONUS;
     }
     return this.selector.selectTiles(scores, categories, count).map((index) => rows[index]);
   }

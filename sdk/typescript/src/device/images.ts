@@ -1,6 +1,9 @@
 /** Which images to prefetch. No input of this module depends on behaviour, so no image request does. */
 
 import { type ImagePolicy, checkCount } from "./options.js";
+import { CACHED_IMAGE_BONUS } from "../model/ranking.js";
+import { PreviewCache, type PreviewFile } from "./previews.js";
+import { MemoryStorage } from "./storage.js";
 import { BURY } from "../protocol/messages.js";
 import { type Pool, getDisplay } from "./candidates.js";
 import { DAY_SECONDS } from "../privacy/randomizer.js";
@@ -9,6 +12,7 @@ import { getUnixTime } from "./timing.js";
 
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
+const PREVIEW_BUDGET_SHARE = 7 / 8; // Of a day's bytes. A photo costs as much as 40 previews.
 const RETRY_INSTALL_COUNT = 10; // A failed image is listed again after this many installs.
 
 /** The bytes of one day since the Unix epoch, by network. */
@@ -20,8 +24,6 @@ const createSpending = (day: number): ImageSpending => ({ day, metered: 0, unmet
 
 /** The app owns the image files, and reports which it has. */
 export class ImagePlanner {
-  /** Hashes of the images whose tiles are preferred. They can collide, so they decide nothing else. */
-  preferredHashes: ReadonlySet<number>;
   storedSpending = createSpending(0); // Of all tabs.
   private unsavedSpending = createSpending(0);
   private readonly cachedHashes = new Set<number>();
@@ -31,13 +33,74 @@ export class ImagePlanner {
   private readonly reservations = new Map<string, { network: Network; byteCount: number }>();
   private readonly retryCounters = new Map<number, number>(); // By hash: the slate counter of its next attempt.
   private slateCounter = 0;
+  private hasPathFailed = false; // Like `arePreviewsPostponed`, until the next install.
+  private arePreviewsPostponed = false;
 
-  constructor(private readonly policy: ImagePolicy) {
-    this.preferredHashes = policy.hasAnonymousPath ? new Set() : this.cachedHashes;
+  constructor(
+    private readonly policy: ImagePolicy,
+    readonly previews = new PreviewCache(new MemoryStorage(), 0),
+  ) {}
+
+  private get hasAnonymousPath(): boolean {
+    return this.policy.hasAnonymousPath && !this.hasPathFailed;
   }
 
-  canShowImage(url: string): boolean {
-    return url !== "" && (this.policy.hasAnonymousPath || this.cached.has(url));
+  getPictureFields(url: string) {
+    return {
+      canShowImage: url !== "" && (this.hasAnonymousPath || this.cached.has(url)),
+      preview: this.previews.packsByKey.size ? this.previews.getPreview(hashText(url)) : "",
+    };
+  }
+
+  /** A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's. */
+  addPictureBonus(
+    { columns: { imageHash }, slotCount }: Pool,
+    rows: Int32Array,
+    scores: { [index: number]: number },
+  ): void {
+    const {
+      cachedHashes,
+      previews: { packsByKey },
+    } = this;
+    const photoCount = this.cached.size;
+    if (this.hasAnonymousPath || !(photoCount || packsByKey.size)) return;
+    for (let index = rows.length - 1; index >= 0; index--) {
+      const row = rows[index];
+      const hash = imageHash[row];
+      if (packsByKey.has(hash) || ((row < photoCount || row >= slotCount) && cachedHashes.has(hash)))
+        scores[index] += CACHED_IMAGE_BONUS;
+    }
+  }
+
+  recordInstall(): void {
+    this.hasPathFailed = this.arePreviewsPostponed = false;
+  }
+
+  recordAnonymousPathFailure(): void {
+    this.hasPathFailed = true;
+  }
+
+  findPreviewFile(pool: Pool, network: Network): PreviewFile | undefined {
+    const file = this.previews.getNextFile(pool.cache.cursor.rules?.previewIndexUrl ?? "");
+    const isAffordable = file && file.maxBytes <= this.getFreeBytes(network, PREVIEW_BUDGET_SHARE);
+    return isAffordable && !this.arePreviewsPostponed ? file : undefined;
+  }
+
+  /** A failed download costs a tenth of its reservation, so that an outage leaves most of the budget. */
+  async addPreviewFile(file: PreviewFile, network: Network, download: () => Promise<Uint8Array>) {
+    let byteCount = Math.floor(file.maxBytes / 10);
+    const spending = this.unsavedSpending;
+    spending[network] += file.maxBytes;
+    try {
+      const content = await download();
+      byteCount = content.length;
+      return this.previews.addFile(file, content);
+    } catch (error) {
+      this.arePreviewsPostponed = true;
+      throw error;
+    } finally {
+      spending[network] += byteCount - file.maxBytes;
+    }
   }
 
   /** Return the spending to store and a function to call once it is stored, or undefined if nothing changed. */
@@ -73,11 +136,8 @@ export class ImagePlanner {
   }
 
   listUrls(pool: Pool, network: Network): string[] {
-    const day = Math.floor(getUnixTime() / DAY_SECONDS);
-    if (day !== this.unsavedSpending.day) {
-      this.unsavedSpending = createSpending(day);
-      this.reservations.clear();
-    }
+    const mustAwaitPreviews = this.findPreviewFile(pool, network) && network === "metered";
+    this.startDay();
     this.slateCounter = pool.cache.slateCounter;
     this.retryCounters.forEach(
       (counter, hash) => counter <= this.slateCounter && this.retryCounters.delete(hash),
@@ -87,8 +147,7 @@ export class ImagePlanner {
     const byteCount = Math.max(policy.maxImageBytes, meanBytes);
     const urls = [...this.reservations].filter(([, each]) => each.network === network).map(([url]) => url);
     const canList = () =>
-      urls.length < MAX_PREFETCH_COUNT &&
-      this.getSpentBytes(network) + byteCount <= policy[`${network}DailyBytes`];
+      urls.length < MAX_PREFETCH_COUNT && !mustAwaitPreviews && byteCount <= this.getFreeBytes(network);
     for (const row of canList()
       ? this.findMissingRows(pool, Math.floor(policy.cacheBytes / meanBytes))
       : []) {
@@ -113,6 +172,18 @@ export class ImagePlanner {
     if (isCached) this.addImage(url, byteCount);
     else this.postponeImage(hashText(url));
     return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
+  }
+
+  private startDay(): void {
+    const day = Math.floor(getUnixTime() / DAY_SECONDS);
+    if (day === this.unsavedSpending.day) return;
+    this.unsavedSpending = createSpending(day);
+    this.reservations.clear();
+  }
+
+  private getFreeBytes(network: Network, budgetShare = 1): number {
+    this.startDay();
+    return budgetShare * this.policy[`${network}DailyBytes`] - this.getSpentBytes(network);
   }
 
   private getSpentBytes(network: Network): number {

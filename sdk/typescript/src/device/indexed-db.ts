@@ -24,6 +24,7 @@ export class IndexedDbStorage implements SharedStorage {
   private database?: IDBDatabase;
   private channel?: BroadcastChannel;
   private releaseLock?: () => void;
+  private previews?: IndexedDbStorage;
   private sequence = 0;
 
   constructor(private readonly name = "splitrank") {}
@@ -52,7 +53,12 @@ export class IndexedDbStorage implements SharedStorage {
     return true;
   }
 
+  getPreviewStorage(): IndexedDbStorage {
+    return (this.previews ??= new IndexedDbStorage(`${this.name}/previews`));
+  }
+
   close() {
+    this.previews?.close();
     this.database?.close();
     this.channel?.close();
     this.releaseLock?.();

@@ -13,6 +13,7 @@ const DEFAULT_IMAGE_POLICY = {
   meteredDailyBytes: 2_000_000,
   unmeteredDailyBytes: 50_000_000,
   cacheBytes: 100_000_000,
+  previewBytes: 16_000_000, // Kept in storage and in memory.
   maxImageBytes: 64_000, // Reserved for each listed image until the app reports its size.
   // Lets every tile show its image. It is off because a request on display reveals what the device chose.
   // Turn it on if images load through a relay such as Oblivious HTTP. See journal/device-library.md.
@@ -26,6 +27,7 @@ export type DeviceEvent =
   | { type: "refused"; uploadId: Uint8Array; code: string }
   | { type: "outcome"; uploadId: Uint8Array; status: (typeof OUTCOME_STATUSES)[number]; version: number }
   | { type: "consent"; hasConsent: boolean }
+  | { type: "previews" } // More have arrived, which `refreshTile` adds to the tiles on screen.
   | { type: "tokenRefused" }
   | { type: "error"; error: unknown };
 

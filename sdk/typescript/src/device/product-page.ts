@@ -64,6 +64,7 @@ export class ProductPage {
       saleEndTime: null,
       priceTime: this.unixTime,
       canShowImage: image !== "",
+      preview: "",
       isInLibrary: false,
       item: { ...item, itemNumber: related.item_number, serverScore: item.popularity },
     };

@@ -17,6 +17,7 @@ import { type Attempt, Scheduler, isFirst } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
 import { SYSTEM_CLOCK } from "./timing.js";
 import { Transport } from "./transport.js";
+import { PreviewDownloader } from "./preview-downloader.js";
 
 const STORAGE_RETRY_SECONDS = 16;
 
@@ -29,6 +30,8 @@ export class Runner {
   readonly scheduler: Scheduler;
   readonly gateways: GatewayList;
   readonly transport: Transport;
+  private readonly previewDownloader: PreviewDownloader;
+  isMetered = true;
   isClosed = false;
   pendingTaskCount = 0;
   private readonly requests = new Map<Attempt, [GatewayRequest, AbortController]>();
@@ -46,6 +49,7 @@ export class Runner {
       platform || undefined,
     );
     this.scheduler = new Scheduler(SYSTEM_CLOCK, () => Math.random(), state.networks);
+    this.previewDownloader = new PreviewDownloader(this);
     this.gateways = new GatewayList(options.gateways);
     this.gateways.setListed(state.cache.cursor.gateways.map(({ url }) => url));
   }
@@ -88,7 +92,9 @@ export class Runner {
     );
     if (cursor.catalogAgeSeconds > MAX_CATALOG_AGE_SECONDS) gateways.avoid(gatewayUrl);
     this.scheduler.recordSyncSuccess(attempt, arrivalTime, cursor.nextSyncMs / 1000, cursor.retry);
+    this.state.images.recordInstall();
     this.emit({ type: "install", modelVersion: cursor.modelVersion });
+    if (attempt) void this.previewDownloader.downloadPreviews();
   }
 
   /** Abort the requests whose attempts are no longer open, and return their URLs. */

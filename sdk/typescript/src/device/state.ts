@@ -4,6 +4,7 @@ import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
 import { type Cache, EMPTY_CACHE, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
+import { PreviewCache } from "./previews.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
 import { getDeviceId } from "../protocol/messages.js";
 import { NetworkHistory, NetworksRecord } from "./networks.js";
@@ -23,7 +24,14 @@ import {
   encodeFrame,
   uint32,
 } from "../protocol/framing.js";
-import { BUDGET_KEY, HISTORY_KEY, type RecordStore, type Records, readRecord } from "./storage.js";
+import {
+  BUDGET_KEY,
+  MemoryStorage,
+  HISTORY_KEY,
+  type RecordStore,
+  type Records,
+  readRecord,
+} from "./storage.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
 import { SYSTEM_CLOCK, getUnixTime, runSteps } from "./timing.js";
 import { UploadQueue } from "./uploads.js";
@@ -73,7 +81,10 @@ export class DeviceState {
       format <= STORAGE_FORMAT,
       `device storage has format ${format}, not ${STORAGE_FORMAT}; upgrade the app`,
     );
-    this.images = new ImagePlanner(imagePolicy);
+    this.images = new ImagePlanner(
+      imagePolicy,
+      new PreviewCache(store.storage.getPreviewStorage?.() ?? new MemoryStorage(), imagePolicy.previewBytes),
+    );
     this.feed = new Feed(this.images);
     this.tickets = new TicketStore(readRecord(records, "tickets", TicketsRecord));
     this.networks = new NetworkHistory(SYSTEM_CLOCK, readRecord(records, "networks", NetworksRecord));

@@ -14,6 +14,8 @@ export interface DeviceStorage {
   load(): Promise<Records>;
   /** Durably write all of `changes`, or none of them and reject. */
   commit(changes: Records): Promise<void>;
+  /** Return a second storage, for previews. Without one they are kept only in memory. */
+  getPreviewStorage?(): DeviceStorage;
 }
 
 /** A storage that other tabs or processes write too. */
@@ -31,7 +33,13 @@ export const readRecord = <T>(records: Records, key: string, schema: Schema<T>) 
   records[key] && readOrSkip(() => decodeFrame(schema, records[key]));
 
 export class MemoryStorage implements DeviceStorage {
+  private previews?: MemoryStorage;
+
   constructor(public records: Records = {}) {}
+
+  getPreviewStorage(): DeviceStorage {
+    return (this.previews ??= new MemoryStorage());
+  }
 
   async load() {
     return { ...this.records };
@@ -53,7 +61,7 @@ export class RecordStore {
   readonly shared?: SharedStorage;
   private lastTask: Promise<unknown> = Promise.resolve();
 
-  private constructor(private readonly storage: DeviceStorage) {
+  private constructor(readonly storage: DeviceStorage) {
     if (!("commitIfCurrent" in storage)) return;
     this.shared = storage as SharedStorage;
     // After a failure here, the next conditional commit loads the changes.

@@ -104,6 +104,7 @@ export const FeedRules = defineMessage("FeedRules", {
   frozenModel: [4, defineNested(Model)],
   campaigns: [5, defineRepeated(defineNested(CampaignRule))],
   promotedItemCount: [6, UINT32],
+  previewIndexUrl: [7, STRING],
 });
 
 export const SyncRequest = defineMessage("SyncRequest", {

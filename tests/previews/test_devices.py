@@ -1,0 +1,107 @@
+"""Previews from the command, through a running node or an image host, to the tiles of both SDKs."""
+
+import asyncio
+import base64
+import io
+import json
+import shutil
+import subprocess
+
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+from PIL import Image
+
+from benchmarks.pictures import DayClock, run_typescript_devices
+from fixtures.cluster import create_items, run_cluster
+from fixtures.image_host import LOOPBACK_LIMITS, serve_images
+from fixtures.waiting import wait_until
+from splitrank.device import (
+    BackgroundRunner,
+    Device,
+    DeviceOptions,
+    ImagePolicy,
+    MemoryStorage,
+    SqliteStorage,
+)
+from splitrank.previews.publishing import publish_previews
+
+pytestmark = pytest.mark.slow
+
+
+def create_pictured_items(host):
+    return [replace(item, image=f"{host.url}/photos/{item.item_id}") for item in create_items(600)]
+
+
+async def wait_for_index(cluster, operator):
+    device = Device(
+        gateways=cluster.gateway_urls, token=operator.issue_token("probe"), storage=MemoryStorage()
+    )
+    with BackgroundRunner(device):
+        while not device.client.cache.state.rules.preview_index_url:
+            device.request_sync()
+            await asyncio.sleep(0.3)
+
+
+async def test_single_node_serves_previews_that_both_sdks_show_and_store(tmp_path):
+    async with (
+        serve_images() as host,
+        run_cluster(tmp_path, create_pictured_items(host)) as (cluster, operator),
+    ):
+        command = ["splitrank", "catalog", "build-previews", "--host", "127.0.0.1", "--json"]
+        output = await asyncio.to_thread(
+            subprocess.check_output, [*command, "--config", cluster.nodes[0].config_path]
+        )
+        assert json.loads(output)["preview_count"] == 600
+        await wait_for_index(cluster, operator)
+        arguments = {"gateways": cluster.gateway_urls, "token": operator.issue_token("phone")}
+        device = Device(**arguments, storage=SqliteStorage(tmp_path / "device"))
+        with BackgroundRunner(device):
+            device.start_session()
+            await wait_until(lambda: device.images.preview_count == 600)
+        if shutil.which("node"):
+            (result,) = await run_typescript_devices(cluster, operator, 1, [], row_count=0, day_count=1)
+            assert result["week"] == [1] * 400
+    tiles = Device(**arguments, storage=SqliteStorage(tmp_path / "device")).get_next_tiles(600)
+    assert len({tile.preview for tile in tiles}) == 600 and not any(tile.can_show_image for tile in tiles)
+    content = base64.b64decode(tiles[0].preview.removeprefix("data:image/webp;base64,"))
+    assert Image.open(io.BytesIO(content)).format == "WEBP"
+    assert len(host.paths) == 600
+
+
+async def test_requests_keep_to_the_daily_budget_and_ignore_behaviour(tmp_path):
+    (directory := tmp_path / "previews").mkdir()
+    async with (
+        serve_images(web.static("/previews", directory)) as host,
+        run_cluster(tmp_path / "cluster", create_pictured_items(host)) as (cluster, operator),
+    ):
+        await publish_previews(
+            operator, output_directory=directory, base_url=f"{host.url}/previews/", limits=LOOPBACK_LIMITS
+        )
+        await wait_for_index(cluster, operator)
+
+        async def record_requests(record_event):
+            host.paths.clear()
+            options = DeviceOptions(clock=DayClock(), image_policy=ImagePolicy(metered_daily_bytes=330_000))
+            device = Device(
+                gateways=cluster.gateway_urls,
+                token=operator.issue_token("phone"),
+                storage=MemoryStorage(),
+                options=options,
+            )
+            with BackgroundRunner(device):
+                device.start_session()
+                for tile in await wait_until(lambda: device.get_next_tiles(8)):
+                    record_event(device, tile)
+                await wait_until(lambda: device.images.preview_count == 512)
+                assert await wait_until(lambda: device.images.spending.metered_bytes) <= 330_000
+                assert all(tile.preview for tile in device.get_next_tiles(12))
+                paths = list(host.paths)
+                options.clock.day_count += 1
+                device.request_sync()
+                await wait_until(lambda: device.images.preview_count == 600)
+            return paths, list(host.paths)
+
+        first_day_paths, paths = await record_requests(Device.record_tap)
+        assert (len(first_day_paths), len(paths)) == (3, 4)
+        assert await record_requests(Device.record_skip) == (first_day_paths, paths)
