@@ -40,7 +40,8 @@ SCENARIOS = {
     "one gateway lost": Scenario(dead_gateway_count=1),
     "half of them lost": Scenario(load_factor=0.4, dead_gateway_count=GATEWAY_COUNT // 2),
     "all down for 15 s": Scenario(fault_seconds=15, dead_gateway_count=GATEWAY_COUNT),
-    "3x overload": Scenario(surge_factor=2.3),
+    "3x the load": Scenario(surge_factor=1.4),
+    "3x the capacity": Scenario(surge_factor=2.3),
     "UDP blocked": Scenario(fault_seconds=120, is_udp_blocked=True),
 }
 

@@ -45,6 +45,7 @@ const (
 	syncJitterFraction      = 0.25
 	maxBackgroundRoundCount = 6
 	maxRetransmissionCount  = 3
+	overdueRoundCount       = 5
 	freeProbeCount          = 2
 	udpWorkingSeconds       = 2 * 86400
 	retryAtOnce             = -1 // As `retryAfterSeconds`: another gateway or route may succeed at once.
@@ -235,8 +236,11 @@ func (s *scheduler) recordFailure(a *attempt, retryAfterSeconds float64) {
 		}
 	}
 	each.removeAttempt(a)
-	if retryAfterSeconds > 0 {
-		each.dueTime = max(each.dueTime, s.now+min(retryAfterSeconds, 3600)*s.drawUniform(1, 1.5))
+	if a.route == probeRoute {
+		s.freeProbeCount = 0
+	}
+	if retryAfterSeconds != retryAtOnce {
+		each.dueTime = max(each.dueTime, s.now+min(max(retryAfterSeconds, 0.25), 3600)*s.drawUniform(1, 1.5))
 	}
 	if len(each.openAttempts) == 0 && each.lateTime == infinity {
 		s.failRound(each)
@@ -325,12 +329,13 @@ func (s *scheduler) selectRoute(each *schedule, hasTicket bool) route {
 }
 
 func (s *scheduler) getKind(each *schedule, hasSlate bool) requestKind {
+	isOverdue := s.hasSessionSync && each.failureCount >= overdueRoundCount
 	switch {
 	case each.requestType != syncRequest:
 		return uploadKind
 	case !hasSlate:
 		return firstSlateSyncKind
-	case each.failureCount > 0 || !s.isInSession:
+	case each.failureCount > 0 && !isOverdue || !s.isInSession:
 		return delayedSyncKind
 	case s.hasSessionSync:
 		return refreshSyncKind
@@ -384,6 +389,11 @@ func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {
 	return s.now + min(seconds, maxSeconds)*s.drawUniform(1.0/3, 1)
 }
 
-func (s *scheduler) drawProbeTime() float64 { return s.now + s.drawUniform(5, 60) }
+func (s *scheduler) drawProbeTime() float64 {
+	if s.hasSessionSync {
+		return s.now + s.drawUniform(5, 60)
+	}
+	return s.now + s.drawUniform(20, 240)
+}
 
 func (s *scheduler) drawUniform(low, high float64) float64 { return low + (high-low)*s.drawFraction() }

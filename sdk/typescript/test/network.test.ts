@@ -6,7 +6,7 @@ import type { AddressInfo } from "node:net";
 import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
 import { gzipSync } from "node:zlib";
-import { afterEach, describe, expect, onTestFinished, test, vi } from "vitest";
+import { afterEach, beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 // @ts-expect-error The package has no type declarations.
 import { fetch as polyfillFetch } from "whatwg-fetch";
 import { Device, type DeviceEvent, type DeviceOptions, MemoryStorage } from "../src/index.js";
@@ -16,6 +16,7 @@ import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN } from "./support.js";
 
 vi.setConfig({ testTimeout: 120_000 });
+beforeEach(() => void vi.stubGlobal("XMLHttpRequest", AndroidXhr));
 afterEach(() => void vi.unstubAllGlobals());
 
 /** The part of React Native's XMLHttpRequest that its fetch uses, with Android's refusal of an untyped body. */
@@ -54,7 +55,6 @@ const serveNormally: RequestListener = async (request, response) =>
   response.end(answerRequest(request.url!, await buffer(request), createSlate()));
 
 async function openDevice(listener: RequestListener, options: Partial<DeviceOptions>) {
-  vi.stubGlobal("XMLHttpRequest", AndroidXhr);
   const server = createServer(listener).listen(0, "127.0.0.1");
   await once(server, "listening");
   const events: DeviceEvent[] = [];

@@ -26,8 +26,10 @@ from splitrank.protocol.messages import RetryParameters
 SYNC_JITTER_FRACTION = 0.25
 MAX_BACKGROUND_ROUND_COUNT = 6  # After this many failed rounds, a `request` is withdrawn.
 _MAX_RETRANSMISSION_COUNT = 3
+_OVERDUE_ROUND_COUNT = 5  # A scrolling device then regains its priority, so that it gets removals.
 _FREE_PROBE_COUNT = 2
 _BACKOFF_FACTOR = 3
+_OPENING_PROBE_FACTOR = 4
 
 # Device seconds.
 _MAX_SYNC_INTERVAL_SECONDS = 3600.0
@@ -36,6 +38,7 @@ _TOKEN_RETRY_SECONDS = 60.0
 # Wall seconds.
 QUIET_PERIOD_SECONDS = 0.25  # Exceeds the duration of training or installing, so no send time reveals that.
 _MAX_FIRST_SLATE_BACKOFF_SECONDS = 4.0
+_MIN_RETRY_AFTER_SECONDS = 0.25
 _MAX_RETRY_AFTER_SECONDS = 3600.0
 _DATAGRAM_TIMEOUT_SECONDS = 1.0
 _HTTPS_TIMEOUT_SECONDS = 3.0  # Times the number of the round, up to 10.
@@ -281,9 +284,12 @@ class Scheduler:
             if may_continue and retry_after_seconds is None and attempt is schedule.last_attempt:
                 schedule.late_time = self._clock.get_monotonic_time()
         schedule.open_attempts.remove(attempt)
-        if retry_after_seconds:
-            delay_seconds = min(retry_after_seconds, _MAX_RETRY_AFTER_SECONDS) * self._random.uniform(1, 1.5)
-            schedule.due_time = max(schedule.due_time, self._get_time_after(delay_seconds))
+        if attempt.route is Route.PROBE:  # An overloaded gateway refuses it. Only a dead one is silent.
+            self._free_probe_count = 0
+        if retry_after_seconds is not None:
+            seconds = min(max(retry_after_seconds, _MIN_RETRY_AFTER_SECONDS), _MAX_RETRY_AFTER_SECONDS)
+            retry_time = self._get_time_after(seconds * self._random.uniform(1, 1.5))
+            schedule.due_time = max(schedule.due_time, retry_time)
         if not schedule.open_attempts and schedule.late_time == math.inf:
             self._fail_round(schedule)
 
@@ -378,7 +384,8 @@ class Scheduler:
             return RequestKind.UPLOAD
         if not has_slate:
             return RequestKind.FIRST_SLATE_SYNC
-        if schedule.failure_count or not self.is_in_session:
+        is_overdue = self._has_session_sync and schedule.failure_count >= _OVERDUE_ROUND_COUNT
+        if (schedule.failure_count and not is_overdue) or not self.is_in_session:
             return RequestKind.DELAYED_SYNC
         return RequestKind.REFRESH_SYNC if self._has_session_sync else RequestKind.OPENING_SYNC
 
@@ -413,7 +420,9 @@ class Scheduler:
         return self._get_time_after(min(seconds, max_seconds) * self._random.uniform(1 / _BACKOFF_FACTOR, 1))
 
     def _draw_probe_time(self) -> float:
-        return self._get_time_after(self._random.uniform(*_PROBE_INTERVAL_SECONDS))
+        """Overload rarely silences a device in mid-session, so that one probes sooner."""
+        factor = 1 if self._has_session_sync else _OPENING_PROBE_FACTOR
+        return self._get_time_after(factor * self._random.uniform(*_PROBE_INTERVAL_SECONDS))
 
     def _advance_to_now(self, schedule: _Schedule) -> bool:
         """Move an expired `due_time` to the present, and return whether it had expired."""

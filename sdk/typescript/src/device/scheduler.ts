@@ -11,12 +11,15 @@ import { RetryParameters } from "../protocol/messages.js";
 const SYNC_JITTER_FRACTION = 0.25;
 const MAX_BACKGROUND_ROUND_COUNT = 6; // After this many failed rounds, a `request` is withdrawn.
 const MAX_RETRANSMISSION_COUNT = 3;
+const OVERDUE_ROUND_COUNT = 5; // A scrolling device then regains its priority, so that it gets removals.
 const FREE_PROBE_COUNT = 2;
 const BACKOFF_FACTOR = 3;
+const OPENING_PROBE_FACTOR = 4;
 const MAX_SYNC_INTERVAL_SECONDS = 3600;
 const TOKEN_RETRY_SECONDS = 60;
 const QUIET_PERIOD_SECONDS = 1; // Exceeds the duration of training or installing, so no send time reveals that.
 const MAX_FIRST_SLATE_BACKOFF_SECONDS = 4;
+const MIN_RETRY_AFTER_SECONDS = 0.25;
 const MAX_RETRY_AFTER_SECONDS = 3600;
 const DATAGRAM_TIMEOUT_SECONDS = 1;
 const HTTPS_TIMEOUT_SECONDS = 3; // Times the number of the round, up to 10.
@@ -278,8 +281,10 @@ export class Scheduler {
       [schedule.state, schedule.lateTime] = ["sent", mayContinue ? this.getTimeAfter(0) : Infinity];
     }
     schedule.openAttempts = schedule.openAttempts.filter((each) => each !== attempt);
-    if (retryAfterSeconds) {
-      const delaySeconds = Math.min(retryAfterSeconds, MAX_RETRY_AFTER_SECONDS) * this.drawBetween(1, 1.5);
+    if (attempt.route === "probe") this.freeProbeCount = 0; // An overloaded gateway refuses it. Only a dead one is silent.
+    if (retryAfterSeconds !== undefined) {
+      const delaySeconds =
+        clamp(retryAfterSeconds, MIN_RETRY_AFTER_SECONDS, MAX_RETRY_AFTER_SECONDS) * this.drawBetween(1, 1.5);
       schedule.dueTime = Math.max(schedule.dueTime, this.getTimeAfter(delaySeconds));
     }
     if (schedule.openAttempts.length === 0 && schedule.lateTime === Infinity) this.failRound(schedule);
@@ -366,7 +371,8 @@ export class Scheduler {
   private getKind(schedule: Schedule, { hasSlate }: PollInput): RequestKind {
     if (schedule !== this.syncs) return RequestKind.upload;
     if (!hasSlate) return RequestKind.firstSlateSync;
-    if (schedule.failureCount > 0 || !this.isInSession) return RequestKind.delayedSync;
+    const isOverdue = this.hasSessionSync && schedule.failureCount >= OVERDUE_ROUND_COUNT;
+    if ((schedule.failureCount > 0 && !isOverdue) || !this.isInSession) return RequestKind.delayedSync;
     return this.hasSessionSync ? RequestKind.refreshSync : RequestKind.openingSync;
   }
 
@@ -403,8 +409,10 @@ export class Scheduler {
     return this.getTimeAfter(seconds * this.drawBetween(1 / BACKOFF_FACTOR, 1));
   }
 
+  /** Overload rarely silences a device in mid-session, so that one probes sooner. */
   private drawProbeTime(): number {
-    return this.getTimeAfter(this.drawBetween(...PROBE_INTERVAL_SECONDS));
+    const factor = this.hasSessionSync ? 1 : OPENING_PROBE_FACTOR;
+    return this.getTimeAfter(factor * this.drawBetween(...PROBE_INTERVAL_SECONDS));
   }
 
   private drawBetween(low: number, high: number): number {

@@ -1,0 +1,73 @@
+"""Properties of the scheduler, alone and in a fleet. The conformance vectors fix its exact decisions."""
+
+import itertools
+from dataclasses import replace
+from random import Random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from benchmarks.alternatives.retry_policies import SCENARIOS, FleetModel
+from fixtures.scripted_gateway import VirtualClock
+from splitrank.device.networks import NetworkHistory
+from splitrank.device.scheduler import RequestType, Route, Scheduler, State
+from splitrank.protocol.messages import RetryParameters
+
+INPUTS = {"has_ticket": True, "has_slate": True}
+
+
+def create_scheduler():
+    clock = VirtualClock()
+    return Scheduler(clock, Random(0), NetworkHistory(clock)), clock
+
+
+def poll_next(scheduler, clock):
+    while not (attempt := scheduler.poll(**INPUTS)):
+        clock.now = scheduler.get_due_time()
+    return attempt
+
+
+@given(
+    st.builds(RetryParameters, **dict.fromkeys(RetryParameters.__struct_fields__, st.integers(0, 2**32 - 1)))
+)
+def test_no_server_value_makes_a_device_flood_or_stay_away(parameters):
+    scheduler, clock = create_scheduler()
+    scheduler.start_session()
+    scheduler.record_progress(attempt := poll_next(scheduler, clock))
+    scheduler.record_sync_success(attempt, arrival_time=0, interval_seconds=60, parameters=parameters)
+    attempts = [poll_next(scheduler, clock) for _ in range(30)]
+    round_times = [each.start_time for each in attempts if not each.index]
+    gaps = [later - earlier for earlier, later in itertools.pairwise(round_times)]
+    assert min(gaps) >= 1 and max(gaps) <= 300 and max(each.index for each in attempts) <= 2
+
+
+def test_pack_download_lasts_as_long_as_bytes_arrive_and_delays_no_sync():
+    scheduler, clock = create_scheduler()
+    scheduler.request(RequestType.PACK)
+    attempt = poll_next(scheduler, clock)
+    for _ in range(20):
+        scheduler.record_progress(attempt)
+        clock.now += 9
+        assert scheduler.poll(**INPUTS) is None and scheduler.get_state(RequestType.PACK) is State.RECEIVING
+    scheduler.start_session()
+    assert (attempt.route, scheduler.poll(**INPUTS).route) == (Route.HTTPS, Route.DATAGRAM)
+    clock.now += 1
+    while scheduler.poll(**INPUTS):
+        pass
+    assert attempt.has_timed_out
+
+
+@pytest.mark.parametrize(
+    ("name", "limits"),
+    [
+        ("60 ms, 2% loss", {"median_ms": 80, "p99_ms": 350}),
+        ("one gateway lost", {"p99_ms": 100, "probes_per_sync": 0}),
+        ("all down for 15 s", {"recovery_s": 5, "probes_per_sync": 0.2, "datagrams_per_sync": 4}),
+        ("3x the load", {"recovery_s": 5, "scrolling_max_s": 60, "probes_per_sync": 0.25}),
+    ],
+)
+@pytest.mark.slow
+def test_fleet_in_virtual_time_stays_within_its_limits(name, limits):
+    figures = FleetModel(replace(SCENARIOS[name], fault_seconds=8)).measure()
+    assert {key: figures[key] for key, limit in limits.items() if figures[key] > limit} == {}
