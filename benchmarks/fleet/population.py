@@ -23,14 +23,13 @@ from splitrank.config.node import NodeConfig, load_node_config
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.protocol.datagrams import TICKETS_HEADER, TICKETS_QUERY, parse_tickets
 from splitrank.protocol.digests import compute_item_key
-from splitrank.protocol.messages import SYNC_PATH, SyncRequest
+from splitrank.protocol.messages import MAX_PACK_BYTES, SYNC_PATH, SyncRequest
 from splitrank.protocol.token_format import parse_token
 from splitrank.protocol.tokens import issue_token
 from splitrank.protocol.wire import encode_message
 from splitrank.runtime.secrets import SecretFiles, load_token_keys
 
 _RELATED_ITEM_COUNT = 16
-_MAX_PACK_BYTES = 4 << 20
 
 
 class Population(msgspec.Struct, kw_only=True, rename="pascal"):
@@ -44,7 +43,7 @@ class Population(msgspec.Struct, kw_only=True, rename="pascal"):
     revisions: list[int]  # Evenly spread over the last day, newest first.
     revisions_per_sync: int
     sync_interval_seconds: float
-    tickets_query: str  # Empty for release 0.2.0, which has neither datagrams nor compact syncs.
+    tickets_query: str  # Empty if the cluster offers no datagrams.
     tickets: bytes  # They name the address of the preparing machine, and so make a device's address new.
     ticket_unix_time: float
 
@@ -60,10 +59,11 @@ async def run_command(*command: object, cores: Sequence[int] = ()) -> None:
 
 
 class OperatorCommands:
-    """Runs the `splitrank` command of the installation of `python`, which may be of another release."""
+    """Runs the `splitrank` command of this installation, or of release 0.2.0 at `python`."""
 
     def __init__(self, config_path: Path, python: Path | None = None, cores: Sequence[int] = ()) -> None:
         self.config = load_node_config(config_path)
+        self.is_release = python is not None
         self._config_path = config_path
         self._executable = Path(python or sys.executable).with_name("splitrank")
         self._cores = cores
@@ -102,22 +102,33 @@ async def prepare_population(commands: OperatorCommands, item_count: int) -> Pop
     await commands.run("publish")  # A returning device holds the previous version.
     while not await is_gateway_ready(commands.config):
         await asyncio.sleep(0.2)
-    return await record_population(commands.config, items, revisions)
+    return await record_population(commands.config, items, revisions, is_release=commands.is_release)
+
+
+async def _fetch_tickets(config: NodeConfig, request: SyncRequest) -> bytes:
+    """A new cluster answers syncs a moment before it has a ticket key."""
+    url = f"{config.get_gateway_address(config.address).url}{SYNC_PATH}?{TICKETS_QUERY}"
+    async with asyncio.timeout(60), aiohttp.ClientSession() as session:
+        while True:
+            async with session.post(url, data=encode_message(request), ssl=False) as response:
+                if header := response.headers.get(TICKETS_HEADER):
+                    return b"".join(map(b"".join, parse_tickets(header)))
+            await asyncio.sleep(0.2)
 
 
 async def record_population(
-    config: NodeConfig, items: Sequence[CatalogItem], revisions: list[int] | None = None
+    config: NodeConfig,
+    items: Sequence[CatalogItem],
+    revisions: list[int] | None = None,
+    *,
+    is_release: bool = False,
 ) -> Population:
+    """`is_release` means a cluster of 0.2.0, which has neither datagrams nor compact syncs."""
     history, files = await record_history(config, revisions), SecretFiles(config.secrets_directory)
     token_keys = load_token_keys(files.token_keys)
     cursor = replace(history.fill_cursors[-1], token=parse_token(issue_token(token_keys, "population")))
-    url = f"{config.get_gateway_address(config.address).url}{SYNC_PATH}?{TICKETS_QUERY}"
-    async with (
-        aiohttp.ClientSession() as session,
-        session.post(url, data=encode_message(SyncRequest(token=cursor.token)), ssl=False) as response,
-    ):
-        tickets = b"".join(map(b"".join, parse_tickets(response.headers.get(TICKETS_HEADER, ""))))
-    capabilities = {"accepts_compact": True, "max_pack_bytes": _MAX_PACK_BYTES} if tickets else {}
+    tickets = b"" if is_release else await _fetch_tickets(config, cursor)
+    capabilities = {} if is_release else {"accepts_compact": True, "max_pack_bytes": MAX_PACK_BYTES}
     return Population(
         gateway_urls=[config.get_gateway_address(node).url for node in config.nodes],
         authority_certificate=files.ca_certificate.read_bytes(),

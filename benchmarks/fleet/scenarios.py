@@ -35,6 +35,7 @@ POWER_LOSS_SECONDS = 5
 WINDOW_SECONDS = 10
 _MAX_ADOPTION_SECONDS = 120
 _MIN_ADOPTION_WINDOW_SECONDS = 80  # By then every scrolling device has had a sync.
+_MAX_REFILL_MINUTES = 20
 _MAX_LAG_P99_MS = 20
 _MAX_BACKGROUND_P99_MS = 30_000
 _SURGE_SECONDS = 60
@@ -100,6 +101,16 @@ def _get_recovery_seconds(result: LoadResult, seconds: range) -> float:
     return next((index for index in indexes if all(is_normal[index : index + WINDOW_SECONDS])), math.inf)
 
 
+def _estimate_refill_minutes(result: LoadResult, seconds: range) -> float:
+    """Return the scrolling time in which a device gets all new vectors, at the measured rate of refills."""
+    if "pack" not in result.counts:  # Release 0.2.0 sends a part of them with every sync instead.
+        return 0.0
+    sync_count = result.get_rate("slate_lacking_vectors", seconds) / (
+        result.get_rate("refill", seconds) or 1e-9
+    )
+    return round(sync_count / _SYNCS_PER_DEVICE_SECOND / 60, 1)
+
+
 def _list_misses(scenario: Scenario, result: LoadResult, verdict: Verdict, seconds: range) -> list[str]:
     """Return the conditions of being well served that the run misses. Shedding is no way to meet them."""
     shed_rate = sum(result.get_rate(event, seconds) for event in ("degraded_slate", "outdated_slate"))
@@ -117,6 +128,7 @@ def _list_misses(scenario: Scenario, result: LoadResult, verdict: Verdict, secon
             result.get_adoption_seconds() <= _MAX_ADOPTION_SECONDS
             and min(result.counts["adoption"]) + _MIN_ADOPTION_WINDOW_SECONDS <= seconds.stop
         )
+        conditions["refill"] = _estimate_refill_minutes(result, seconds) <= _MAX_REFILL_MINUTES
     return [name for name, is_met in conditions.items() if not is_met]
 
 
@@ -125,7 +137,11 @@ def _summarize_event(scenario: Scenario, result: LoadResult, seconds: range) -> 
     match scenario.name:
         case "capacity":
             release_second = min(result.counts.get("adoption", [None]))
-            return {"release_s": release_second, "adoption_p99_s": result.get_adoption_seconds()}
+            return {
+                "release_s": release_second,
+                "adoption_p99_s": result.get_adoption_seconds(),
+                "refill_minutes": _estimate_refill_minutes(result, seconds),
+            }
         case "saturation":
             return {
                 "max_syncs_per_s": max(result.get_rate("slate", each) for each in _split_windows(seconds))

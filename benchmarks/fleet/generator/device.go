@@ -30,6 +30,7 @@ type request struct {
 	path, query  string
 	body         []byte
 	receiptCount int
+	packCount    uint64
 	isAnswered   bool
 	exchange     interface {
 		transmit()
@@ -79,7 +80,6 @@ func (d *device) update(change func()) {
 	// A session lasts until its due sync is answered, so that no latency is cut short.
 	if d.isInSession && d.now >= d.endTime && d.firstDueTimes[syncRequest] == 0 {
 		d.endSession()
-		d.cancelDownload()
 	}
 	for {
 		a := d.poll(len(d.tickets) > 0, d.cursor.featureSpace != "")
@@ -149,7 +149,7 @@ func (d *device) setIdleConnection(index int, c *connection) {
 
 func (d *device) createRequest(a *attempt) *request {
 	f := d.fleet
-	r := &request{attempt: a, device: d, gateway: d.gateways.ordered[a.gatewayIndex%len(d.gateways.ordered)]}
+	r := &request{attempt: a, device: d, packCount: d.cursor.downloadedPackCount, gateway: d.gateways.ordered[a.gatewayIndex%len(d.gateways.ordered)]}
 	if d.firstDueTimes[a.requestType] == 0 {
 		d.firstDueTimes[a.requestType] = a.dueTime
 	}
@@ -238,13 +238,13 @@ func (d *device) handleRefusal(r *request, body []byte) {
 	}
 	require(json.Unmarshal(body, &refusal) == nil, "a refusal is not JSON")
 	d.fleet.addCount(requestTypeNames[r.requestType]+"_refusal_"+refusal.Code, 1)
+	if r.requestType == packRequest {
+		d.cursor.downloadedPackCount = d.replacePacks(nil)
+		return
+	}
 	switch refusal.Code {
 	case "stale": // The upload has crossed a feature space change.
 		d.finishUpload(r)
-	case "not_found":
-		require(r.requestType == packRequest, "a message's path was not found")
-		d.finishRequest(packRequest, infinity)
-		d.recordSuccess(r.attempt)
 	case "retry_elsewhere":
 		d.recordFailure(r.attempt, retryAtOnce)
 	case "overloaded", "rate_limited", "unavailable":
@@ -263,6 +263,14 @@ func (d *device) install(r *request, body []byte) {
 	}
 	if d.lastSyncTime > 0 && result.cursor.featureSpace != d.cursor.featureSpace {
 		f.addCount("adoption", 1)
+	}
+	if result.cursor.vectorBlockCount < result.cursor.blockCount {
+		f.addCount("slate_lacking_vectors", 1)
+	} else if d.cursor.vectorBlockCount < d.cursor.blockCount {
+		f.addCount("refill", 1)
+	}
+	if result.cursor.blockCount < d.cursor.blockCount {
+		f.addCount("library_reset", 1)
 	}
 	if result.hasFinalOutcome {
 		d.receipt = ""
@@ -298,10 +306,10 @@ func (d *device) install(r *request, body []byte) {
 	if d.hasUpload {
 		d.request(uploadRequest)
 	}
-	if int(d.cursor.downloadedPackCount) < len(d.packs) && d.isInSession {
-		d.request(packRequest)
-	} else {
+	if len(d.packs) == 0 {
 		d.setIdleConnection(packConnection, nil)
+	} else if d.cursor.downloadedPackCount != r.packCount || int(r.packCount) < len(d.packs) {
+		d.continueDownloads()
 	}
 	if r.route == datagramRoute {
 		d.setIdleConnection(messageConnection, nil)
@@ -340,10 +348,15 @@ func (d *device) finishPack(r *request) {
 	d.fleet.addCount("pack", 1)
 	d.finishRequest(packRequest, d.now)
 	d.recordSuccess(r.attempt)
-	if d.cursor.downloadedPackCount++; int(d.cursor.downloadedPackCount) < len(d.packs) {
+	d.cursor.downloadedPackCount++
+	d.continueDownloads()
+}
+
+func (d *device) continueDownloads() {
+	if int(d.cursor.downloadedPackCount) < len(d.packs) {
 		d.request(packRequest)
 	} else {
-		d.fleet.addCount("pack_list", 1)
+		d.request(syncRequest)
 		d.expireSyncTimer()
 	}
 }

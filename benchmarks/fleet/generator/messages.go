@@ -7,7 +7,6 @@ import (
 	"crypto/sha3"
 	"fmt"
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -88,15 +87,11 @@ func countGroupRows(group message) (count uint64) {
 	if slots := fields[2].content; len(slots) > 0 {
 		return slots.readInteger() / 32
 	}
-	for rows := fields[4].content; len(rows) > 0; count++ {
-		flags := rows.readBytes(1)[0]
-		require(flags&3 == 3, "a row of a slate group is not a whole item")
-		rows.readInteger()
-		rows.readBytes(uint64(rows.readBytes(18)[17])) // The attributes, the vector and the offer.
-		rows.readInteger()
-		rows.readBytes(rows.readInteger() + uint64(flags&4/2)) // The display fields and the priors.
-		if flags&8 != 0 {
-			rows.readBytes(2 * uint64(bits.OnesCount8(rows.readBytes(1)[0])))
+	for items := fields[4].content; len(items) > 0; count++ {
+		items.readInteger()
+		items.readBytes(19) // The attributes, the priors and the vector.
+		for range 3 {       // The offer, the display fields and the related slots.
+			items.readBytes(items.readInteger())
 		}
 	}
 	return count
