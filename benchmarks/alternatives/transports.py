@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import math
 import multiprocessing
 import os
 import ssl
@@ -46,6 +47,7 @@ from splitrank.runtime.secrets import load_token_keys
 from splitrank.simulation.harness.resources import get_process_role
 
 _RAMP_SECONDS = 9
+_SESSION_TIMEOUT_SECONDS = 12
 _HOST_COUNT = 32
 
 
@@ -59,7 +61,7 @@ class Generator:
         self._context.set_ecdh_curve("X25519")
 
     async def run(self, rates: dict[str, float], seconds: float) -> list[float]:
-        """Return the latencies of the syncs. Any refusal or loss fails the run."""
+        """Return the latencies of the syncs. A session with a refusal or a loss adds an infinite one."""
         sync = encode_message(replace(self._cursor, token=self._tokens.pop()))
         for host in (f"127.0.1.{index + 1}" for index in range(_HOST_COUNT)):
             with contextlib.closing(await HttpConnection.open(self._port, self._context, host)) as connection:
@@ -76,6 +78,13 @@ class Generator:
         return self._latencies
 
     async def _run_session(self, transport: str) -> None:
+        try:
+            async with asyncio.timeout(_SESSION_TIMEOUT_SECONDS):
+                await self._send_requests(transport)
+        except (OSError, EOFError, AssertionError):
+            self._latencies.append(math.inf)
+
+    async def _send_requests(self, transport: str) -> None:
         random, connection = self._random, None
         token, host = self._tokens.pop(), random.choice(list(self._tickets))
         cursor = replace(self._cursor, token=token, slate_counter=random.randrange(1000))
@@ -142,11 +151,14 @@ async def measure_load(
         cpu_seconds = read_cpu_seconds(cluster)
         await asyncio.sleep(seconds)
         cpu_seconds = read_cpu_seconds(cluster) - cpu_seconds
-        quantiles = statistics.quantiles([latency for run in runs for latency in run.result()], n=100)
+        latencies = [latency for run in runs for latency in run.result()]
+    quantiles, failure_count = statistics.quantiles(latencies, n=100), latencies.count(math.inf)
     session_count = sum(rates.values()) * len(cores) * seconds
     costs = {role: round(1e6 * value / session_count) for role, value in cpu_seconds.most_common()}
     print(
-        f"{load}: µs a session {costs}; sync p50 {quantiles[49]:.3f} s, p99 {quantiles[98]:.3f} s", flush=True
+        f"{load}: µs a session {costs}; sync p50 {quantiles[49]:.3f} s, p99 {quantiles[98]:.3f} s; "
+        f"{failure_count} sessions failed",
+        flush=True,
     )
 
 
