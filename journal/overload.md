@@ -1,5 +1,8 @@
 # Overload: admission before TLS
 
+Since 0.3.0, [datagrams](datagrams.md#overload) replace the extra ports, backlog toggling and source reputation below. Their code, and the
+benchmarks `nginx_overload` and `admission_rules`, are in commit 8a5399e.
+
 ## Problem
 
 At three times capacity, goodput must stay at 90% of capacity. That bounds what a refusal may cost: two refusals
