@@ -156,6 +156,18 @@ async def test_only_missing_parts_are_repeated_and_only_a_few_times(cluster):
     assert len(response.message) == 9000 and len(gateway.messages) == 2
 
 
+@pytest.mark.parametrize(("received_mask", "padding_bytes"), [(0x8000, 300), (1, 0)])
+async def test_repair_needs_a_received_part_and_a_padded_request(cluster, received_mask, padding_bytes):
+    gateway, exchange = cluster.gateways[0], create_exchange(ticket := cluster.issue_ticket(), b"11000")
+    response_id = gateway.deliver_datagram(exchange.create_datagram(0))[0][10:14]
+    header = REQUEST_HEADER.pack(1, RequestKind.REFRESH_SYNC, exchange.request_id, ticket.sealed, bytes(12))
+    plaintext = bytes(5) + response_id + received_mask.to_bytes(2, "little") + bytes(2 + padding_bytes)
+    [part] = gateway.deliver_datagram(
+        header + derive_ciphers(ticket.secret)[0].encrypt(bytes(12), plaintext, header)
+    )
+    assert exchange.receive_datagram(part).status is ResponseStatus.REFUSED
+
+
 async def test_part_with_the_ticket_of_one_address_is_not_repeated_to_another(cluster):
     gateway, exchange = cluster.gateways[0], create_exchange(cluster.issue_ticket(), b"2000")
     first_part, last_part = gateway.deliver_datagram(exchange.create_datagram(0))

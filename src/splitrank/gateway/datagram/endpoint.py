@@ -37,6 +37,7 @@ from splitrank.protocol.refusals import Refusal
 MAX_AGE_ERROR_SECONDS = 10
 ADDRESS_VALIDITY_SECONDS = 86400
 MAX_REPAIR_COUNT = 4
+_VALIDATED_AMPLIFICATION_FACTOR = AMPLIFICATION_FACTOR * MAX_PART_COUNT  # A padded sync can get every part.
 _REPAIR_SECONDS = 2.0
 _REQUEST_TYPES: dict[int, type[DeviceRequest]] = {
     kind.value: UploadRequest if kind is RequestKind.UPLOAD else SyncRequest for kind in RequestKind
@@ -172,7 +173,7 @@ class DatagramEndpoint:
         if remaining_count > 1:
             repairs.current[key] = parts, remaining_count - 1
         missing = [part for index, part in enumerate(parts) if not received_mask >> index & 1]
-        return missing if _may_send(exchange, missing) else []
+        return missing if len(missing) < len(parts) and _may_send(exchange, missing) else []
 
     def _finish_exchange(self, exchange: _Exchange, reply: asyncio.Future[Reply]) -> None:
         """One commit finishes many uploads, so their acknowledgments form a batch too."""
@@ -219,6 +220,5 @@ class DatagramEndpoint:
 
 
 def _may_send(exchange: _Exchange, datagrams: list[bytes]) -> bool:
-    return exchange.is_address_validated or sum(map(len, datagrams)) <= AMPLIFICATION_FACTOR * len(
-        exchange.packet[0]
-    )
+    factor = _VALIDATED_AMPLIFICATION_FACTOR if exchange.is_address_validated else AMPLIFICATION_FACTOR
+    return sum(map(len, datagrams)) <= factor * len(exchange.packet[0])
