@@ -25,7 +25,7 @@ from fixtures.etcd import EtcdCluster
 from splitrank.aggregation.log import BaseSum, Segment, ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import ROW_DTYPE, UploadTable
-from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.model.weights import WEIGHT_COUNT
 from splitrank.versions.audit import audit_version
 from splitrank.versions.erasure import erase_uploads
@@ -88,8 +88,8 @@ class LogBenchmark:
             for _ in range(_PEAK_BATCH_COUNT):
                 uploads = create_uploads(self._rng, PEAK_BATCH_SIZE, self._device_count)
                 if not await self._submit_uploads(aggregator, uploads) <= {
-                    Verdict.ACCEPTED,
-                    Verdict.DUPLICATE,
+                    UploadStatus.ACCEPTED,
+                    UploadStatus.DUPLICATE,
                 }:
                     raise RuntimeError("a new upload was refused")
         with self._measure_step(f"fold_{name}_log", upload_count):
@@ -143,7 +143,7 @@ class LogBenchmark:
         memory_bytes = psutil.Process().memory_info().rss
         async with self._run_aggregator() as aggregator:
             with self._measure_step("rebuild", upload_count):
-                if await self._submit_uploads(aggregator, old_uploads) != {Verdict.DUPLICATE}:
+                if await self._submit_uploads(aggregator, old_uploads) != {UploadStatus.DUPLICATE}:
                     raise RuntimeError("a replayed upload was not recognized")
             self.report["aggregator_mib"] = (psutil.Process().memory_info().rss - memory_bytes) >> 20
             store_bytes = await self._log.store.get_usage_fraction() * self._config.store.quota_bytes

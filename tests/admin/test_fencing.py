@@ -128,7 +128,7 @@ async def test_maintenance_collects_no_restored_blob_and_continues(harness, monk
         def __init__(self, store):
             super().__init__(store, 0, 0)
 
-        async def collect_while_crowded(self):
+        async def collect_while_urgent(self):
             nonlocal collection_count
             await super().collect_garbage()
             collection_count += 1

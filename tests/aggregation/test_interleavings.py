@@ -14,7 +14,7 @@ from splitrank.aggregation import log as log_module
 from splitrank.aggregation import shard as shard_module
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
-from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.protocol.messages import OutcomeStatus, UploadKind, UploadRequest
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
@@ -72,8 +72,8 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_
             uploads = [choose_upload() for _ in range(random.randint(1, 6))]
             reply = await random.choice(aggregators).submit_uploads(create_table(uploads))
             for index, upload in enumerate(uploads):
-                verdict = None if reply.error else Verdict(reply.verdicts[index])
-                if verdict in (Verdict.ACCEPTED, Verdict.DUPLICATE):
+                verdict = None if reply.error else UploadStatus(reply.verdicts[index])
+                if verdict in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE):
                     answers[upload].add(LogPosition(0, 0, reply.sequences[index], upload[1].base_version))
                 else:
                     answers[upload].add(verdict)
@@ -105,7 +105,7 @@ async def test_every_acknowledged_upload_has_one_position_and_one_outcome(start_
             indeterminate_ids.add(request.upload_id)
         for position in (answer for answer in upload_answers if isinstance(answer, LogPosition)):
             assert request.upload_id not in positions, "two positions or two payloads under one identifier"
-            assert upload_answers.isdisjoint({Verdict.STALE, Verdict.CONFLICT})
+            assert upload_answers.isdisjoint({UploadStatus.STALE, UploadStatus.CONFLICT})
             positions[request.upload_id] = position
     assert len(positions) > 10
     assert set(positions) <= set(logged_ids) <= set(positions) | indeterminate_ids

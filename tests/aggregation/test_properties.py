@@ -18,7 +18,7 @@ from splitrank.aggregation.index import UploadIndex
 from splitrank.aggregation.log import BaseSum, Head, Seal, Segment, merge_segments
 from splitrank.aggregation.transport import AppendReply, AppendRequest
 from splitrank.aggregation.uploads import ROW_DTYPE, ROW_STRUCT, UploadTable
-from splitrank.aggregation.verdicts import Policy, Quota, Verdict, classify_uploads
+from splitrank.aggregation.verdicts import Policy, Quota, UploadStatus, classify_uploads
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import UploadKind, UploadRequest
@@ -50,27 +50,27 @@ def classify_by_model(device_id, request, log, policy):
     """Return the verdict by docs/contributor/aggregation.md. `log` holds (sequence, device_id, request)."""
     head = policy.head
     if 1 <= request.base_version < head.expiry_floor:
-        return Verdict.EXPIRED, None
+        return UploadStatus.EXPIRED, None
     entries = [(sequence, logged) for sequence, owner, logged in log if owner == device_id]
     for sequence, logged in entries:
         if logged.upload_id == request.upload_id and sequence > head.deleted_sequence:
-            return (Verdict.DUPLICATE, sequence) if logged == request else (Verdict.CONFLICT, None)
+            return (UploadStatus.DUPLICATE, sequence) if logged == request else (UploadStatus.CONFLICT, None)
     if 1 <= request.base_version < head.staleness_floor:
-        return Verdict.STALE, None
+        return UploadStatus.STALE, None
     if request.base_version not in policy.record_by_version:
-        return Verdict.UNKNOWN_VERSION, None
+        return UploadStatus.UNKNOWN_VERSION, None
     if len(request.payload) != 1 or request.payload[0] >= (
         2 if request.kind == UploadKind.COMPARISON else 16
     ):
-        return Verdict.MALFORMED, None
+        return UploadStatus.MALFORMED, None
     if policy.is_store_full:
-        return Verdict.STORE_FULL, None
+        return UploadStatus.STORE_FULL, None
     if any(sum(sequence > after for sequence, _ in entries) >= limit for after, limit in policy.quotas):
-        return Verdict.RATE_LIMITED, None
+        return UploadStatus.RATE_LIMITED, None
     if request.kind == UploadKind.COMPARISON and not RECORDS[request.base_version].cohort_fraction:
-        return Verdict.MALFORMED, None
+        return UploadStatus.MALFORMED, None
     log.append((head.sequence + 1, device_id, request))
-    return Verdict.ACCEPTED, head.sequence + 1
+    return UploadStatus.ACCEPTED, head.sequence + 1
 
 
 @given(st.lists(st.tuples(batches, st.integers(0, 3), st.integers(0, 9)), max_size=24))
@@ -90,13 +90,13 @@ def test_verdicts_equal_those_of_the_sequential_model(rounds):
             table = create_table(uploads)
             classification = classify_uploads(table, index, policy)
             actual = [
-                (verdict, batch if verdict in (Verdict.ACCEPTED, Verdict.DUPLICATE) else None)
+                (verdict, batch if verdict in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE) else None)
                 for verdict, batch in zip(
                     classification.verdicts.tolist(), classification.sequences.tolist(), strict=True
                 )
             ]
             assert actual == [classify_by_model(*upload, log, policy) for upload in uploads]
-            if accepted := table.select_rows(classification.verdicts == Verdict.ACCEPTED):
+            if accepted := table.select_rows(classification.verdicts == UploadStatus.ACCEPTED):
                 sequence += 1
                 index.add_segment(Segment(sequence, [len(accepted)], accepted))
 

@@ -12,7 +12,7 @@ from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
 from splitrank.aggregation.uploads import compute_device_keys
-from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.refusals import RefusalCode
@@ -163,7 +163,7 @@ async def test_running_aggregator_drops_the_identity_from_its_index(
     monkeypatch.setattr("splitrank.aggregation.shard._ERASURE_INTERVAL_SECONDS", 0)
     await wait_until(lambda: count_indexed_identifiers() == 0 and aggregator._is_loaded)
     reply = await aggregator.submit_uploads(create_table(uploads))
-    assert set(reply.verdicts) == {Verdict.DUPLICATE}
+    assert set(reply.verdicts) == {UploadStatus.DUPLICATE}
     assert reply.sequences == [1 + index // 8 for index in range(64)]
 
 

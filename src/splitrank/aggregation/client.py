@@ -14,7 +14,7 @@ from splitrank.aggregation.routing import ShardRoute, create_routes
 from splitrank.aggregation.schedule import SendSchedule
 from splitrank.aggregation.transport import MAX_TABLE_BYTES, AppendReply
 from splitrank.aggregation.uploads import ROW_OVERHEAD_BYTES, ROW_STRUCT, UploadTable
-from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.config.node import NodeConfig
 from splitrank.environment import get_monotonic_time
 from splitrank.membership.heartbeats import MembershipFollower
@@ -36,23 +36,31 @@ _RETRY_AFTER_MS_PER_OUTAGE_SECOND = 250
 _MAX_RETRY_AFTER_MS = 40_000
 
 _REFUSALS = {
-    Verdict.RATE_LIMITED: (RefusalCode.RATE_LIMITED, "this device has used its upload quota; retry later"),
-    Verdict.STORE_FULL: (RefusalCode.OVERLOADED, "the upload log has reached its share of the store's quota"),
-    Verdict.MALFORMED: (
+    UploadStatus.RATE_LIMITED: (
+        RefusalCode.RATE_LIMITED,
+        "this device has used its upload quota; retry later",
+    ),
+    UploadStatus.STORE_FULL: (
+        RefusalCode.OVERLOADED,
+        "the upload log has reached its share of the store's quota",
+    ),
+    UploadStatus.MALFORMED: (
         RefusalCode.MALFORMED,
         "payload does not fit the randomizer of base_version {}, or is a comparison that it did not ask for",
     ),
-    Verdict.UNKNOWN_VERSION: (RefusalCode.UNKNOWN_VERSION, "base_version {} was never published"),
-    Verdict.STALE: (RefusalCode.STALE, "base_version {} is below the staleness floor"),
-    Verdict.CONFLICT: (
+    UploadStatus.UNKNOWN_VERSION: (RefusalCode.UNKNOWN_VERSION, "base_version {} was never published"),
+    UploadStatus.STALE: (RefusalCode.STALE, "base_version {} is below the staleness floor"),
+    UploadStatus.CONFLICT: (
         RefusalCode.CONFLICT,
         "upload_id was already used with another payload or base_version",
     ),
-    Verdict.EXPIRED: (RefusalCode.EXPIRED, "base_version {} is below the expiry floor"),
+    UploadStatus.EXPIRED: (RefusalCode.EXPIRED, "base_version {} is below the expiry floor"),
 }
-_ACKNOWLEDGMENTS = frozenset({Verdict.ACCEPTED, Verdict.DUPLICATE})
+_ACKNOWLEDGMENTS = frozenset({UploadStatus.ACCEPTED, UploadStatus.DUPLICATE})
 # These can change later, when a paused aggregator may still append an attempt that got no answer.
-_PROVISIONAL_REFUSALS = frozenset({Verdict.RATE_LIMITED, Verdict.STORE_FULL, Verdict.UNKNOWN_VERSION})
+_PROVISIONAL_REFUSALS = frozenset(
+    {UploadStatus.RATE_LIMITED, UploadStatus.STORE_FULL, UploadStatus.UNKNOWN_VERSION}
+)
 
 
 class _QueuedUpload(msgspec.Struct, gc=False):
@@ -176,11 +184,11 @@ class _ShardSender:
                     position = LogPosition(reply.epoch, shard, sequence, base_version)
                     upload.receipt.set_result(sign_receipt(self._receipt_key, upload.device_id, position))
                 continue
-            code, message = _REFUSALS[Verdict(verdict)]
+            code, message = _REFUSALS[UploadStatus(verdict)]
             is_provisional = verdict in _PROVISIONAL_REFUSALS
             if is_provisional and index < resent_count:
                 code = RefusalCode.UNAVAILABLE
-            is_quota = verdict in (Verdict.RATE_LIMITED, Verdict.STORE_FULL)
+            is_quota = verdict in (UploadStatus.RATE_LIMITED, UploadStatus.STORE_FULL)
             _refuse_upload(upload, code, message.format(base_version), self._quota_retry_ms * is_quota)
 
     async def close(self) -> None:

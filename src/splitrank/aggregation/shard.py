@@ -37,7 +37,7 @@ from splitrank.aggregation.verdicts import (
     Classification,
     Policy,
     Quota,
-    Verdict,
+    UploadStatus,
     classify_uploads,
 )
 from splitrank.aggregation.version_records import VersionError, VersionRecord, VersionSource
@@ -260,7 +260,7 @@ class ShardAggregator:
             policy = await self._create_policy(uploads)
             classification = classify_uploads(uploads, self._index, policy)
             if await self._append_batch(
-                policy.head, uploads.select_rows(classification.verdicts == Verdict.ACCEPTED)
+                policy.head, uploads.select_rows(classification.verdicts == UploadStatus.ACCEPTED)
             ):
                 return self._send_replies(requests, classification)
             # The loser retries at once while the winner waits for its next requests, so neither starves.
@@ -287,7 +287,7 @@ class ShardAggregator:
         verdicts, sequences = classification.verdicts.tobytes(), classification.sequences.tolist()
         distribute_reply(AppendReply("", self._head.epoch, verdicts, sequences), requests)
         for verdict in set(verdicts):
-            metrics.VERDICTS.labels(Verdict(verdict).name.lower()).inc(verdicts.count(verdict))
+            metrics.VERDICTS.labels(UploadStatus(verdict).name.lower()).inc(verdicts.count(verdict))
 
     async def _seal_if_due(self) -> None:
         min_batch_count = 1 if self._is_seal_requested else MAX_SEGMENT_BATCH_COUNT

@@ -33,7 +33,7 @@ from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.versions import PrivacyParameters
 
 
-class Verdict(IntEnum):
+class UploadStatus(IntEnum):
     """Where several apply to an upload, the highest holds."""
 
     ACCEPTED = 0
@@ -92,17 +92,17 @@ def _classify_contents(uploads: UploadTable, policy: Policy) -> NDArray[np.uint8
     for payload_format, number in format_numbers.items():
         mask = row_numbers == number
         if payload_format is None:
-            verdicts[mask] = Verdict.UNKNOWN_VERSION
+            verdicts[mask] = UploadStatus.UNKNOWN_VERSION
             continue
         contents = list(zip(rows["kind"][mask].tolist(), uploads.select_rows(mask).payloads, strict=True))
         if invalid := {
             content for content in set(contents) if not _is_payload_valid(*content, payload_format)
         }:
-            verdicts[mask] = [Verdict.MALFORMED * (content in invalid) for content in contents]
+            verdicts[mask] = [UploadStatus.MALFORMED * (content in invalid) for content in contents]
     # Version numbers start at 1, so base version 0 is unknown whatever the floors are.
     is_positive = rows["base_version"] > 0
-    verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = Verdict.STALE
-    verdicts[is_positive & (rows["base_version"] < policy.head.expiry_floor)] = Verdict.EXPIRED
+    verdicts[is_positive & (rows["base_version"] < policy.head.staleness_floor)] = UploadStatus.STALE
+    verdicts[is_positive & (rows["base_version"] < policy.head.expiry_floor)] = UploadStatus.EXPIRED
     return verdicts
 
 
@@ -114,17 +114,17 @@ def _classify_comparisons(
     last_base_versions = np.zeros(len(rows), np.uint32)
     is_comparison = np.isin(matches.entries["checksum"], COMPARISON_CHECKSUMS)
     np.maximum.at(last_base_versions, matches.row_indices, is_comparison * matches.entries["base_version"])
-    (row_indices,) = ((rows["kind"] == UploadKind.COMPARISON) & (verdicts == Verdict.ACCEPTED)).nonzero()
+    (row_indices,) = ((rows["kind"] == UploadKind.COMPARISON) & (verdicts == UploadStatus.ACCEPTED)).nonzero()
     unpacked_rows = ROW_STRUCT.iter_unpack(rows[row_indices].tobytes())
     for index, (device_id, upload_id, version, _) in zip(row_indices.tolist(), unpacked_rows, strict=True):
         base = policy.record_by_version[version]
         if not is_in_cohort(device_id, version, base.cohort_seed, base.cohort_fraction):
-            verdicts[index] = Verdict.MALFORMED
+            verdicts[index] = UploadStatus.MALFORMED
         elif base.round_version and (
             last_base_versions[index] >= base.round_version
             or first_ids.setdefault(device_id, upload_id) != upload_id
         ):
-            verdicts[index] = Verdict.RATE_LIMITED
+            verdicts[index] = UploadStatus.RATE_LIMITED
 
 
 def _classify_repeated_devices(
@@ -136,7 +136,7 @@ def _classify_repeated_devices(
     repeated_keys = sorted_keys[1:][sorted_keys[1:] == sorted_keys[:-1]]
     if not len(repeated_keys):
         return
-    (row_indices,) = (np.isin(device_keys, repeated_keys) & (verdicts < Verdict.CONFLICT)).nonzero()
+    (row_indices,) = (np.isin(device_keys, repeated_keys) & (verdicts < UploadStatus.CONFLICT)).nonzero()
     accepted_contents: dict[tuple[int, ...], tuple[int, int]] = {}
     accepted_counts: Counter[int] = Counter()
     for row_index, device_key, upload_id, *content in zip(
@@ -148,10 +148,12 @@ def _classify_repeated_devices(
         strict=True,
     ):
         if (original := accepted_contents.get((device_key, *upload_id))) is not None:
-            verdicts[row_index] = Verdict.DUPLICATE if original == tuple(content) else Verdict.CONFLICT
-        elif verdicts[row_index] == Verdict.ACCEPTED:
+            verdicts[row_index] = (
+                UploadStatus.DUPLICATE if original == tuple(content) else UploadStatus.CONFLICT
+            )
+        elif verdicts[row_index] == UploadStatus.ACCEPTED:
             if accepted_counts[device_key] >= allowances[row_index]:
-                verdicts[row_index] = Verdict.RATE_LIMITED
+                verdicts[row_index] = UploadStatus.RATE_LIMITED
                 continue
             accepted_counts[device_key] += 1
             accepted_contents[device_key, *upload_id] = (content[0], content[1])
@@ -170,22 +172,22 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
     )
     allowances[list(policy.revoked_rows)] = 0
     verdicts = _classify_contents(uploads, policy)
-    verdicts[(verdicts == Verdict.ACCEPTED) & policy.is_store_full] = Verdict.STORE_FULL
-    verdicts[(verdicts == Verdict.ACCEPTED) & (allowances <= 0)] = Verdict.RATE_LIMITED
+    verdicts[(verdicts == UploadStatus.ACCEPTED) & policy.is_store_full] = UploadStatus.STORE_FULL
+    verdicts[(verdicts == UploadStatus.ACCEPTED) & (allowances <= 0)] = UploadStatus.RATE_LIMITED
 
     is_retry = (matches.entries["upload_id"] == rows["upload_id"][matches.row_indices]).all(axis=1)
     is_retry &= matches.sequences > policy.head.deleted_sequence
     retry_indices, originals = matches.row_indices[is_retry], matches.entries[is_retry]
     is_identical = originals["base_version"] == rows["base_version"][retry_indices]
     is_identical &= originals["checksum"] == checksums[retry_indices]
-    retry_verdicts = np.where(is_identical, Verdict.DUPLICATE, Verdict.CONFLICT)
+    retry_verdicts = np.where(is_identical, UploadStatus.DUPLICATE, UploadStatus.CONFLICT)
     verdicts[retry_indices] = np.maximum(verdicts[retry_indices], retry_verdicts)
     sequences = np.full(len(rows), policy.head.sequence + 1, np.int64)
     sequences[retry_indices] = matches.sequences[is_retry]
     for row_index, sequence, is_equal in index.find_erased_originals(uploads):
         if sequence > policy.head.deleted_sequence:
             verdicts[row_index] = max(
-                verdicts[row_index], Verdict.DUPLICATE if is_equal else Verdict.CONFLICT
+                verdicts[row_index], UploadStatus.DUPLICATE if is_equal else UploadStatus.CONFLICT
             )
             sequences[row_index] = sequence
 

@@ -19,7 +19,7 @@ from splitrank.protocol.versions import Manifest
 from splitrank.store.fencing import fence_store
 from splitrank.store.interface import Store, get_prefix_range
 from splitrank.store.leases import HOLDER_BYTES, LEASE_TIMEOUT_SECONDS, hold_lease
-from splitrank.store.quota import is_store_crowded
+from splitrank.store.quota import is_garbage_collection_urgent
 from splitrank.store.stores import Stores
 
 PLANNING_INTERVAL_SECONDS = 300.0
@@ -30,7 +30,7 @@ RELATING_INTERVAL_WALL_SECONDS = 3600.0  # Imports relate their items at once.
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
 PENDING_BLOB_TIMEOUT_SECONDS = 3600.0  # Longer than any import.
-_CROWDED_REPLACED_TIMEOUT_SECONDS = 2.0
+_URGENT_REPLACED_TIMEOUT_SECONDS = 2.0
 _MAX_PLANNING_DUTY_CYCLE = 0.05
 _POLL_INTERVAL_SECONDS = 5.0
 _EXPIRATION_INTERVAL_SECONDS = 1.0
@@ -56,10 +56,10 @@ class GarbageCollector:
         self._rebuild_lease = b""
         self._rebuild_started_at = self._rebuild_renewed_at = -math.inf
 
-    async def collect_while_crowded(self) -> None:
+    async def collect_while_urgent(self) -> None:
         await self.collect_garbage()
-        while await is_store_crowded(self._store):
-            await asyncio.sleep(_CROWDED_REPLACED_TIMEOUT_SECONDS / 2)
+        while await is_garbage_collection_urgent(self._store):
+            await asyncio.sleep(_URGENT_REPLACED_TIMEOUT_SECONDS / 2)
             await self.collect_garbage()
 
     async def collect_garbage(self) -> None:
@@ -75,7 +75,7 @@ class GarbageCollector:
             for marker in markers
             if marker[0] not in referenced
         }
-        is_crowded = await is_store_crowded(self._store)
+        is_urgent = await is_garbage_collection_urgent(self._store)
         if (lease := await self._store.get_value(REBUILD_LEASE_KEY)) and lease != self._rebuild_lease:
             if lease[:HOLDER_BYTES] != self._rebuild_lease[:HOLDER_BYTES]:
                 self._rebuild_started_at = now
@@ -83,13 +83,13 @@ class GarbageCollector:
         for (key, state), since in self._unreferenced_since.items():
             if state == COMMITTED:
                 deadline = since + self._replaced_timeout_seconds
-                early_deadline = since + _CROWDED_REPLACED_TIMEOUT_SECONDS
+                early_deadline = since + _URGENT_REPLACED_TIMEOUT_SECONDS
             else:
                 deadline = since + self._pending_timeout_seconds
                 # A blob that predates the current rebuild is not its own, and it may be waiting for space.
                 used_at = since if since < self._rebuild_started_at else max(since, self._rebuild_renewed_at)
                 early_deadline = used_at + LEASE_TIMEOUT_SECONDS
-            if now >= deadline or (is_crowded and now >= early_deadline):
+            if now >= deadline or (is_urgent and now >= early_deadline):
                 await delete_blob(self._store, key, state)
 
 
@@ -118,7 +118,7 @@ async def run_catalog_maintenance(
                 lambda: indexer.follow_model(get_latest_manifest()),
                 indexer.relate_items,
                 indexer.compact_if_needed,
-                GarbageCollector(store).collect_while_crowded,
+                GarbageCollector(store).collect_while_urgent,
             )
             step_tasks = [tasks.create_task(_repeat_step(step)) for step in steps]
             step_tasks.append(

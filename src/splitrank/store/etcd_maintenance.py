@@ -11,7 +11,7 @@ from splitrank.environment import get_monotonic_time
 from splitrank.store.etcd import EtcdStore
 from splitrank.store.etcd_client import REQUEST_TIMEOUT_SECONDS, MemberConnection, RpcError
 from splitrank.store.interface import StoreUnavailableError
-from splitrank.store.quota import CROWDED_QUOTA_SHARE, RESERVED_QUOTA_SHARE, UPLOAD_QUOTA_SHARE
+from splitrank.store.quota import RESERVED_QUOTA_SHARE, UPLOAD_QUOTA_SHARE, URGENT_COLLECTION_QUOTA_SHARE
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 COMPACTION_INTERVAL_SECONDS = 60.0
@@ -34,7 +34,7 @@ def _is_defragmentation_due(status: Any, quota_bytes: int) -> bool:
     file_share, used_share = status.dbSize / quota_bytes, status.dbSizeInUse / quota_bytes
     if file_share >= RESERVED_QUOTA_SHARE:
         return bool(file_share - used_share >= 1 - RESERVED_QUOTA_SHARE)
-    return bool(file_share >= max(CROWDED_QUOTA_SHARE, 2 * used_share))
+    return bool(file_share >= max(URGENT_COLLECTION_QUOTA_SHARE, 2 * used_share))
 
 
 async def clear_quota_alarms(member: MemberConnection) -> None:

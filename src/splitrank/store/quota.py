@@ -14,7 +14,7 @@ from splitrank.environment import get_monotonic_time
 from splitrank.errors import SplitRankError
 from splitrank.store.interface import Store
 
-CROWDED_QUOTA_SHARE = 0.5  # From here on, garbage is deleted as early as possible.
+URGENT_COLLECTION_QUOTA_SHARE = 0.5  # From here on, garbage is deleted as early as possible.
 UPLOAD_QUOTA_SHARE = 0.7
 BULK_QUOTA_SHARE = 0.75
 RESERVED_QUOTA_SHARE = 0.9
@@ -53,8 +53,8 @@ def forbid_waiting() -> Iterator[None]:
         _is_lock_held.reset(token)
 
 
-async def is_store_crowded(store: Store) -> bool:
-    return await store.get_usage_fraction() >= CROWDED_QUOTA_SHARE
+async def is_garbage_collection_urgent(store: Store) -> bool:
+    return await store.get_usage_fraction() >= URGENT_COLLECTION_QUOTA_SHARE
 
 
 async def wait_for_space(store: Store, byte_count: int) -> None:

@@ -23,7 +23,7 @@ from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import Operator
 from splitrank.aggregation.log import ShardLog
 from splitrank.aggregation.shard import ShardAggregator
-from splitrank.aggregation.verdicts import Verdict
+from splitrank.aggregation.verdicts import UploadStatus
 from splitrank.aggregation.version_records import LATEST_KEY
 from splitrank.catalog.maintenance import GarbageCollector
 from splitrank.errors import SplitRankError
@@ -172,7 +172,7 @@ class Process:
         try:
             for upload in (*uploads, uploads[0]):
                 reply = await aggregator.submit_uploads(create_table([upload]))
-                if not reply.error and reply.verdicts[0] in (Verdict.ACCEPTED, Verdict.DUPLICATE):
+                if not reply.error and reply.verdicts[0] in (UploadStatus.ACCEPTED, UploadStatus.DUPLICATE):
                     position = LogPosition(reply.epoch, shard, reply.sequences[0], base_version)
                     assert positions.setdefault(upload, position) == position
         finally:
