@@ -127,11 +127,14 @@ class Commands:
 
     async def change_device(self, operator: Operator) -> None:
         name, is_revoked = self._rng.choice(DEVICE_NAMES), self._rng.random() < 0.7
-        with self._ledger.record_write({f"revoked {name}": is_revoked or None}):
+        values = {f"revoked {name}": is_revoked or None} | ({} if is_revoked else {f"erased {name}": None})
+        with self._ledger.record_write(values):
             await (operator.revoke_devices([name]) if is_revoked else operator.reinstate_devices([name]))
 
     async def erase_device(self, operator: Operator) -> None:
-        await operator.erase_devices([self._rng.choice(DEVICE_NAMES)])
+        name = self._rng.choice(DEVICE_NAMES)
+        with self._ledger.record_write({f"erased {name}": True}):
+            await operator.erase_devices([name])
 
     async def rotate_token_keys(self, operator: Operator) -> None:
         update_key_files(self._directory, self._rng.choice((add_key, activate_key)))
@@ -157,7 +160,9 @@ class Commands:
         values |= {f"disabled {name}": not getattr(membership.controls, name) for name in _SWITCHES}
         for item_id in (item.item_id for item in self.changed_items):
             values[f"price {item_id}"] = item_id in items and items[item_id].price
-            values[f"recall {item_id}"] = item_id in recalled_ids
+            values[f"recall {item_id}"] = (
+                items[item_id].is_recalled if item_id in items else item_id in recalled_ids
+            )
         for name in _NAMES:
             experiment, campaign = settings.experiments.get(name), settings.campaigns.get(name)
             values[f"arm {name}"] = experiment and experiment.arms[-1].fraction

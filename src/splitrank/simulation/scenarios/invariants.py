@@ -17,7 +17,7 @@ from splitrank.errors import SplitRankError
 from splitrank.membership.connections import open_stores
 from splitrank.membership.heartbeats import MembershipFollower
 from splitrank.protocol.messages import MIN_BLOCK_COUNT, SYNC_PATH, SyncRequest, SyncResponse
-from splitrank.protocol.token_format import parse_token
+from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.protocol.wire import decode_response, encode_message
 from splitrank.simulation.scenarios.commands import DEVICE_NAMES, Commands
@@ -104,6 +104,17 @@ class Invariants:
             ledger.expect(
                 "every version passes its audit", not mismatches, f"version {version}: {mismatches}"
             )
+
+    async def check_erasures(self) -> None:
+        for store in self._operator.stores.groups:
+            entries = [entry async for page in store.read_snapshot() for entry in page]
+            for name, token in self._tokens.items():
+                if any(
+                    get_device_id(token) in value for key, value in entries if not key.startswith("access/")
+                ):
+                    self._ledger.check_read(
+                        "erased devices leave no trace", f"erased {name}", None, get_true_time()
+                    )
 
     async def check_backup(self, path: Path, start_time: float) -> None:
         """Restore the backup into a new cluster of one node."""

@@ -35,7 +35,7 @@ _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the h
 # For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
 # records with their secrets, and a restore without those suspends every credential.
 _KEPT_PREFIXES: dict[str, tuple[str, ...]] = {
-    "cluster_loss": ("credential", "revoked", "accepted"),
+    "cluster_loss": ("credential", "revoked", "erased", "accepted"),
     **dict.fromkeys(("secrets_loss", "majority_loss", "store_override"), ("accepted",)),
 }
 _DISK_LOSS_KINDS = {"machine_replacement", "majority_loss", *(kind for kind, _ in DISK_LOSS_FAULTS)}
@@ -145,6 +145,7 @@ class _Scenario:
             await commands.check_values(operator)
             for node in cluster.nodes:
                 await invariants.probe_node(node.config, 0.0)
+            await invariants.check_erasures()
             await invariants.check_lineage(await fetch_lineage(simulation.plan))
             for path, start_time in list(commands.backup_times.items())[-1:]:
                 await invariants.check_backup(path, start_time)
