@@ -33,7 +33,7 @@ from splitrank.simulation.fleet.traits import DeviceTraits
 from splitrank.simulation.fleet.transport import SimulatedTransport
 
 _NEW_RECORDS = {FORMAT_KEY: FORMAT_RECORD, BUDGET_KEY: encode_frame(PrivacyBudget())}
-_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways", "tickets", "networks")
+_PERSONAL_KEYS = (*_NEW_RECORDS, UPLOADS_KEY, "history", "gateways", "tickets", "networks", "pack_spending")
 
 
 def _shift_times(tickets: tuple[HeldTicket, ...], seconds: float) -> tuple[HeldTicket, ...]:

@@ -70,6 +70,7 @@ class LibraryDownloader(ProtocolClient):
             random_source=get_random(),
             secret_random_source=get_random(),
             uses_datagrams=False,
+            accepts_compact=False,  # A snapshot's record holds only sync responses.
         )
         super().__init__(
             gateways=plan.gateways, token=self._issue_token(), storage=self.storage, options=options

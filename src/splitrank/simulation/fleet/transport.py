@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from http import HTTPStatus
 
-from splitrank.device.exchange import USE_HTTPS_STATUS, Request, Response
+from splitrank.device.exchange import USE_HTTPS_STATUS, Download, Request, Response
 from splitrank.device.gateways import Endpoint
 from splitrank.device.transport import Transport, TransportError
 from splitrank.environment import get_unix_time
@@ -94,7 +94,8 @@ class SimulatedTransport(Transport):
         if link.reconnects and self._last_use_time:
             context.usage_counts["reconnect_fraction"] += 1
             self.close_idle_connection()
-        self._defects.inject_extra_requests(request)
+        if not request.download:
+            self._defects.inject_extra_requests(request)
         attempt = self._latest_attempt = Attempt(get_unix_time())
         current = self._rounds.setdefault(request.path, _Round(intended_time))
         current.open_attempts.append(attempt)
@@ -107,7 +108,7 @@ class SimulatedTransport(Transport):
                 connection = self.acquire_connection(request)
                 assert isinstance(connection, SimulatedConnection)
                 connection.attempt, attempt.interrupt = attempt, connection.close
-                response = await self.post(connection, request, on_progress)
+                response = await self._post_or_download(connection, request, on_progress)
             if not link.is_online:
                 response = None
                 raise TransportError("the device is offline")
@@ -116,6 +117,19 @@ class SimulatedTransport(Transport):
             is_corrupt = self._end_attempt(request, attempt, response)
         self._defects.inject_conflicting_retry(request, response)
         return response._replace(body=corrupt_bytes(response.body, link.rng)) if is_corrupt else response
+
+    async def _post_or_download(
+        self, connection: SimulatedConnection, request: Request, on_progress: Callable[[], None]
+    ) -> Response:
+        """A pack reaches the SDK, and the history, only once the access network has delivered all of it."""
+        if request.download is None:
+            return await self.post(connection, request, on_progress)
+        body = bytearray()
+        download = Download(request.download.offset, lambda _, chunk: body.extend(chunk))
+        response = await self.post(connection, replace(request, download=download), on_progress)
+        if self.link.is_online:
+            request.download.on_chunk(response.status, bytes(body))
+        return response._replace(body=bytes(body))
 
     def _end_attempt(self, request: Request, attempt: Attempt, response: Response | None) -> bool:
         current = self._rounds[request.path]
