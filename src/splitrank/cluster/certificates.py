@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from splitrank.config.node import NodeAddress
-from splitrank.environment import generate_secret, get_random
+from splitrank.environment import generate_secret, get_random, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.protocol.tokens import TokenKeys
 from splitrank.runtime.files import write_atomically
@@ -85,7 +85,9 @@ def _sign_certificate(
     issuer_key: Any,
     extensions: Iterable[x509.ExtensionType],
 ) -> bytes:
-    start_time = datetime.datetime.now(datetime.UTC).replace(tzinfo=None) - _BACKDATING
+    start_time = (
+        datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC).replace(tzinfo=None) - _BACKDATING
+    )
     builder = x509.CertificateBuilder(
         issuer_name=issuer,
         subject_name=subject,
@@ -130,7 +132,7 @@ class Authority:
         names = x509.SubjectAlternativeName(map(_parse_host, hosts))
         if request.current_certificate:
             current = x509.load_pem_x509_certificate(request.current_certificate)
-            now = datetime.datetime.now(datetime.UTC)
+            now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
             is_kept = current.not_valid_before_utc <= now < current.not_valid_after_utc - _RENEWAL_MARGIN
             if current.issuer != self.certificate.subject:
                 is_kept |= is_for_devices

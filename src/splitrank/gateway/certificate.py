@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from splitrank.config.node import NodeConfig
+from splitrank.environment import get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.gateway import metrics
 from splitrank.gateway.https.tls import TlsTerminator, create_gateway_tls_context
@@ -43,7 +44,7 @@ def export_expiry_times(path: Path, chain: list[x509.Certificate]) -> None:
 
 
 def _find_validity_error(certificate: x509.Certificate) -> str:
-    now = datetime.datetime.now(datetime.UTC)
+    now = datetime.datetime.fromtimestamp(get_unix_time(), datetime.UTC)
     if now > certificate.not_valid_after_utc:
         return f"{certificate.subject.rfc4514_string()!r} expired at {certificate.not_valid_after_utc}"
     if now < certificate.not_valid_before_utc:
