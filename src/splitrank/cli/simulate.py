@@ -191,6 +191,7 @@ def simulate_seeds(
     process_count: Annotated[
         int | None, typer.Option("--processes", min=1, help="Default: one for each core.")
     ] = None,
+    stops_at_failure: Annotated[bool, typer.Option("--fail-fast", help="Stop at the first failure.")] = False,
     prints_log: Annotated[bool, typer.Option("--log", help="Print the log of every process.")] = False,
     is_json: JsonOption = False,
 ) -> None:
@@ -215,12 +216,14 @@ def simulate_seeds(
             typer.echo(f"Seed {result.seed} has the trace {result.trace_digest}.")
             for violation in result.violations[:_MAX_PRINTED_VIOLATION_COUNT]:
                 typer.echo(f"  Violation: {violation}")
+        if result.violations and stops_at_failure:
+            break
     failed_seeds = [result.seed for result in results if result.violations]
     if is_json:
         print_json(results)
     else:
         typer.echo(
-            f"{len(seeds) - len(failed_seeds)} of {len(seeds)} seeds passed:"
+            f"{len(results) - len(failed_seeds)} of {len(results)} seeds passed:"
             f" {sum(result.virtual_seconds for result in results):.0f} s of virtual time"
             f" in {sum(result.cpu_seconds for result in results):.1f} s of CPU time."
         )
