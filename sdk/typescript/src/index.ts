@@ -25,3 +25,6 @@ export {
   type VisibilityOptions,
   VisibilityTracker,
 } from "./device/visibility.js";
+export { BrowserPhotoStore } from "./device/browser-photos.js";
+export { type Photo, PhotoCache, type PhotoStore } from "./device/photos.js";
+export { type ListedTile, TileList } from "./device/tile-list.js";

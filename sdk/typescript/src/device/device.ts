@@ -3,16 +3,31 @@
 import { ProductPage, type RelatedItem } from "./product-page.js";
 import { MAX_HIDDEN_COUNT, MAX_ORDERED_COUNT } from "./behaviour.js";
 import { type DeviceStatus, ProtocolClient } from "./client.js";
+import { explainTile } from "./explanation.js";
 import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "../model/history.js";
 import { createExternalItem } from "../protocol/items.js";
-import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
+import { type DeviceEvent, type DeviceOptions, checkBoolean, checkCount } from "./options.js";
 
 /** What the app knows of an item, for the case that the device does not hold it. */
 export interface ItemDescription {
   category?: string;
   brand?: string;
   price?: string | number;
+}
+
+export type SubscriberEvent =
+  | DeviceEvent
+  | { type: "images"; urls: string[] } // These were cached or evicted.
+  | { type: "reset" }; // `reset` or `setToken` erased the history.
+type Listener = (event: SubscriberEvent) => unknown;
+
+/** Each listener runs in a microtask of its own, so that it cannot interrupt a state change or another listener. */
+function notifyListeners(listeners: Set<Listener>, event: SubscriberEvent): void {
+  for (const listener of listeners)
+    Promise.resolve()
+      .then(() => listeners.has(listener) && listener(event))
+      .catch((error) => console.error(`a listener failed for the event ${event.type}:`, error));
 }
 
 function normalizeItemId(itemId: string): string {
@@ -22,11 +37,35 @@ function normalizeItemId(itemId: string): string {
 
 /** One app installation. Recording an event and getting tiles are synchronous and never wait for I/O. */
 export class Device {
-  private constructor(private readonly client: ProtocolClient) {}
+  private constructor(
+    private readonly client: ProtocolClient,
+    private readonly listeners: Set<Listener>,
+  ) {}
 
   /** Load the stored model, pool and queue. It needs no network. */
   static async open(options: DeviceOptions): Promise<Device> {
-    return new Device(await ProtocolClient.open(options));
+    const listeners = new Set<Listener>();
+    const onEvent = (event: DeviceEvent) => (notifyListeners(listeners, event), options.onEvent?.(event));
+    return new Device(await ProtocolClient.open({ ...options, onEvent }), listeners);
+  }
+
+  /** Pass each event to `listener`, as to `onEvent`, until the returned function is called. */
+  subscribe(listener: Listener): () => void {
+    this.listeners.add(listener);
+    return () => void this.listeners.delete(listener);
+  }
+
+  get isInSession(): boolean {
+    return this.client.isInSession;
+  }
+
+  get isMetered(): boolean {
+    return this.client.runner.isMetered;
+  }
+
+  /** It changes when the history is erased. A tile with another value was chosen for an earlier shopper. */
+  get historyId(): number {
+    return this.client.feed.behaviour.historyId;
   }
 
   /** The active version; 0 before the first sync. */
@@ -80,6 +119,12 @@ export class Device {
   /** Return `tile` with its current price and text, or undefined if it must no longer be shown. */
   refreshTile(tile: Tile): Tile | undefined {
     return this.client.feed.refreshTile(tile);
+  }
+
+  /** For development: list what favours `tile` under the current history. It reveals behaviour, so never send it. */
+  explainTile(tile: Tile): string[] {
+    const { pool, behaviour } = this.client.feed;
+    return explainTile(tile, pool, behaviour.history);
   }
 
   recordTap(tile: Tile): void {
@@ -160,7 +205,9 @@ export class Device {
 
   /** Return the URLs whose images the app must now delete. */
   recordCachedImage(url: string, byteCount: number): string[] {
-    return this.client.state.images.recordImage(url, byteCount, true);
+    const evictedUrls = this.client.state.images.recordImage(url, byteCount, true);
+    notifyListeners(this.listeners, { type: "images", urls: [url, ...evictedUrls] });
+    return evictedUrls;
   }
 
   recordFailedImage(url: string, byteCount = 0): void {
@@ -188,12 +235,12 @@ export class Device {
    * shopper, and keeps the budget, the library and consent. It rejects if the storage could not be erased.
    */
   async reset(): Promise<void> {
-    await this.client.reset();
+    await this.reportReset(() => this.client.reset());
   }
 
   /** A token of another identity also has the effect of `reset`, and deletes receipts. */
   async setToken(token: string): Promise<void> {
-    await this.client.setToken(token);
+    await this.reportReset(() => this.client.setToken(token));
   }
 
   /** Send queued uploads without a sync, for example whenever the app enters the background. */
@@ -214,5 +261,12 @@ export class Device {
   /** End the session, finish pending writes and stop all timers. Queued uploads stay in storage. */
   async close(): Promise<void> {
     await Promise.all([this.endSession(), this.client.close()]);
+  }
+
+  private reportReset(changeAccount: () => Promise<void>): Promise<void> {
+    const { historyId } = this;
+    const saving = changeAccount();
+    if (historyId !== this.historyId) notifyListeners(this.listeners, { type: "reset" });
+    return saving;
   }
 }

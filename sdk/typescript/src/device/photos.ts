@@ -1,0 +1,144 @@
+/** Prefetching and keeping photos. A download follows a sync, and never a tile or an event. */
+
+import { sendHttpRequest } from "./connection.js";
+import type { Device } from "./device.js";
+import { NO_BYTES, joinBytes } from "../protocol/framing.js";
+
+const CONCURRENT_DOWNLOAD_COUNT = 4;
+const TIMEOUT_MS = 20_000;
+const RETRY_DELAYS_MS = [1000, 2000, 4000];
+const MAX_PAUSE_MS = 100;
+const MAX_ARGUMENT_COUNT = 2 ** 14;
+
+export interface Photo {
+  mediaType: string;
+  content: Uint8Array;
+}
+
+/** Photos by URL. It must not evict by use, because the next download would reveal which tiles appeared. */
+export interface PhotoStore {
+  listByteCounts(): Promise<Map<string, number>>;
+  readPhoto(url: string): Promise<Photo | undefined>;
+  writePhoto(url: string, photo: Photo): Promise<void>;
+  deletePhoto(url: string): Promise<void>;
+}
+
+const sleep = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+function formatDataUrl({ mediaType, content }: Photo): string {
+  let text = "";
+  for (let start = 0; start < content.length; start += MAX_ARGUMENT_COUNT)
+    text += Reflect.apply(
+      String.fromCharCode,
+      undefined,
+      content.subarray(start, start + MAX_ARGUMENT_COUNT),
+    );
+  return `data:${mediaType};base64,${btoa(text)}`;
+}
+
+/** During a session, it downloads the photos that the device lists, within the budget of the current network. */
+export class PhotoCache {
+  private isPrefetching = false;
+  private pagePhotos = new Map<string, Promise<{ photo?: Photo }>>();
+
+  private constructor(
+    private readonly device: Device,
+    private readonly store: PhotoStore,
+    private readonly fetchResponse: typeof fetch,
+  ) {}
+
+  /** Call it before the first `getNextTiles`, which prefers items with a photo. */
+  static async open(device: Device, store: PhotoStore, fetchResponse = fetch): Promise<PhotoCache> {
+    const cache = new PhotoCache(device, store, fetchResponse);
+    device.setCachedImages(await store.listByteCounts());
+    device.subscribe(({ type }) => (type === "install" || type === "previews") && cache.prefetchPhotos());
+    return cache;
+  }
+
+  /** Return the photo as a data URL, or undefined if the device does not hold it. It makes no request. */
+  async readDataUrl(url: string): Promise<string | undefined> {
+    const photo = (await this.store.readPhoto(url)) ?? (await this.pagePhotos.get(url))?.photo;
+    return photo && formatDataUrl(photo);
+  }
+
+  /** Download the photos of all related items of a product page. They stay in memory until the next call. */
+  loadPagePhotos(urls: readonly string[]): void {
+    this.pagePhotos = new Map(urls.map((url) => [url, this.downloadPhoto(url)]));
+  }
+
+  private async prefetchPhotos(): Promise<void> {
+    if (this.isPrefetching) return;
+    const { device } = this;
+    const { isMetered } = device;
+    const errors: unknown[] = [];
+    const canContinue = () =>
+      device.isInSession &&
+      device.isMetered === isMetered &&
+      !device.getStatus().isSyncFailing &&
+      !errors.length;
+    this.isPrefetching = true;
+    for (let urls: string[]; canContinue() && (urls = device.getPrefetchUrls({ isMetered })).length > 0;) {
+      const runWorker = async () => {
+        while (urls.length > 0 && canContinue())
+          await this.prefetchPhoto(urls.shift()!, canContinue).catch((error) => errors.push(error));
+      };
+      await Promise.all(Array.from({ length: CONCURRENT_DOWNLOAD_COUNT }, runWorker));
+    }
+    this.isPrefetching = false;
+    if (errors.length > 0) throw errors[0];
+  }
+
+  /** An interrupted `url` keeps its reservation, so the device lists it first next time. It rejects if the store does. */
+  private async prefetchPhoto(url: string, canContinue: () => boolean): Promise<void> {
+    const { device, store } = this;
+    let totalByteCount = 0;
+    for (const delayMs of [0, ...RETRY_DELAYS_MS]) {
+      // An immediate request would tell the image host whether this thread was busy with an event.
+      await sleep(delayMs + MAX_PAUSE_MS * Math.random());
+      if (!canContinue()) return;
+      const { photo, byteCount, isTransient } = await this.downloadPhoto(url);
+      totalByteCount += byteCount;
+      if (isTransient) continue;
+      if (!photo) break;
+      await store.writePhoto(url, photo).catch((error) => {
+        device.recordFailedImage(url, totalByteCount);
+        throw error;
+      });
+      for (const evictedUrl of device.recordCachedImage(url, byteCount)) await store.deletePhoto(evictedUrl);
+      return;
+    }
+    device.recordFailedImage(url, totalByteCount);
+  }
+
+  private async downloadPhoto(
+    url: string,
+  ): Promise<{ photo?: Photo; byteCount: number; isTransient?: boolean }> {
+    if (!/^https?:\/\//i.test(url)) return { byteCount: 0 };
+    const { fetchResponse } = this;
+    const chunks: Uint8Array[] = [];
+    let contentType = "";
+    const fetchPhoto: typeof fetch = async (_, options) => {
+      const response = await fetchResponse(url, { ...options, redirect: "follow" });
+      contentType = response.headers.get("content-type") ?? "";
+      return response;
+    };
+    const controller = new AbortController();
+    const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
+    const download = { offset: 0, onChunk: (_: number, chunk: Uint8Array) => chunks.push(chunk) };
+    const request = { url, body: NO_BYTES, download, signal: controller.signal, onProgress() {} };
+    const { status } = await sendHttpRequest(request, fetchPhoto).catch((error) => ({
+      status: error instanceof RangeError ? 413 : 503,
+    }));
+    clearTimeout(timer);
+    controller.abort();
+    const content = joinBytes(chunks);
+    const byteCount = content.length;
+    if (status !== 200 || byteCount === 0 || contentType.startsWith("text/html"))
+      return { byteCount, isTransient: status >= 500 || status === 429 };
+    // Decoders recognize a raster format by its content, so any image type serves for an undeclared one.
+    return {
+      byteCount,
+      photo: { mediaType: /^image\/[\w.+-]+/.exec(contentType)?.[0] ?? "image/jpeg", content },
+    };
+  }
+}

@@ -1,0 +1,95 @@
+/** The tiles that a feed has displayed, kept current. It causes no request. */
+
+import type { Device, SubscriberEvent } from "./device.js";
+import type { Tile } from "./feed.js";
+
+const MAX_REFRESH_DELAY_MS = 400;
+const SALE_CHECK_INTERVAL_MS = 60_000; // Sales start and end without a sync.
+const TILES_PER_TASK = 8;
+
+export interface ListedTile extends Tile {
+  key: string; // Unique in its list, where a later session may repeat an item.
+}
+
+/** A tile never moves. It is replaced when its price, text or picture changes, and removed when it is unavailable. */
+export class TileList {
+  /** Each change makes a new array, in which an unchanged tile is the same object. */
+  tiles: readonly ListedTile[] = [];
+  private readonly staleKeys = new Set<string>();
+  private nextKey = 0;
+  private lastCount = 0;
+  private missingCount = 0;
+  private refreshTimer?: ReturnType<typeof setTimeout>;
+  private readonly saleTimer = setInterval(() => this.scheduleRefresh(), SALE_CHECK_INTERVAL_MS);
+  private readonly unsubscribe: () => void;
+
+  constructor(
+    private readonly device: Device,
+    private readonly onChange: (tiles: readonly ListedTile[]) => void,
+  ) {
+    this.unsubscribe = device.subscribe((event) => this.handleEvent(event));
+  }
+
+  /** Append the next `count` tiles. Those that the device lacks follow a sync. */
+  appendTiles(count: number): void {
+    const added = this.device.getNextTiles(count).map((tile) => ({ ...tile, key: `${this.nextKey++}` }));
+    this.lastCount = count;
+    this.missingCount = count - added.length;
+    if (added.length > 0) this.setTiles([...this.tiles, ...added]);
+  }
+
+  /** Call `Device.hideItem`, and remove the item's tiles. */
+  hideItem(itemId: string): void {
+    this.device.hideItem(itemId);
+    this.setTiles(this.tiles.filter((tile) => tile.itemId !== itemId));
+  }
+
+  clear(): void {
+    this.missingCount = 0;
+    this.setTiles([]);
+  }
+
+  close(): void {
+    this.unsubscribe();
+    clearInterval(this.saleTimer);
+    clearTimeout(this.refreshTimer);
+  }
+
+  private setTiles(tiles: readonly ListedTile[]): void {
+    this.onChange((this.tiles = tiles));
+  }
+
+  private handleEvent(event: SubscriberEvent): void {
+    if (event.type === "install" && this.tiles.length === 0) this.refreshTiles();
+    else if (event.type === "install") this.scheduleRefresh();
+    else if (event.type === "previews") this.scheduleRefresh((tile) => !tile.preview && !tile.canShowImage);
+    else if (event.type === "images") this.scheduleRefresh((tile) => event.urls.includes(tile.image));
+    else if (this.tiles.length > 0 && this.tiles[0].historyId !== this.device.historyId) {
+      this.clear(); // They were chosen for the previous shopper.
+      this.appendTiles(this.lastCount);
+    }
+  }
+
+  /** The work depends on behaviour, so doing it at once would delay the next request in a way that a server can time. */
+  private scheduleRefresh(isStale = (_: Tile) => true): void {
+    for (const tile of this.tiles) if (isStale(tile)) this.staleKeys.add(tile.key);
+    this.refreshTimer ??= setTimeout(() => this.refreshTiles(), MAX_REFRESH_DELAY_MS * Math.random());
+  }
+
+  /** The newest tiles come first, because they are the likeliest to be on screen. */
+  private refreshTiles(): void {
+    clearTimeout(this.refreshTimer);
+    const staleTiles = this.tiles.filter(({ key }) => this.staleKeys.has(key));
+    this.refreshTimer =
+      staleTiles.length > TILES_PER_TASK ? setTimeout(() => this.refreshTiles()) : undefined;
+    const changes = new Map<ListedTile, ListedTile[]>();
+    for (const tile of staleTiles.slice(-TILES_PER_TASK)) {
+      this.staleKeys.delete(tile.key);
+      const current = this.device.refreshTile(tile) as ListedTile | undefined;
+      tile.priceTime = current?.priceTime ?? tile.priceTime; // Every sync changes it, which needs no redraw.
+      if (JSON.stringify(current) !== JSON.stringify(tile)) changes.set(tile, current ? [current] : []);
+    }
+    if (changes.size > 0) this.setTiles(this.tiles.flatMap((tile) => changes.get(tile) ?? tile));
+    if (this.missingCount > 0 && !this.refreshTimer) this.appendTiles(this.missingCount);
+  }
+}

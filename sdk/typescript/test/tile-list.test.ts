@@ -1,0 +1,130 @@
+/** What an app's feed is built from: the list of displayed tiles, the photo cache and explanations. */
+
+import { expect, test, vi } from "vitest";
+import { type Photo, PhotoCache, TileList } from "../src/index.js";
+import { createSlate, encodeLines, encodePlanes, selectSlots } from "./gateway.js";
+import { Phone, phone, restartClock, runFor } from "./phone.js";
+
+const PHOTO_BYTES = 20_000;
+const servePhoto = () =>
+  new Response(new Uint8Array(PHOTO_BYTES).fill(7), { headers: { "content-type": "image/png" } });
+
+async function openPhotos({ device }: Phone, answer: (url: string) => Response = servePhoto) {
+  const stored = new Map<string, Photo>();
+  const requests: { time: number; url: string }[] = [];
+  const store = {
+    listByteCounts: async () => new Map<string, number>(),
+    readPhoto: async (url: string) => stored.get(url),
+    writePhoto: async (url: string, photo: Photo) => void stored.set(url, photo),
+    deletePhoto: async (url: string) => void stored.delete(url),
+  };
+  const cache = await PhotoCache.open(device, store, async (url) => {
+    requests.push({ time: performance.now(), url: String(url) });
+    return answer(String(url));
+  });
+  return { cache, store, stored, requests };
+}
+
+test("a list fills after the first sync, and follows prices, removals and a logout", async () => {
+  const list = new TileList(phone.device, () => {});
+  phone.device.startSession();
+  list.appendTiles(256);
+  await runFor(2);
+  const before = list.tiles;
+  expect(before).toHaveLength(256);
+  const overlay = {
+    ...selectSlots([3, 4]),
+    availabilities: encodePlanes([1, [0, 1]]),
+    prices: encodeLines(["1", "1.23"]),
+  };
+  phone.slate = createSlate({ keptBlockCount: 1, updates: [overlay] });
+  await runFor(90);
+  expect(list.tiles.map(({ key }) => key)).toEqual(
+    before.flatMap((tile) => (tile.itemId === "3" ? [] : tile.key)),
+  );
+  expect(list.tiles.filter((tile) => !before.includes(tile))).toMatchObject([{ itemId: "4", price: "1.23" }]);
+  await phone.device.reset();
+  expect(list.tiles.filter(({ historyId }) => historyId === before[0].historyId)).toEqual([]);
+  list.close();
+});
+
+test("displayed tiles get their photos, within the budget and the size of the cache", async () => {
+  await phone.restart(true, { imagePolicy: { cacheBytes: 50 * PHOTO_BYTES } });
+  const { cache, stored, requests } = await openPhotos(phone);
+  const list = new TileList(phone.device, () => {});
+  phone.device.startSession();
+  list.appendTiles(256);
+  await runFor(30);
+  const pictured = list.tiles.filter(({ canShowImage }) => canShowImage).map(({ image }) => image);
+  expect(pictured.toSorted()).toEqual([...stored.keys()].sort());
+  expect(await cache.readDataUrl(pictured[0])).toBe(
+    `data:image/png;base64,${Buffer.alloc(PHOTO_BYTES, 7).toString("base64")}`,
+  );
+  expect(await cache.readDataUrl("https://i.test/255")).toBeUndefined();
+  expect([stored.size, requests.length]).toEqual([50, 50]);
+  list.close();
+});
+
+test("photo requests are the same whatever the shopper does, and end with the session", async () => {
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  const runs = [];
+  for (const tapCount of [0, 20]) {
+    restartClock();
+    const other = await new Phone().restart();
+    const { cache, requests } = await openPhotos(other);
+    other.device.startSession();
+    await runFor(0.3);
+    for (const tile of other.device.getNextTiles(10 * tapCount).slice(-tapCount)) {
+      other.device.recordTap(tile);
+      await cache.readDataUrl(tile.image);
+    }
+    await runFor(0.7);
+    await other.device.endSession();
+    const requestCount = requests.length;
+    await runFor(100);
+    expect(requests).toHaveLength(requestCount);
+    runs.push(requests);
+  }
+  expect(runs[0].length).toBeGreaterThan(40);
+  expect(runs[1]).toEqual(runs[0]);
+});
+
+test("a short failure of the host delays the first photos by seconds, and a missing photo is not retried", async () => {
+  const endTime = performance.now() + 2000;
+  const { stored, requests } = await openPhotos(phone, (url) => {
+    if (url.endsWith("/9")) return new Response("", { status: 404 });
+    if (performance.now() < endTime) throw new TypeError("Failed to fetch");
+    return servePhoto();
+  });
+  phone.device.startSession();
+  await runFor(12);
+  expect(requests.filter(({ url }) => !stored.has(url))).toMatchObject([{ url: "https://i.test/9" }]);
+});
+
+test("a full store stops the downloads", async () => {
+  const logError = vi.spyOn(console, "error").mockImplementation(() => {});
+  const { store, requests } = await openPhotos(phone);
+  store.writePhoto = () => Promise.reject(new Error("the storage is full"));
+  await phone.runSession(20);
+  expect(requests.length).toBeLessThanOrEqual(4);
+  expect(logError).toHaveBeenCalledOnce();
+});
+
+test("an explanation names the event that favours a tile, and changes no order", async () => {
+  const orders = [];
+  for (const isExplained of [false, true]) {
+    const { device } = await new Phone().restart();
+    device.startSession();
+    await runFor(2);
+    const tapped = device.getNextTiles(8)[7];
+    device.recordTap(tapped);
+    const tiles = device.getNextTiles(8);
+    expect(tiles.map(({ category }) => category)).toContain(tapped.category);
+    for (const tile of isExplained ? tiles : [])
+      expect(device.explainTile(tile).includes('Same category as the tap on "Café"')).toBe(
+        tile.category === tapped.category,
+      );
+    orders.push(device.getNextTiles(20).map(({ itemId }) => itemId));
+  }
+  expect(orders[1]).toEqual(orders[0]);
+});
