@@ -1,5 +1,6 @@
 """The device's side of the datagram protocol, against a scripted gateway in virtual time."""
 
+import contextlib
 from random import Random
 
 import pytest
@@ -7,6 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fixtures.scripted_gateway import VirtualPhone, create_refusal, create_token
+from fixtures.waiting import wait_until
+from splitrank.device.runner import ClientRunner
+from splitrank.device.transport import Transport, TransportError
 from splitrank.protocol import datagrams
 from splitrank.protocol.datagrams import REQUEST_HEADER, RequestKind, ResponseStatus
 from splitrank.protocol.refusals import RefusalCode
@@ -121,6 +125,40 @@ def test_blocked_udp_is_found_at_once_and_remembered_for_that_network_and_a_limi
         phone.device.client.scheduler.set_network(network)
         phone.run_for(seconds)
         assert sync_now(phone) == [expected_route]
+
+
+@pytest.mark.parametrize(("has_udp_worked", "max_seconds"), [(False, 2), (True, 100)])
+def test_path_that_drops_only_full_size_parts_leads_to_https(has_udp_worked, max_seconds):
+    phone = create_phone()
+    if has_udp_worked:
+        sync_now(phone)
+    phone.datagram_server.transmit = lambda parts: [each for each in parts if len(each) < 1200]
+    assert "probe" in sync_now(phone, max_seconds)
+
+
+def test_only_a_new_authentic_part_is_progress():
+    phone = create_phone()
+    phone.device.request_sync()
+    attempt = phone.device.client.poll_request().datagram
+    part = phone.datagram_server.answer_datagram(attempt.create_datagram())[0]
+    assert list(map(attempt.receive_datagram, (part, part, b"junk"))) == [True, False, False]
+
+
+async def test_unanswered_ticket_is_not_sent_from_another_network():
+    phone, sent = create_phone(), []
+
+    class MovingTransport(Transport):
+        async def find_network(self, request):
+            return "cellular" if sent else "home"
+
+        async def send(self, request, on_progress):
+            sent.append(request.attempt.route)
+            raise TransportError("no route")
+
+    with contextlib.closing(ClientRunner(phone.device.client, MovingTransport())):
+        phone.device.request_sync()
+        await wait_until(lambda: len(sent) >= 2)
+    assert sent[:2] == ["datagram", "https"] and not phone.device.client.tickets.has_exposed()
 
 
 def test_upload_leaves_a_network_that_blocks_udp():

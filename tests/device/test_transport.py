@@ -120,6 +120,8 @@ async def test_response_reports_progress_and_tickets_and_may_close_the_connectio
     for _ in range(2):
         assert (await send_request(transport, server.address, lambda: progress.append(1))).tickets == tickets
     assert server.connection_count == 2 and len(progress) >= 2
+    request = Request(path="/a", body=b"", gateways=(server.address,), download=Download(0, lambda *_: None))
+    assert not (await transport.send(request, lambda: None)).tickets
 
 
 async def test_downloads_share_a_connection_and_resume_from_an_offset(start_server):

@@ -188,7 +188,6 @@ func (s *scheduler) recordProgress(a *attempt, mustRetransmit bool) {
 		each.deadline = s.now + 10
 		return
 	}
-	s.udp, s.probeTime = udpObservation{expiryTime: s.now + udpWorkingSeconds}, infinity
 	if each.lateTime = s.getRetransmissionTime(a); mustRetransmit {
 		each.lateTime = s.now
 	}
@@ -212,9 +211,12 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 	syncs := &s.schedules[syncRequest]
 	s.mayRetryEarly, s.hasSessionSync = a == syncs.lastAttempt && a.isTimely, true
 	s.setParameters(parameters)
-	if a.route == probeRoute {
+	s.probeTime = infinity
+	if a.route == datagramRoute {
+		s.udp = udpObservation{expiryTime: s.now + udpWorkingSeconds}
+	} else if a.route == probeRoute {
 		seconds := min(max(8*s.udp.blockedSeconds, 300), 86400)
-		s.udp, s.freeProbeCount, s.probeTime = udpObservation{s.now + seconds, seconds}, freeProbeCount, infinity
+		s.udp, s.freeProbeCount = udpObservation{s.now + seconds, seconds}, freeProbeCount
 	}
 	s.recordSuccess(a)
 	startTime := max(s.now, s.quietUntil)
@@ -260,9 +262,11 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 		if a := each.openAttempts[len(each.openAttempts)-1]; a.retransmissionCount < maxRetransmissionCount {
 			a.retransmissionCount++
 			each.lateTime = s.getRetransmissionTime(a)
+			each.deadline = max(each.deadline, each.lateTime+s.margin)
 			return a
 		}
-	} else if s.isNeeded(each) {
+	}
+	if s.isNeeded(each) {
 		if last.isFirst() && (len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {
 			s.mayRetryEarly = s.mayRetryEarly && !isSync
 			each.gatewayIndex++
@@ -377,7 +381,7 @@ func (s *scheduler) getLateSeconds(r route) float64 {
 }
 
 func (s *scheduler) getRetransmissionTime(a *attempt) float64 {
-	return s.now + math.Ldexp(s.roundTripSeconds/2+s.margin, a.retransmissionCount)
+	return s.now + math.Ldexp(s.roundTripSeconds+s.margin, a.retransmissionCount)
 }
 
 func (s *scheduler) drawBackoffEnd(each *schedule, hasSlate bool) float64 {

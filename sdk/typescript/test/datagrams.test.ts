@@ -85,7 +85,11 @@ test("an unanswered ticket appears in one run of the app only", async () => {
   for (let run = 0; run < 2; run++) {
     phone.sent.length = 0;
     await (await phone.restart(false)).runSession(0.5);
-    tickets.push(...new Set(phone.sent.map(({ body }) => toHex(body.slice(10, 67)))));
+    tickets.push(
+      ...new Set(
+        phone.sent.filter(({ url }) => url.startsWith("udp")).map(({ body }) => toHex(body.slice(10, 67))),
+      ),
+    );
   }
   expect([tickets.length, new Set(tickets).size]).toEqual([2, 2]);
 });
@@ -103,3 +107,8 @@ test("replayed, truncated and corrupt datagrams are ignored", async () => {
   }
   expect(phone.countEvents("error")).toBe(0);
 }, 60_000);
+
+test("a path that drops only full-size parts leads to HTTPS", async () => {
+  phone.datagramServer!.transmit = (parts) => parts.filter(({ length }) => length < 1200);
+  expect((await syncNow(3)).pop()).toBe("probe");
+});

@@ -94,19 +94,22 @@ describe.each([
 ])("%s", (_, fetch) => {
   test("a download is a GET from an offset, and fails on an error status", async () => {
     const server = createServer(({ method, url, headers }, response) =>
-      response.writeHead(url === "/missing" ? 404 : 200).end(`${method} ${headers.range}`),
+      response
+        .writeHead(url === "/missing" ? 404 : 200, { "SplitRank-Tickets": "AAAA" })
+        .end(`${method} ${headers.range}`),
     ).listen(0, "127.0.0.1");
     await once(server, "listening");
     onTestFinished(() => server.close().closeAllConnections());
     const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
     const [transport, { signal }, onChunk] = [new Transport(fetch, false), new AbortController(), vi.fn()];
-    await transport.send({
+    const response = await transport.send({
       url,
       body: new Uint8Array(),
       download: { offset: 7, onChunk },
       signal,
       onProgress() {},
     });
+    expect(response.ticketsHeader).toBeNull();
     expect(Buffer.from(onChunk.mock.calls[0][1]).toString()).toBe("GET bytes=7-");
     expect(Buffer.from(await transport.download(url, signal)).toString()).toBe("GET undefined");
     await expect(transport.download(`${url}/missing`, signal)).rejects.toThrow("status 404");

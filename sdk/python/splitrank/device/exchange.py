@@ -22,6 +22,7 @@ from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.refusals import HTTP_STATUSES, Refusal
 
 USE_HTTPS_STATUS = HTTPStatus.UPGRADE_REQUIRED  # Stands for a datagram response that asks for HTTPS.
+_MAX_PROGRESS_COUNT = 40  # Each report extends the attempt, which must end.
 
 
 def _decode_refusal(body: bytes) -> Refusal | None:
@@ -60,6 +61,7 @@ class DatagramAttempt:
         self._body = body
         self._draw_bytes = draw_bytes
         self._has_restarted = False
+        self.may_reuse_ticket = tickets.has_exposed()
         self._start_exchange(is_newest=kind is not RequestKind.UPLOAD)
 
     def create_datagram(self) -> bytes:
@@ -69,12 +71,13 @@ class DatagramAttempt:
 
     def receive_datagram(self, datagram: bytes) -> Response | bool:
         """Return the complete response, or else whether there is progress to report."""
+        part_count = self._exchange.received_part_count
         try:
             response = self._exchange.receive_datagram(datagram)
         except ProtocolError:
             return Response(HTTPStatus.BAD_GATEWAY, b"", self._gateway)
         if response is None:
-            return self._exchange.has_partial_response
+            return part_count < self._exchange.received_part_count <= _MAX_PROGRESS_COUNT
         self._tickets.add_tickets(response.tickets, answered=self._ticket)
         if response.status is ResponseStatus.RETRY and response.tickets and not self._has_restarted:
             self._has_restarted = True

@@ -101,10 +101,22 @@ class ClientRunner:
             if self._idle_waiter is not None and not self._idle_waiter.done():
                 self._idle_waiter.set_result(None)
 
+    async def _update_network(self, request: Request) -> bool:
+        """Return False after withdrawing `request`, as its ticket may have appeared on another network."""
+        client = self._client
+        if request.datagram or (client.has_ticket() and request.path == SYNC_PATH):
+            has_changed = client.scheduler.set_network(await self._transport.find_network(request))
+            if has_changed and request.attempt and request.datagram and request.datagram.may_reuse_ticket:
+                client.tickets.delete_exposed()
+                client.scheduler.require_https(request.attempt)
+                self._handle_change()
+                return False
+        return True
+
     async def _send(self, request: Request) -> None:
         try:
-            if self._client.has_ticket() and request.path == SYNC_PATH:
-                self._client.scheduler.set_network(await self._transport.find_network(request))
+            if not await self._update_network(request):
+                return
             response = await self._transport.send(request, lambda: self._client.handle_progress(request))
             del self._tasks[request]
             self._client.handle_response(request, response)

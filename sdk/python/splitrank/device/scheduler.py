@@ -189,9 +189,11 @@ class Scheduler:
         self._schedules[request_type].is_requested = False
         self._end_round(self._schedules[request_type])
 
-    def set_network(self, name: str) -> None:
-        if name != self.networks.current_name:
+    def set_network(self, name: str) -> bool:
+        """Return whether the network has changed."""
+        if has_changed := name != self.networks.current_name:
             self.networks.current_name, self._free_probe_count = name, _FREE_PROBE_COUNT
+        return has_changed
 
     def shorten_backoff(self) -> None:
         """Retry within a second. The jitter spreads out devices that leave a tunnel together."""
@@ -237,8 +239,6 @@ class Scheduler:
         schedule.state, schedule.late_time = State.RECEIVING, math.inf
         schedule.open_attempts.sort(key=lambda each: each is attempt)
         if attempt.route is Route.DATAGRAM:
-            self.networks.record_answer()
-            self._probe_time = math.inf
             schedule.late_time = now if must_retransmit else self._get_retransmission_time(attempt)
             self._extend_deadline(schedule, attempt)
         else:
@@ -260,9 +260,12 @@ class Scheduler:
         self._is_token_refused = self._is_token_replaced = False
         self._clock_offset = self._get_clock_offset()
         self._set_parameters(parameters)
-        if attempt.route is Route.PROBE:
+        self._probe_time = math.inf
+        if attempt.route is Route.DATAGRAM:  # Less proves nothing, because a path may drop only large ones.
+            self.networks.record_answer()
+        elif attempt.route is Route.PROBE:
             self.networks.record_blocking()
-            self._free_probe_count, self._probe_time = _FREE_PROBE_COUNT, math.inf
+            self._free_probe_count = _FREE_PROBE_COUNT
         self.record_success(attempt)
         # A response that arrives during training is handled after it, so the quiet periods add up.
         start_time = max(arrival_time, self.quiet_until)
@@ -311,12 +314,13 @@ class Scheduler:
         """Return what follows a late or failed attempt, if the budgets allow anything."""
         last, is_sync, schedule.late_time = schedule.last_attempt, schedule is self._syncs, math.inf
         assert last is not None
-        if schedule.state is State.RECEIVING:
-            if (receiving := schedule.open_attempts[-1]).retransmission_count < _MAX_RETRANSMISSION_COUNT:
-                receiving.retransmission_count += 1
-                schedule.late_time = self._get_retransmission_time(receiving)
-                return receiving
-        elif self._is_needed(schedule):
+        receiving = schedule.open_attempts[-1] if schedule.state is State.RECEIVING else None
+        if receiving and receiving.retransmission_count < _MAX_RETRANSMISSION_COUNT:
+            receiving.retransmission_count += 1
+            schedule.late_time = self._get_retransmission_time(receiving)
+            schedule.deadline = max(schedule.deadline, schedule.late_time + self._margin_seconds)
+            return receiving
+        if self._is_needed(schedule):
             if last.is_first and (not schedule.open_attempts or (is_sync and self._may_retry_early)):
                 self._may_retry_early &= not is_sync
                 schedule.gateway_index += 1
@@ -410,7 +414,7 @@ class Scheduler:
         return round_trip_count * self.networks.get_round_trip_seconds() + self._margin_seconds
 
     def _get_retransmission_time(self, attempt: Attempt) -> float:
-        gap_seconds = self.networks.get_round_trip_seconds() / 2 + self._margin_seconds
+        gap_seconds = self.networks.get_round_trip_seconds() + self._margin_seconds
         return self._get_time_after(gap_seconds * (1 << attempt.retransmission_count))
 
     def _draw_backoff_end(self, schedule: _Schedule, has_slate: bool) -> float:

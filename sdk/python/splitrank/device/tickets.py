@@ -22,8 +22,8 @@ class TicketsRecord(Message, frozen=True):
 
 
 class TicketStore:
-    """A ticket is exposed once it has been sent. Only unexposed ones are stored or outlive a session, so
-    that an observer cannot link two sessions.
+    """A ticket is exposed once it has been sent. Only unexposed ones are stored or outlive a session or a
+    network, so that an observer cannot link two of those.
     """
 
     __slots__ = ("_clock", "_device_id", "_exposed", "_tickets")
@@ -48,6 +48,9 @@ class TicketStore:
         """Delete the expired tickets, and return whether any is left."""
         self._tickets = [each for each in self._tickets if self.get_age_seconds(each) < _LIFETIME_SECONDS]
         return bool(self._tickets)
+
+    def has_exposed(self) -> bool:
+        return len(self._list_unexposed()) < len(self._tickets)
 
     def count_missing(self) -> int:
         return MAX_TICKET_COUNT - len(self._list_unexposed())

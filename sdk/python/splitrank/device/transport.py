@@ -130,7 +130,9 @@ class Transport:
                 else format_request(connection.endpoint, target, request.body)
             )
             header = _TICKETS_PATTERN.search(wire, 0, wire.find(b"\r\n\r\n"))
-            tickets = parse_tickets(header[1].decode()) if header else ()
+            # A download may come from a CDN, which must not choose the key of a sync.
+            is_trusted = status == HTTPStatus.OK and not download
+            tickets = parse_tickets(header[1].decode()) if header and is_trusted else ()
             cleanup.pop_all()
         self.close_idle_connection()
         self._idle, connection.on_progress, connection.on_chunk = connection, None, None

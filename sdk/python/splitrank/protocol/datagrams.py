@@ -122,6 +122,7 @@ class DatagramExchange:
                 f"message must have at most {MAX_REQUEST_MESSAGE_BYTES} bytes, got {len(message)}"
             )
         self.request_id = draw_bytes(REQUEST_ID_SIZE)
+        self.received_part_count = 0  # Without duplicates.
         self._sealed_ticket = ticket.sealed
         self._request_cipher, self._response_cipher = derive_ciphers(ticket.secret)
         self._kind = kind
@@ -167,6 +168,7 @@ class DatagramExchange:
             return None
         if not index < count <= MAX_PART_COUNT or len(part) > _PART_BYTES:
             raise ProtocolError(f"invalid response part: index {index}, count {count}, {len(part)} bytes")
+        self.received_part_count += index not in self._responses.get((response_id, count), ())
         parts = self._responses.pop((response_id, count), {}) | {index: part}
         if len(parts) == count:
             return _decode_response(b"".join(parts[index] for index in range(count)))

@@ -24,6 +24,10 @@ const describeRequest = ({
 const deliverChunk = ({ download }: GatewayRequest, status: number, chunk: Uint8Array) =>
   download ? (download.onChunk(status, chunk), NO_BYTES) : chunk;
 
+/** A download may come from a CDN, which must not choose the key of a sync. */
+const filterTickets = ({ download }: GatewayRequest, status: number, header: string | null) =>
+  status === 200 && !download ? header : null;
+
 /** Return undefined as soon as the body, after any content decoding, is known to exceed the limit. */
 async function readBody(response: Response, request: GatewayRequest): Promise<Uint8Array | undefined> {
   const { signal, onProgress } = request;
@@ -59,7 +63,12 @@ async function sendWithFetch(request: GatewayRequest, fetchResponse: typeof fetc
   });
   request.onProgress();
   const body = await readBody(response, request);
-  if (body) return { status: response.status, body, ticketsHeader: response.headers.get(TICKETS_HEADER) };
+  if (body)
+    return {
+      status: response.status,
+      body,
+      ticketsHeader: filterTickets(request, response.status, response.headers.get(TICKETS_HEADER)),
+    };
   // An immediate close would tell the server whether this thread was busy with an event.
   await new Promise((resolve) => setTimeout(resolve, MAX_CLOSE_DELAY_MS * Math.random()));
   throw createSizeError();
@@ -86,7 +95,7 @@ function sendWithXhr(request: GatewayRequest): Promise<GatewayResponse> {
         resolve({
           status: xhr.status,
           body: deliverChunk(request, xhr.status, content),
-          ticketsHeader: xhr.getResponseHeader(TICKETS_HEADER),
+          ticketsHeader: filterTickets(request, xhr.status, xhr.getResponseHeader(TICKETS_HEADER)),
         });
     };
     signal.addEventListener("abort", () => abort(createAbortError()));

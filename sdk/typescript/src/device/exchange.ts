@@ -6,6 +6,7 @@ import type { HeldTicket, TicketStore } from "./tickets.js";
 import { getUnixTime } from "./timing.js";
 
 export const USE_HTTPS_STATUS = 426; // Stands for a datagram response that asks for HTTPS.
+const MAX_PROGRESS_COUNT = 40; // Each report extends the attempt, which must end.
 
 /** One attempt. Send `datagram` to the host and port of `url`, or without one, POST `body` to `url`. */
 export interface GatewayRequest {
@@ -49,8 +50,9 @@ export class DatagramAttempt {
 
   /** Return the complete response, or else whether there is progress to report. */
   receiveDatagram(datagram: Uint8Array): GatewayResponse | boolean {
+    const partCount = this.exchange.receivedPartCount;
     const response = this.exchange.receiveDatagram(datagram);
-    if (!response) return this.exchange.hasPartialResponse;
+    if (!response) return partCount < Math.min(this.exchange.receivedPartCount, MAX_PROGRESS_COUNT);
     const { status, tickets, message: body } = response;
     this.tickets.addTickets(tickets, this.ticket);
     if (status === ResponseStatus.retry && tickets.length > 0 && !this.hasRestarted) {

@@ -174,9 +174,11 @@ export class Scheduler {
     this.getSchedule(type).endRound();
   }
 
-  setNetwork(name: string): void {
-    if (name !== this.networks.currentName)
-      [this.networks.currentName, this.freeProbeCount] = [name, FREE_PROBE_COUNT];
+  /** Return whether the network has changed. */
+  setNetwork(name: string): boolean {
+    if (name === this.networks.currentName) return false;
+    [this.networks.currentName, this.freeProbeCount] = [name, FREE_PROBE_COUNT];
+    return true;
   }
 
   /** Retry within a second. The jitter spreads out devices that leave a tunnel together. */
@@ -229,8 +231,6 @@ export class Scheduler {
     [schedule.state, schedule.lateTime] = ["receiving", Infinity];
     schedule.openAttempts = [...schedule.openAttempts.filter((each) => each !== attempt), attempt];
     if (attempt.route === "datagram") {
-      this.networks.recordAnswer();
-      this.probeTime = Infinity;
       schedule.lateTime = mustRetransmit ? now : this.getRetransmissionTime(attempt);
       this.extendDeadline(schedule, attempt);
     } else schedule.deadline = this.getTimeAfter(STALL_TIMEOUT_SECONDS);
@@ -255,9 +255,11 @@ export class Scheduler {
     this.isTokenRefused = this.isTokenReplaced = false;
     this.clockOffset = this.getClockOffset();
     this.parameters = resolveParameters(parameters);
+    this.probeTime = Infinity;
+    if (attempt?.route === "datagram") this.networks.recordAnswer(); // Less proves nothing: a path may drop only large ones.
     if (attempt?.route === "probe") {
       this.networks.recordBlocking();
-      [this.freeProbeCount, this.probeTime] = [FREE_PROBE_COUNT, Infinity];
+      this.freeProbeCount = FREE_PROBE_COUNT;
     }
     this.recordSuccess({ requestType: "sync", gatewayIndex: 0 });
     // A response that arrives during training is handled after it, so the quiet periods add up.
@@ -307,11 +309,11 @@ export class Scheduler {
   private continueRound(schedule: Schedule, dueTime: number, input: PollInput): Attempt | undefined {
     const [last, isSync, { openAttempts }] = [schedule.lastAttempt!, schedule === this.syncs, schedule];
     schedule.lateTime = Infinity;
-    if (schedule.state === "receiving") {
-      const receiving = openAttempts[openAttempts.length - 1];
-      if (receiving.retransmissionCount >= MAX_RETRANSMISSION_COUNT) return undefined;
+    const receiving = schedule.state === "receiving" && openAttempts[openAttempts.length - 1];
+    if (receiving && receiving.retransmissionCount < MAX_RETRANSMISSION_COUNT) {
       receiving.retransmissionCount++;
       schedule.lateTime = this.getRetransmissionTime(receiving);
+      schedule.deadline = Math.max(schedule.deadline, schedule.lateTime + this.parameters.marginSeconds);
       return receiving;
     }
     if (this.isNeeded(schedule)) {
@@ -396,7 +398,7 @@ export class Scheduler {
   }
 
   private getRetransmissionTime({ retransmissionCount }: Attempt): number {
-    const gapSeconds = this.networks.getRoundTripSeconds() / 2 + this.parameters.marginSeconds;
+    const gapSeconds = this.networks.getRoundTripSeconds() + this.parameters.marginSeconds;
     return this.getTimeAfter(gapSeconds * 2 ** retransmissionCount);
   }
 

@@ -82,6 +82,7 @@ function decodeResponse(content: Uint8Array): DatagramResponse {
 
 /** One request. The caller performs all I/O and timing. */
 export class DatagramExchange {
+  receivedPartCount = 0; // Without duplicates.
   private readonly requestId: Uint8Array;
   private readonly keys: Uint8Array; // Of requests, then of responses.
   // By response_id and count. The response that was extended last comes last.
@@ -102,10 +103,6 @@ export class DatagramExchange {
       joinBytes([encodeText("splitrank datagram 1"), ticket.subarray(0, SECRET_SIZE)]),
       32,
     );
-  }
-
-  get hasPartialResponse(): boolean {
-    return this.responses.size > 0;
   }
 
   /** Return the next transmission. It asks only for the parts that are missing. */
@@ -160,6 +157,7 @@ export class DatagramExchange {
     const key = `${formatHex(responseId)}/${count}`;
     const response = this.responses.get(key) ?? { responseId, parts: [] as Uint8Array[], mask: 0 };
     this.responses.delete(key);
+    if (!response.parts[index]) this.receivedPartCount++;
     response.parts[index] = part;
     if ((response.mask |= 1 << index) === 2 ** count - 1) return decodeResponse(joinBytes(response.parts));
     if (this.responses.set(key, response).size > MAX_PARTIAL_RESPONSE_COUNT)
