@@ -32,6 +32,8 @@ a cheaper drop in the gateway raises that much. Quadrupling the backoff up to 60
   times as long. Together, those gave 0.28 probes, 0.67 and 2 s.
 - **A probe alone proves nothing.** If it is simply the first attempt after an outage, it succeeds although UDP works. So a probe only ever
   follows an unanswered datagram to the same gateway.
+- **One part does not prove that UDP works.** On a path that dropped only full-size datagrams, a device sent 5,377 of them in an hour and never tried
+  HTTPS. Now a response that stays incomplete after three retransmissions makes the network unknown again.
 - **A refusal needs its own wait.** Backoff counts from the start of a round, so a slow refusal could be retried at once. The hostile server's check
   saw a retry after 12 ms.
 

@@ -188,6 +188,9 @@ func (s *scheduler) recordProgress(a *attempt, mustRetransmit bool) {
 		each.deadline = s.now + 10
 		return
 	}
+	if a.requestType == syncRequest {
+		s.udp = udpObservation{expiryTime: s.now + udpWorkingSeconds}
+	}
 	if each.lateTime = s.getRetransmissionTime(a); mustRetransmit {
 		each.lateTime = s.now
 	}
@@ -212,9 +215,7 @@ func (s *scheduler) recordSyncSuccess(a *attempt, intervalSeconds float64, param
 	s.mayRetryEarly, s.hasSessionSync = a == syncs.lastAttempt && a.isTimely, true
 	s.setParameters(parameters)
 	s.probeTime = infinity
-	if a.route == datagramRoute {
-		s.udp = udpObservation{expiryTime: s.now + udpWorkingSeconds}
-	} else if a.route == probeRoute {
+	if a.route == probeRoute {
 		seconds := min(max(8*s.udp.blockedSeconds, 300), 86400)
 		s.udp, s.freeProbeCount = udpObservation{s.now + seconds, seconds}, freeProbeCount
 	}
@@ -265,6 +266,7 @@ func (s *scheduler) continueRound(each *schedule, dueTime float64, hasTicket, ha
 			each.deadline = max(each.deadline, each.lateTime+s.margin)
 			return a
 		}
+		s.udp = udpObservation{expiryTime: -infinity}
 	}
 	if s.isNeeded(each) {
 		if last.isFirst() && (len(each.openAttempts) == 0 || isSync && s.mayRetryEarly) {

@@ -64,10 +64,15 @@ class NetworkHistory:
         previous_seconds = latest.blocked_seconds if (latest := self._find_observation()) else 0
         self._add_observation(min(8 * previous_seconds or _MIN_BLOCKED_SECONDS, _MAX_BLOCKED_SECONDS))
 
+    def clear_status(self) -> None:
+        others = tuple(each for each in self.record.observations if each.network_name != self.current_name)
+        self.record = NetworksRecord(self.record.round_trip_seconds, others)
+
     def _find_observation(self) -> _Observation | None:
         return next((each for each in self.record.observations if each[0] == self.current_name), None)
 
     def _add_observation(self, blocked_seconds: int) -> None:
-        others = [each for each in self.record.observations if each.network_name != self.current_name]
+        self.clear_status()
+        others = self.record.observations
         added = _Observation(self.current_name, float(self._clock.get_unix_time()), blocked_seconds)
         self.record = NetworksRecord(self.record.round_trip_seconds, (*others, added)[-_MAX_NETWORK_COUNT:])

@@ -239,6 +239,8 @@ class Scheduler:
         schedule.state, schedule.late_time = State.RECEIVING, math.inf
         schedule.open_attempts.sort(key=lambda each: each is attempt)
         if attempt.route is Route.DATAGRAM:
+            if schedule is self._syncs:
+                self.networks.record_answer()
             schedule.late_time = now if must_retransmit else self._get_retransmission_time(attempt)
             self._extend_deadline(schedule, attempt)
         else:
@@ -261,9 +263,7 @@ class Scheduler:
         self._clock_offset = self._get_clock_offset()
         self._set_parameters(parameters)
         self._probe_time = math.inf
-        if attempt.route is Route.DATAGRAM:  # Less proves nothing, because a path may drop only large ones.
-            self.networks.record_answer()
-        elif attempt.route is Route.PROBE:
+        if attempt.route is Route.PROBE:
             self.networks.record_blocking()
             self._free_probe_count = _FREE_PROBE_COUNT
         self.record_success(attempt)
@@ -320,6 +320,8 @@ class Scheduler:
             schedule.late_time = self._get_retransmission_time(receiving)
             schedule.deadline = max(schedule.deadline, schedule.late_time + self._margin_seconds)
             return receiving
+        if receiving:  # The path may drop only large datagrams.
+            self.networks.clear_status()
         if self._is_needed(schedule):
             if last.is_first and (not schedule.open_attempts or (is_sync and self._may_retry_early)):
                 self._may_retry_early &= not is_sync

@@ -58,13 +58,19 @@ export class NetworkHistory {
     this.addObservation(Math.min(8 * previousSeconds || MIN_BLOCKED_SECONDS, MAX_BLOCKED_SECONDS));
   }
 
+  clearStatus(): void {
+    this.record.observations = this.record.observations.filter(
+      ({ networkName }) => networkName !== this.currentName,
+    );
+  }
+
   private findObservation() {
     return this.record.observations.find(({ networkName }) => networkName === this.currentName);
   }
 
   private addObservation(blockedSeconds: number): void {
-    const others = this.record.observations.filter(({ networkName }) => networkName !== this.currentName);
+    this.clearStatus();
     const added = { networkName: this.currentName, unixTime: this.clock.getUnixTime(), blockedSeconds };
-    this.record.observations = [...others, added].slice(-MAX_NETWORK_COUNT);
+    this.record.observations = [...this.record.observations, added].slice(-MAX_NETWORK_COUNT);
   }
 }

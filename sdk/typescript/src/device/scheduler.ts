@@ -231,6 +231,7 @@ export class Scheduler {
     [schedule.state, schedule.lateTime] = ["receiving", Infinity];
     schedule.openAttempts = [...schedule.openAttempts.filter((each) => each !== attempt), attempt];
     if (attempt.route === "datagram") {
+      if (schedule === this.syncs) this.networks.recordAnswer();
       schedule.lateTime = mustRetransmit ? now : this.getRetransmissionTime(attempt);
       this.extendDeadline(schedule, attempt);
     } else schedule.deadline = this.getTimeAfter(STALL_TIMEOUT_SECONDS);
@@ -256,7 +257,6 @@ export class Scheduler {
     this.clockOffset = this.getClockOffset();
     this.parameters = resolveParameters(parameters);
     this.probeTime = Infinity;
-    if (attempt?.route === "datagram") this.networks.recordAnswer(); // Less proves nothing: a path may drop only large ones.
     if (attempt?.route === "probe") {
       this.networks.recordBlocking();
       this.freeProbeCount = FREE_PROBE_COUNT;
@@ -316,6 +316,7 @@ export class Scheduler {
       schedule.deadline = Math.max(schedule.deadline, schedule.lateTime + this.parameters.marginSeconds);
       return receiving;
     }
+    if (receiving) this.networks.clearStatus(); // The path may drop only large datagrams.
     if (this.isNeeded(schedule)) {
       if (isFirst(last) && (openAttempts.length === 0 || (isSync && this.mayRetryEarly))) {
         if (isSync) this.mayRetryEarly = false;
