@@ -49,6 +49,10 @@ class Cursor(NamedTuple):
     vector_block_count: int
     rules_digest: bytes
     rules_revision: int
+    continuation: bytes
+    # No request reveals these two, so they are None until the device's first recorded response.
+    detail_lag: int | None = None
+    pack_paths: tuple[str, ...] | None = None
 
 
 class Delivery(NamedTuple):
@@ -74,6 +78,7 @@ class DeviceState:
     sync_timer: RequestTimer | None = None
     cursors: tuple[Cursor, ...] = ()  # Of the last request, then of its responses.
     capabilities: tuple[int, int] | None = None  # Of the last request.
+    downloaded_paths: tuple[str, ...] = ()  # Of the packs in `cursors`.
     delivery: Delivery | None = None  # Until it is installed.
     region: str = ""
     replacement_time: float = -math.inf  # When the harness last replaced its cache.

@@ -10,6 +10,7 @@ from scipy import stats
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import (
     CONTENT_TYPE,
+    PACKS_PATH,
     SYNC_PATH,
     UPLOADS_PATH,
     SyncRequest,
@@ -33,6 +34,11 @@ _REQUEST_HEAD = re.compile(
     r" HTTP/1\.1\r\nHost: [\w.:\[\]-]+\r\n"
     rf"Content-Type: {CONTENT_TYPE}\r\nContent-Length: [0-9]+(?:\r\n\r\n)?".encode()
 )
+_PACK_REQUEST_HEAD = re.compile(
+    rb"GET (\S+) HTTP/1\.1\r\nHost: [\w.:\[\]-]+(?:\r\nRange: bytes=[0-9]+-)?(?:\r\n\r\n)?"
+)
+_REQUEST_FIELD_COUNT = Cursor._fields.index("detail_lag")
+_MAX_PACK_BYTES = 4 << 20
 _RIDGE = 0.1
 
 
@@ -55,11 +61,47 @@ def read_request(exchange: Exchange, findings: Findings) -> SyncRequest | Upload
     return request
 
 
-def _is_cursor_explained(cursor: Cursor, known: Cursor) -> bool:
+def check_pack_request(device: DeviceState, exchange: Exchange, findings: Findings) -> None:
+    """Check that the GET has no token, and names a listed pack whose predecessors have all arrived."""
+    head = _PACK_REQUEST_HEAD.fullmatch(exchange.request_head)
+    findings.expect(
+        Check.P1,
+        not exchange.request and (not exchange.request_head or (head and head[1].decode() == exchange.path)),
+        "device %d sent bytes outside the schema to %s",
+        *(exchange.device, exchange.path),
+    )
+    path_lists = [cursor.pack_paths for cursor in device.cursors]
+    if path_lists and None not in path_lists and exchange.intended_time >= device.replacement_time:
+        findings.expect(
+            Check.P2,
+            any(
+                set(paths[: paths.index(exchange.path)]) <= set(device.downloaded_paths)
+                for paths in path_lists
+                if paths and exchange.path in paths
+            ),
+            "device %d requested %s, which is not its next listed pack",
+            *(exchange.device, exchange.path),
+        )
+    if exchange.status in (200, 206):
+        listed_paths = {path for paths in path_lists for path in paths or ()}
+        device.downloaded_paths = (*listed_paths.intersection(device.downloaded_paths), exchange.path)
+
+
+def _is_cursor_sent(cursor: Cursor, known: Cursor, *, accepts_compact: bool) -> bool:
+    """A plain request has no continuation, and subtracts `detail_lag` from the revision."""
+    if known.detail_lag is None and bool(cursor.continuation) != bool(known.continuation):
+        known = known._replace(continuation=cursor.continuation, catalog_revision=cursor.catalog_revision)
+    elif not accepts_compact:
+        known = known._replace(
+            continuation=b"", catalog_revision=known.catalog_revision - (known.detail_lag or 0)
+        )
+    return cursor[:_REQUEST_FIELD_COUNT] == known[:_REQUEST_FIELD_COUNT]
+
+
+def _is_cursor_reset(cursor: Cursor, known: Cursor) -> bool:
     """A device that cannot read its stored model or slate reports no tag, and may reset other fields."""
-    return cursor == known or (
-        not cursor.feature_space
-        and all(not value or value == each for value, each in zip(cursor, known, strict=True))
+    return not cursor.feature_space and all(
+        not value or value == each for value, each in zip(cursor, known, strict=True)
     )
 
 
@@ -83,12 +125,30 @@ def check_sync_fields(
 
     The capabilities may change only after a response or a restart.
     """
-    cursor = Cursor(*(getattr(request, name) for name in Cursor._fields))
+    cursor = Cursor(*(getattr(request, name) for name in Cursor._fields[:_REQUEST_FIELD_COUNT]))
     capabilities = request.max_block_count, request.max_feature_schema
+    matches = [
+        known
+        for known in device.cursors
+        if _is_cursor_sent(cursor, known, accepts_compact=request.accepts_compact)
+    ]
+    cursor = matches[-1] if matches else cursor
+    if request.max_pack_bytes or request.downloaded_pack_count:
+        claimed_paths = set((cursor.pack_paths or ())[: request.downloaded_pack_count])
+        findings.expect(
+            Check.P2,
+            request.max_pack_bytes <= _MAX_PACK_BYTES
+            and (
+                cursor.pack_paths is None
+                or len(claimed_paths.intersection(device.downloaded_paths)) == request.downloaded_pack_count
+            ),
+            "device %d sent downloaded_pack_count %d and max_pack_bytes %d, which follow from no download",
+            *(device.registration.device, request.downloaded_pack_count, request.max_pack_bytes),
+        )
     if device.cursors:
         findings.expect(
             Check.P2,
-            any(_is_cursor_explained(cursor, known) for known in device.cursors)
+            (matches or any(_is_cursor_reset(cursor, known) for known in device.cursors))
             and (device.capabilities in (capabilities, None) or device.cursors != (cursor,)),
             "device %d sent %s and the capabilities %s, which follow from no earlier response",
             *(device.registration.device, cursor, capabilities),
@@ -114,6 +174,9 @@ def check_sync_fields(
                 response.vector_block_count,
             ),
             *rules,
+            response.continuation,
+            response.detail_lag,
+            tuple(f"{PACKS_PATH}{pack.name}/{pack.digest.hex()}" for pack in response.packs),
         )
         device.cursors = (cursor, *device.cursors[1:][-2:], next_cursor)
 

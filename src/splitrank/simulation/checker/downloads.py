@@ -4,7 +4,7 @@ from collections import Counter
 
 from splitrank.protocol.framing import ProtocolError, read_frame
 from splitrank.protocol.messages import SyncResponse
-from splitrank.protocol.wire import parse_message
+from splitrank.protocol.wire import encode_fields, parse_message
 
 
 def measure_response_parts(body: bytes, response: SyncResponse, feature_space: bytes) -> Counter[str]:
@@ -19,6 +19,12 @@ def measure_response_parts(body: bytes, response: SyncResponse, feature_space: b
         )
         if model
         else 0,
+    )
+    sizes += Counter(
+        model=len(response.half_weights),
+        overlay=len(encode_fields(SyncResponse, offers=response.offers)),
+        changed_items=len(response.rows),
+        slate=len(encode_fields(SyncResponse, groups=response.groups)),
     )
     start = read_frame(body)[1]
     sizes["response"] = start - sizes.total()

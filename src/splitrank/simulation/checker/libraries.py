@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.items import ITEM_DTYPE, NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.versions import Manifest
@@ -76,6 +77,7 @@ class LibraryChecker:
     def __init__(self, summary: PartSummary, changes: list[records.CatalogChange]) -> None:
         self._summary, self._findings, self._changes = summary, summary.findings, changes
         self._snapshots: dict[int, _Chain] = {}
+        self._packs: dict[bytes, bytes] = {}  # By digest.
         self._chains: dict[int, _Chain] = {}  # By device, least recently installed first.
         self._ranks = {True: _Reservoir(_RERANKED_SAMPLE_COUNT), False: _Reservoir(_FALLBACK_SAMPLE_COUNT)}
         self._slates = _Reservoir(_SLATE_SAMPLE_COUNT)
@@ -91,6 +93,13 @@ class LibraryChecker:
         self._snapshots[snapshot.snapshot_id] = _Chain(
             parent, snapshot.responses, snapshot.snapshot_id, snapshot.region
         )
+
+    def add_pack(self, content: bytes, expected_digest: bytes = b"") -> bool:
+        """Keep `content` for the replay, and return whether it has `expected_digest`."""
+        if self._packs.get(expected_digest) == content:
+            return True
+        self._packs.setdefault(digest := compute_digest(content), content)
+        return digest == expected_digest
 
     def replace_library(self, device: int, snapshot_id: int = 0) -> None:
         """Without a snapshot, the device is not tracked until a response replaces its whole library."""
@@ -166,7 +175,7 @@ class LibraryChecker:
             link = link.parent
         for link in reversed(links):
             for body in link.responses:
-                library.install_response(body)
+                library.install_response(body, self._packs)
             if link.install is not None:  # The device may have dropped corrupt blocks, or those over its cap.
                 library.resize(link.install.block_count)
             elif link.snapshot_id and link.snapshot_id == chain.snapshot_id:

@@ -10,9 +10,18 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.framing import ProtocolError
-from splitrank.protocol.messages import SYNC_PATH, UPLOADS_PATH, SyncRequest, SyncResponse, UploadRequest
+from splitrank.protocol.messages import (
+    PACKS_PATH,
+    SYNC_PATH,
+    UPLOADS_PATH,
+    SyncRequest,
+    SyncResponse,
+    UploadRequest,
+)
 from splitrank.protocol.versions import Manifest
 from splitrank.protocol.wire import decode_response
 from splitrank.simulation.checker import records
@@ -20,6 +29,7 @@ from splitrank.simulation.checker.devices import Delivery, DeviceState
 from splitrank.simulation.checker.disclosure import (
     PairTraffic,
     allow_dropped_blocks,
+    check_pack_request,
     check_sync_fields,
     read_request,
 )
@@ -49,7 +59,7 @@ class PartChecker:
         self._observation_times: dict[int, float] = {}
         # Device and catalog revision of each sync that left no slate. A removal's record may follow it.
         self._empty_syncs: list[tuple[int, int]] = []
-        self._handlers: dict[type, Callable[[Any], None]] = {
+        self._handlers: dict[type, Callable[[Any], object]] = {
             records.Registration: self._add_registration,
             records.StateChange: self._add_state_change,
             records.Exchange: self._add_exchange,
@@ -59,6 +69,7 @@ class PartChecker:
             records.Rank: self._add_rank,
             records.RegionChange: self._change_region,
             records.LibrarySnapshot: self.libraries.add_snapshot,
+            records.Pack: lambda pack: self.libraries.add_pack(pack.content),
             records.LibraryCopy: lambda copy: self._replace_cache(copy.device, copy.time, copy.snapshot_id),
             records.CatalogChange: lambda change: bisect.insort(
                 self._changes, change, key=lambda each: each.revision
@@ -140,10 +151,13 @@ class PartChecker:
 
     def _add_exchange(self, exchange: Exchange) -> None:
         device = self.devices[exchange.device]
-        request = read_request(exchange, self._findings)
         member = device.registration.privacy_pair_member
         if member is not None and exchange.origin == Origin.DEVICE:
             self._pair_traffic.add_attempt(member, device, exchange)
+        if exchange.path.startswith(PACKS_PATH):
+            self._add_pack_download(device, exchange)
+            return
+        request = read_request(exchange, self._findings)
         if request is not None and exchange.origin == Origin.DEVICE:
             device.token = request.token
         if isinstance(request, UploadRequest):
@@ -154,13 +168,23 @@ class PartChecker:
             template = "a malformed request of device %d to %s was accepted"
             self._findings.expect(Check.L3, exchange.status != 200, template, exchange.device, exchange.path)
 
+    def _add_pack_download(self, device: DeviceState, exchange: Exchange) -> None:
+        if exchange.status == 200:
+            is_intact = self.libraries.add_pack(exchange.response, bytes.fromhex(exchange.path[-32:]))
+            self._findings.expect(Check.S4, is_intact, "%s was served with another digest", exchange.path)
+        if exchange.origin == Origin.DEVICE:
+            check_pack_request(device, exchange, self._findings)
+            if not device.registration.is_defective:
+                self._meter.add_pack_download(exchange)
+
     def _add_sync(self, device: DeviceState, exchange: Exchange, request: SyncRequest) -> None:
         response = self._read_sync_response(exchange, request) if exchange.status == 200 else None
         if response is not None:
             self._observe_version(response.model_version, exchange.end_time)
             if (model := response.model) is not None:
+                weights = np.frombuffer(response.half_weights, "<f2").astype("<f4").tobytes() or model.weights
                 self.summary.observed_models.add(
-                    (model.version, compute_digest(model.weights), model.feature_space)
+                    (model.version, compute_digest(weights), model.feature_space)
                 )
             if request.receipts or response.outcomes:
                 self.ledger.add_outcomes(request, response.outcomes)
@@ -179,7 +203,7 @@ class PartChecker:
             if exchange.status != 200 and not exchange.is_network_fault:
                 counts, code = self.summary.sync_failure_counts, read_refusal_code(exchange) or "no_response"
                 counts[code] = counts.get(code, 0) + 1
-            has_groups = bool(response and response.group_scores)
+            has_groups = bool(response and (response.group_scores or response.groups))
             self._meter.add_sync(device, exchange, is_usable=response is not None, has_groups=has_groups)
 
     def _observe_version(self, version: int, time: float) -> None:
@@ -196,6 +220,10 @@ class PartChecker:
                 raise ProtocolError("it lacks the model that the device needs")
             if response.kept_block_count > request.block_count:
                 raise ProtocolError("it keeps blocks that the device lacks")
+            if response.applied_pack_count > request.downloaded_pack_count:
+                raise ProtocolError("it applies packs that the device lacks")
+            if response.continuation and not request.accepts_compact:
+                raise ProtocolError("it is compact, which the device does not accept")
             sizes = measure_response_parts(
                 exchange.response, response, (response.model or request).feature_space
             )
@@ -205,7 +233,7 @@ class PartChecker:
             )
             return None
         self._findings.add_checked(Check.S4)
-        if not response.group_scores:
+        if not (response.group_scores or response.groups):
             self._empty_syncs.append((exchange.device, response.catalog_revision))
         device = self.devices[exchange.device]
         if exchange.origin == Origin.DEVICE and not device.registration.is_defective:

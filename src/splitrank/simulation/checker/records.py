@@ -79,7 +79,8 @@ class Exchange(Record):
 
     `response` holds the bytes as the server sent them, before any injected corruption. If the access network
     lost the response, `status` is 0 and `response` is empty, as they are after a timeout. An attempt
-    that the device abandons is recorded too, with `is_network_fault` set.
+    that the device abandons is recorded too, with `is_network_fault` set. The GET of a pack has an empty
+    `request`.
     """
 
     device: int
@@ -185,6 +186,12 @@ class LibrarySnapshot(Record):
     responses: tuple[bytes, ...]
 
 
+class Pack(Record):
+    """A downloaded pack that no `Exchange` holds whole: a resumed one, or one of a `LibrarySnapshot`."""
+
+    content: bytes
+
+
 class LibraryCopy(Record):
     """The harness replaced the device's library, slate and model: a new version sequence begins."""
 
@@ -211,7 +218,7 @@ class CatalogChange(Record):
 
 
 DeviceRecord = StateChange | Exchange | Train | Install | Rank | QueueSnapshot | RegionChange | LibraryCopy
-AnyRecord = Registration | DeviceRecord | LibrarySnapshot | CatalogChange
+AnyRecord = Registration | DeviceRecord | LibrarySnapshot | Pack | CatalogChange
 
 
 class Publications(Record):

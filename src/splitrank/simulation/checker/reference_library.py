@@ -1,8 +1,10 @@
-"""Installing sync responses, written again from docs/contributor/protocol.md, with one flat array."""
+"""Installing sync responses, written again from protocol.md and packs.md, with one flat array."""
 
+import itertools
 import math
 import re
 import zlib
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
@@ -11,15 +13,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.protocol.displays import decode_display
+from splitrank.protocol.framing import ProtocolError, read_frame
 from splitrank.protocol.items import ITEM_DTYPE, ItemArray
-from splitrank.protocol.messages import BLOCK_SIZE
-from splitrank.protocol.sync_body import decode_sync_body
-from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, SALE_PERIOD_DTYPE, ItemTable
+from splitrank.protocol.messages import BLOCK_SIZE, PackReference, SyncResponse
+from splitrank.protocol.tables import MAX_RELATED_COUNT, NO_SLOT, SALE_PERIOD_DTYPE, ItemTable, decode_table
+from splitrank.protocol.wire import decode_response
+from splitrank.simulation.checker import reference_compact
 
 ROW_DTYPE = np.dtype(
     [
         ("item", ITEM_DTYPE),
         ("item_id", object),  # 0 in an empty slot, like every other field.
+        ("display", object),
         ("availabilities", "u1"),
         ("prices", object),
         ("sale_prices", object),
@@ -81,7 +86,9 @@ def _apply_table(rows: RowArray, table: ItemTable, dictionary: bytes) -> RowArra
         rows = np.zeros(table.row_count, ROW_DTYPE)
         for name, default in _COLUMN_DEFAULTS.items():
             rows[name] = default
-        identifiers = (_read_identifier(display, dictionary) for display in table.displays or ())
+    if table.displays is not None:
+        rows["display"] = np.array(table.displays, object)
+        identifiers = (_read_identifier(display, dictionary) for display in table.displays)
         rows["item_id"], rows["item"]["identifier_code"] = zip(*identifiers, strict=True)
     for column in (table.attributes, table.priors):
         if column is not None:
@@ -100,12 +107,26 @@ def _apply_table(rows: RowArray, table: ItemTable, dictionary: bytes) -> RowArra
     return rows
 
 
+def _decode_tables(frames: bytes, start: int = 0) -> Iterator[ItemTable]:
+    while start < len(frames):
+        content, start = read_frame(frames, start)
+        yield decode_table(content)
+
+
+class _Group(NamedTuple):
+    tables: list[ItemTable]
+    scores: Sequence[int]  # One for each row of `tables`.
+    adds_popularity: bool
+
+
 @dataclass
 class ReferenceLibrary:
     slots: RowArray = field(default_factory=lambda: np.zeros(0, ROW_DTYPE))
     feature_space: bytes = b""
     dictionary: bytes = b""
-    groups: tuple[tuple[int, ItemTable], ...] = ()  # Each with its score.
+    visible_block_count: int = 0
+    listed_packs: tuple[PackReference, ...] = ()
+    groups: Sequence[_Group] = ()
     ordered_item_numbers: bytes = b""
 
     def resize(self, block_count: int) -> None:
@@ -114,8 +135,9 @@ class ReferenceLibrary:
             self.slots = np.zeros(block_count * BLOCK_SIZE, ROW_DTYPE)
             self.slots[: len(slots)] = slots
 
-    def install_response(self, body: bytes) -> None:
-        response, updates, groups = decode_sync_body(body)
+    def install_response(self, body: bytes, packs: Mapping[bytes, bytes]) -> None:
+        """`packs` holds the content of every downloaded pack, by digest."""
+        response, tables = decode_response(body, SyncResponse), _decode_tables(body, read_frame(body)[1])
         self.resize(response.kept_block_count)
         self.resize(response.block_count)
         if response.kept_block_count == 0:
@@ -123,33 +145,76 @@ class ReferenceLibrary:
         if response.model is not None and response.model.feature_space != self.feature_space:
             self.feature_space = response.model.feature_space
             self.slots["item"]["vector"] = 0
+        applied_packs = self.listed_packs[: response.applied_pack_count]
+        if sum(pack.digest in packs for pack in applied_packs) < response.applied_pack_count:
+            raise ProtocolError("it applies a pack that was not listed, or not downloaded")
+        for pack in applied_packs:
+            updates = list(_decode_tables(packs[pack.digest]))
+            if any(each.vectors is not None and each.feature_space != self.feature_space for each in updates):
+                raise ProtocolError(f"the pack {pack.name} has vectors of another tag than the response")
+            self._apply_updates(*updates)
+        self._apply_updates(*itertools.islice(tables, response.update_count))
+        self._apply_compact_changes(response)
+        self.groups = [
+            _Group([table], (np.array(table.scores, int) + score).tolist(), adds_popularity=False)
+            for score, table in zip(response.group_scores, tables, strict=False)
+        ] + [
+            _Group(*reference_compact.decode_group(group), adds_popularity=True) for group in response.groups
+        ]
+        self.visible_block_count = response.block_count - response.hidden_block_count
+        self.listed_packs, self.ordered_item_numbers = response.packs, response.ordered_item_numbers
+
+    def _apply_updates(self, *updates: ItemTable) -> None:
         for update in updates if len(self.slots) else ():
-            assert update.slots is not None
+            if update.slots is None:
+                raise ProtocolError("an update has no slots")
             is_held = update.slots < len(self.slots)
             rows = _apply_table(self.slots[update.slots * is_held], update, self.dictionary)
             self.slots[update.slots[is_held]] = rows[is_held]
-        self.groups = tuple(zip(response.group_scores, groups, strict=True))
-        self.ordered_item_numbers = response.ordered_item_numbers
+
+    def _apply_compact_changes(self, response: SyncResponse) -> None:
+        for offers in response.offers:
+            self._apply_updates(*reference_compact.decode_offer_tables(offers))
+            if len(emptied_slots := reference_compact.decode_slot_list(offers.emptied_slots)):
+                self.slots[emptied_slots[emptied_slots < len(self.slots)]] = 0
+                related_slots = self.slots["related_slots"]
+                is_deleted = np.isin(related_slots, emptied_slots)
+                for slot in np.flatnonzero(is_deleted.any(axis=1)).tolist():
+                    kept_slots = related_slots[slot][~is_deleted[slot]].tolist()
+                    related_slots[slot] = kept_slots + [NO_SLOT] * (MAX_RELATED_COUNT - len(kept_slots))
+        tables, display_edits = reference_compact.decode_rows(response.rows)
+        self._apply_updates(*tables)
+        for slot, (kept_length, suffix) in display_edits.items():
+            if slot < len(self.slots) and self.slots["item_id"][slot]:
+                display = self.slots["display"][slot][:kept_length] + suffix
+                self._apply_updates(
+                    ItemTable(row_count=1, slots=np.array([slot], np.uint16), displays=[display])
+                )
 
     def create_pool(self) -> ReferencePool:
-        parts, entries = [self.slots], []
-        for group_score, group in self.groups:
-            assert group.scores is not None
-            if group.slots is None:
-                indexes = sum(map(len, parts)) + np.arange(group.row_count)
-                parts.append(_apply_table(self.slots[:0], group, self.dictionary))
-            else:
-                indexes = np.where(group.slots < len(self.slots), group.slots.astype(int), -1)
-            entries += list(
-                zip(indexes.tolist(), (group.scores.astype(int) + group_score).tolist(), strict=True)
-            )
+        slots = self.slots[: self.visible_block_count * BLOCK_SIZE]
+        parts, references = [slots], list[tuple[int, int, bool]]()
+        for group in self.groups:
+            indexes: list[int] = []
+            for table in group.tables:
+                if table.slots is None:
+                    indexes += (sum(map(len, parts)) + np.arange(table.row_count)).tolist()
+                    parts.append(_apply_table(slots[:0], table, self.dictionary))
+                else:
+                    indexes += np.where(table.slots < len(slots), table.slots.astype(int), -1).tolist()
+            references += zip(indexes, group.scores, itertools.repeat(group.adds_popularity))
         rows, slate_scores = np.concatenate(parts), dict[int, int]()
+        popularities = rows["item"]["popularity"].tolist()
+        entries = [
+            (row, score + adds_popularity * popularities[row])
+            for row, score, adds_popularity in references
+            if row >= 0
+        ]
         for row, score in sorted(entries, key=lambda entry: -entry[1]):
-            if row >= 0:
-                slate_scores.setdefault(row, score)
-        order = np.concatenate([np.array(list(slate_scores), int), np.arange(len(self.slots))])
+            slate_scores.setdefault(row, score)
+        order = np.concatenate([np.array(list(slate_scores), int), np.arange(len(slots))])
         order = order[rows["availabilities"][order] == 1]
         numbers, is_listed = rows["item"]["item_number"], np.zeros(len(rows), np.bool_)
         is_listed[order[np.unique(numbers[order], return_index=True)[1]]] = True
         is_listed &= ~np.isin(numbers, np.frombuffer(self.ordered_item_numbers, "<u4"))
-        return ReferencePool(rows, len(self.slots), slate_scores, is_listed)
+        return ReferencePool(rows, len(slots), slate_scores, is_listed)

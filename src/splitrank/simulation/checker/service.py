@@ -67,6 +67,17 @@ class ServiceMeter:
             if self._settings.is_measured(exchange.end_time):
                 self._summary.counts.slate_count += has_groups
 
+    def _add_part_sizes(self, exchange: Exchange, sizes: Mapping[str, int]) -> None:
+        if self._settings.is_measured(exchange.intended_time):
+            totals = self._summary.received_bytes_by_part
+            for part, byte_count in sizes.items():
+                totals[part] = totals.get(part, 0) + byte_count
+
+    def add_pack_download(self, exchange: Exchange) -> None:
+        if self._settings.is_measured(exchange.intended_time):
+            self._summary.counts.received_bytes += exchange.response_head_size + len(exchange.response)
+        self._add_part_sizes(exchange, {"packs": len(exchange.response)})
+
     def add_download(
         self,
         device: DeviceState,
@@ -75,10 +86,7 @@ class ServiceMeter:
         response: SyncResponse,
         sizes: Mapping[str, int],
     ) -> None:
-        if self._settings.is_measured(exchange.intended_time):
-            totals = self._summary.received_bytes_by_part
-            for part, byte_count in sizes.items():
-                totals[part] = totals.get(part, 0) + byte_count
+        self._add_part_sizes(exchange, sizes)
         if not request.slate_counter:
             device.fill_start_seconds = device.scroll_seconds
         is_full = response.block_count >= min(response.total_block_count, request.max_block_count)

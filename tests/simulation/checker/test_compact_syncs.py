@@ -1,0 +1,144 @@
+"""A history of compact syncs and packs passes, and fails with each planted violation."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fixtures.recorded_run import InMemoryCluster, RecordedRun
+from fixtures.scripted_gateway import VirtualClock
+from splitrank.candidates.local import LocalCatalog
+from splitrank.device.cache import Cache, apply_sync_response
+from splitrank.protocol.digests import compute_digest
+from splitrank.protocol.framing import read_frame
+from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH, SyncRequest, SyncResponse
+from splitrank.protocol.sync_body import decode_sync_body
+from splitrank.protocol.token_format import TOKEN_SIZE
+from splitrank.protocol.tokens import TokenClaims
+from splitrank.protocol.versions import VersionKind
+from splitrank.protocol.wire import decode_request, decode_response, encode_message
+from splitrank.simulation.checker import records
+from splitrank.simulation.checker.observer import DeviceRecorder
+from splitrank.simulation.checker.reference_library import ReferenceLibrary
+from splitrank.simulation.shop.synthetic import SyntheticCatalog
+from splitrank.simulation.workload import CatalogConfig
+
+ITEMS = list(SyntheticCatalog(CatalogConfig(item_count=4000, category_count=20), 1).create_items())
+
+
+class CompactSession:
+    """Syncs the SDK's cache, and compares it with the reference library after each response."""
+
+    def __init__(self):
+        self.catalog, self.cache, self.reference = LocalCatalog(ITEMS), Cache(), ReferenceLibrary()
+        self.cluster = InMemoryCluster(VirtualClock(), catalog=self.catalog)
+        self.records, self.responses, self.packs = [records.Registration(0)], [], []
+        self.record = self.records.append
+
+    def sync(self, max_bytes=1 << 22):
+        request = self.cache.create_request(
+            bytes(TOKEN_SIZE),
+            accepts_compact=True,
+            downloaded_pack_count=len(self.packs),
+            max_pack_bytes=1 << 22,
+        )
+        claims = TokenClaims(bytes(16), b"", b"")
+        body = self.catalog.answer_sync(request, claims, self.cluster.model, max_bytes=max_bytes, unix_time=1)
+        self.record(records.Exchange(0, SYNC_PATH, encode_message(request), 1, 1, 200, body))
+        sync_body = decode_sync_body(body, self.packs)
+        self.responses.append(sync_body.response)
+        self.cache = apply_sync_response(self.cache, sync_body, unix_time=1)
+        DeviceRecorder(self, 0, lambda: 1).on_install(self.cache)
+        self.reference.install_response(body, {compute_digest(each): each for each in self.packs})
+        pool = self.reference.create_pool()
+        slots, columns = pool.rows[: pool.slot_count], self.cache.library.columns
+        is_held = slots["item_id"] != 0
+        assert np.array_equal(slots["availabilities"], columns["availability"])
+        assert np.array_equal(slots["related_slots"][is_held], columns["related_slots"][is_held])
+        for name in slots["item"].dtype.names:
+            assert np.array_equal(slots["item"][name][is_held], columns[name][is_held]), name
+        assert set(pool.slate_scores.values()) == set(self.cache.slate.server_scores.tolist())
+        self.packs = [bytes(self.catalog.read_pack(pack.path)) for pack in sync_body.response.packs]
+        for pack, content in zip(sync_body.response.packs, self.packs, strict=True):
+            self.record(records.Exchange(0, pack.path, b"", 1, 1, 200, content))
+
+    def change_catalog(self, upserts, removed_items):
+        self.catalog.apply_changes(upserts, [item.item_id for item in removed_items])
+        offers = [
+            records.OfferState(item.item_id, item.available, item.price, item.sale_price) for item in upserts
+        ]
+        offers += [records.OfferState(item.item_id) for item in removed_items]
+        self.record(records.CatalogChange(1, self.catalog.revision, tuple(offers)))
+
+
+@pytest.fixture(scope="module")
+def session():
+    session = CompactSession()
+    for _ in range(3):
+        session.sync()
+    upserts = [replace(item, price=f"{index * 7919 % 9000}.05") for index, item in enumerate(ITEMS[::2])]
+    upserts += [replace(item, title=f"{item.title} II", available=False) for item in ITEMS[1::40]]
+    session.change_catalog(upserts, ITEMS[3::40])
+    for _ in range(12):
+        session.sync(max_bytes=2200)
+    session.cluster.release(VersionKind.FEATURE_SPACE, feature_space=session.catalog.reencode())
+    for _ in range(3):
+        session.sync()
+    return session
+
+
+def list_failed_checks(session, change_exchange=lambda exchange: exchange):
+    changed = (
+        change_exchange(each) if isinstance(each, records.Exchange) else each for each in session.records
+    )
+    run = RecordedRun(records.RunSettings(0, 10), list(filter(None, changed)), session.cluster.manifests)
+    return {name: check.examples for name, check in run.evaluate().checks.items() if check.violation_count}
+
+
+def change_packs(**fields):
+    return lambda exchange: replace(exchange, **fields) if exchange.path != SYNC_PATH else exchange
+
+
+def change_syncs(change_request=lambda request: request, change_response=lambda response: response):
+    def change_exchange(exchange):
+        if exchange.path != SYNC_PATH:
+            return exchange
+        request = change_request(decode_request(exchange.request, SyncRequest))
+        response = change_response(decode_response(exchange.response, SyncResponse))
+        tables = exchange.response[read_frame(exchange.response)[1] :]
+        return replace(exchange, request=encode_message(request), response=encode_message(response) + tables)
+
+    return change_exchange
+
+
+def change_requests(**fields):
+    return change_syncs(change_request=lambda request: replace(request, **fields))
+
+
+def change_responses(**fields):
+    return change_syncs(change_response=lambda response: replace(response, **fields))
+
+
+VIOLATIONS = {
+    "offers are missing": ("S5", change_responses(offers=())),
+    "outdated blocks are shown": ("S5", change_responses(hidden_block_count=0)),
+    "an unreported pack is applied": ("S4", change_requests(downloaded_pack_count=0)),
+    "a pack has another digest": ("S4", change_packs(response=b"other")),
+    "a plain client gets a compact response": ("S4", change_requests(accepts_compact=False)),
+    "a GET has a body": ("P1", change_packs(request=b"token")),
+    "a GET has a cookie": ("P1", change_packs(request_head=b"GET / HTTP/1.1\r\nHost: a\r\nCookie: b")),
+    "an unlisted pack is requested": ("P2", change_packs(path=f"{PACKS_PATH}tapped/{'00' * 16}")),
+    "a failed download is reported": ("P2", change_packs(status=0)),
+    "the continuation is invented": ("P2", change_requests(continuation=b"tapped")),
+}
+
+
+def test_correct_history_passes(session):
+    assert list_failed_checks(session) == {}
+    for field in ("hidden_block_count", "applied_pack_count", "offers", "rows", "groups", "half_weights"):
+        assert any(getattr(response, field) for response in session.responses), field
+
+
+@pytest.mark.parametrize("name", VIOLATIONS)
+def test_planted_violation_is_detected(session, name):
+    expected_check, change_exchange = VIOLATIONS[name]
+    assert expected_check in list_failed_checks(session, change_exchange)
