@@ -54,7 +54,17 @@ class _HostGuard:
         return response
 
 
-async def _download_image(session: aiohttp.ClientSession, url: str, max_bytes: int) -> bytes:
+def create_image_session(limits: ImageLimits) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(
+            socket_factory=None if limits.allowed_hosts else _create_public_socket
+        ),
+        timeout=aiohttp.ClientTimeout(limits.timeout_seconds),
+        middlewares=(_HostGuard(limits),),
+    )
+
+
+async def download_image(session: aiohttp.ClientSession, url: str, max_bytes: int) -> bytes:
     try:
         async with session.get(url) as response:
             if response.status != 200:
@@ -81,18 +91,12 @@ async def fetch_previews(
     async def fetch_remaining(session: aiohttp.ClientSession) -> None:
         for url in remaining_urls:
             try:
-                content = await _download_image(session, url, limits.max_image_bytes)
+                content = await download_image(session, url, limits.max_image_bytes)
                 results[url] = await asyncio.to_thread(encode_preview, content, limits.max_pixel_count)
             except ImageError as error:
                 results[url] = str(error)
             report_fraction(len(results) / len(urls))
 
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(
-            socket_factory=None if limits.allowed_hosts else _create_public_socket
-        ),
-        timeout=aiohttp.ClientTimeout(limits.timeout_seconds),
-        middlewares=(_HostGuard(limits),),
-    ) as session:
+    async with create_image_session(limits) as session:
         await asyncio.gather(*(fetch_remaining(session) for _ in range(limits.connection_count)))
     return results
