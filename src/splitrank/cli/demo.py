@@ -25,6 +25,10 @@ def start_demo(
     is_web: Annotated[bool, typer.Option("--web", help="Serve a feed for a browser until Ctrl-C.")] = False,
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port of --web; 0 picks a free one.")] = 0,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the simulated shop and shoppers.")] = 1,
+    image_hosts: Annotated[
+        list[str] | None,
+        typer.Option("--host", help="With --web, download images only from this host, even a private one."),
+    ] = None,
     *,
     catalog_options: CatalogOptions,
 ) -> None:
@@ -41,7 +45,8 @@ def start_demo(
     if is_web:
         from splitrank.demo.web import run_web_demo
 
-        asyncio.run(run_until_terminated(run_web_demo(console, show_progress, node_count, shop_items, port)))
+        demo = run_web_demo(console, show_progress, node_count, shop_items, port, image_hosts or ())
+        asyncio.run(run_until_terminated(demo))
         return
     has_passed = asyncio.run(
         run_until_terminated(run_demo(console, show_progress, node_count, shop_items, seed))

@@ -1,19 +1,20 @@
 /** Skips, dwells and taps from the elements of a web page, with a mouse or a touch screen. */
 
 import type { Tile } from "./feed.js";
-import { type EventRecorder, type VisibilityOptions, VisibilityTracker } from "./visibility.js";
+import { type EventRecorder, type VisibilityOptions, VisibilityTracker, computeFocusFraction } from "./visibility.js";
 
 const VISIBLE_FRACTION = 0.5;
 const THRESHOLDS = [0, 0.1, 0.25, VISIBLE_FRACTION]; // A tile may be much taller than the screen.
 
 export class DomTracker extends VisibilityTracker {
   private readonly tiles = new WeakMap<EventTarget, Tile>();
-  private readonly visibleElements = new Set<Element>();
+  private readonly visibleFractions = new Map<Element, number>(); // Of the elements in the viewport.
   private readonly listeners = new AbortController();
   private readonly observer: IntersectionObserver;
   private readonly root?: Element;
   private hasMouse = matchMedia("(hover: hover)").matches;
-  private pointedTile?: Tile;
+  private pointer?: PointerEvent; // The latest, while the pointer is over the page.
+  private pointedElement?: Element;
 
   /** `options.root` is the element that scrolls, if that is not the page. */
   constructor(device: EventRecorder, options: VisibilityOptions & { root?: Element } = {}) {
@@ -30,22 +31,31 @@ export class DomTracker extends VisibilityTracker {
     for (const type of ["pointermove", "pointerdown", "pointerout"] as const)
       document.addEventListener(type, (event) => this.handlePointer(event), settings);
     const handleClick = (event: Event) => {
-      const tile = this.findTile(event);
-      if (tile) this.recordTap(tile);
+      const element = event.composedPath().find((target) => this.tiles.has(target));
+      if (element) this.recordTap(this.tiles.get(element)!);
     };
     document.addEventListener("click", handleClick, settings);
   }
 
+  /** Call it again when `element` shows a refreshed `tile`. */
   observe(element: Element, tile: Tile): void {
     this.tiles.set(element, tile);
     this.observer.observe(element);
   }
 
+  /** Call it before removing `element`, whose tile would otherwise count as skipped. */
+  unobserve(element: Element): void {
+    const tile = this.tiles.get(element);
+    if (tile) this.reportedItemIds.add(tile.itemId);
+    this.observer.unobserve(element);
+    this.visibleFractions.delete(element);
+  }
+
   override clear(): void {
     super.clear();
     this.observer.disconnect();
-    this.visibleElements.clear();
-    this.pointedTile = undefined;
+    this.visibleFractions.clear();
+    this.pointedElement = undefined;
   }
 
   close(): void {
@@ -54,48 +64,58 @@ export class DomTracker extends VisibilityTracker {
     this.listeners.abort();
   }
 
-  private findTile(event: Event): Tile | undefined {
-    const element = event.composedPath().find((target) => this.tiles.has(target));
-    return element && this.tiles.get(element);
-  }
-
   private handlePointer(event: PointerEvent): void {
     const hadMouse = this.hasMouse;
     this.hasMouse = event.pointerType !== "touch";
-    if (event.type === "pointerout" && event.relatedTarget) return; // The next move names the new element.
-    const tile = event.type === "pointerout" ? undefined : this.findTile(event);
-    if (tile !== this.pointedTile || hadMouse !== this.hasMouse) this.restartFocus(tile);
+    this.pointer = event.type === "pointerout" && !event.relatedTarget ? undefined : event;
+    if (this.findPointedElement() !== this.pointedElement || hadMouse !== this.hasMouse) this.restartFocus();
   }
 
-  private restartFocus(pointedTile?: Tile): void {
-    this.pointedTile = pointedTile;
-    if (pointedTile) this.startFocus([pointedTile], true);
+  /** It follows from the pointer's position, because tiles also move under a pointer that sends no event. */
+  private findPointedElement(): Element | undefined {
+    const elements = [...this.visibleFractions.keys()].filter((element) => element.isConnected);
+    if (!this.pointer || elements.length === 0) return undefined;
+    const tree = elements[0].getRootNode() as Document | ShadowRoot;
+    const target = tree.elementFromPoint(this.pointer.clientX, this.pointer.clientY);
+    return elements.find((element) => element.contains(target));
+  }
+
+  private listVisibleElements(): Element[] {
+    return [...this.visibleFractions]
+      .filter(([element, fraction]) => fraction >= VISIBLE_FRACTION || element === this.pointedElement)
+      .map(([element]) => element);
+  }
+
+  private getTiles(elements: Element[]): Tile[] {
+    return elements.map((element) => this.tiles.get(element)!);
+  }
+
+  private restartFocus(): void {
+    this.pointedElement = document.hidden ? undefined : this.findPointedElement();
+    if (this.pointedElement) this.startFocus(this.getTiles([this.pointedElement]), true);
     else if (this.hasMouse || document.hidden) this.endFocus();
-    else this.startFocus(this.findMiddleTiles());
+    else this.startFocus(this.getTiles(this.findFocusedRow()));
   }
 
-  /** Return the visible row that is nearest to the middle of the feed. */
-  private findMiddleTiles(): Tile[] {
-    const getMiddle = (element: Element) => {
-      const { top, height } = element.getBoundingClientRect();
-      return top + height / 2;
-    };
-    const middle = this.root ? getMiddle(this.root) : innerHeight / 2;
-    const elements = [...this.visibleElements];
-    const distances = elements.map((element) => Math.abs(getMiddle(element) - middle));
+  private findFocusedRow(): Element[] {
+    const { top, height } = this.root?.getBoundingClientRect() ?? { top: 0, height: innerHeight };
+    const focusY = top + height * computeFocusFraction(this.root?.scrollTop ?? scrollY, height);
+    const elements = this.listVisibleElements();
+    const distances = elements.map((element) => {
+      const bounds = element.getBoundingClientRect();
+      return Math.abs(bounds.top + bounds.height / 2 - focusY);
+    });
     const maxDistance = Math.min(...distances) + 1;
-    return elements
-      .filter((_, index) => distances[index] <= maxDistance)
-      .map((each) => this.tiles.get(each)!);
+    return elements.filter((_, index) => distances[index] <= maxDistance);
   }
 
   private handleIntersections(entries: IntersectionObserverEntry[]): void {
-    for (const { target, intersectionRatio, intersectionRect, rootBounds } of entries) {
+    for (const { target, isIntersecting, intersectionRatio, intersectionRect, rootBounds } of entries) {
       const screenFraction = intersectionRect.height / (rootBounds?.height || innerHeight);
-      if (Math.max(intersectionRatio, screenFraction) >= VISIBLE_FRACTION) this.visibleElements.add(target);
-      else this.visibleElements.delete(target);
+      if (isIntersecting) this.visibleFractions.set(target, Math.max(intersectionRatio, screenFraction));
+      else this.visibleFractions.delete(target);
     }
-    if (!this.pointedTile) this.restartFocus();
-    this.setVisibleTiles([...this.visibleElements].map((element) => this.tiles.get(element)!));
+    if (!this.pointedElement || this.pointedElement !== this.findPointedElement()) this.restartFocus();
+    this.setVisibleTiles(this.getTiles(this.listVisibleElements()));
   }
 }

@@ -15,11 +15,20 @@ export interface VisibilityOptions {
   onTileEvent?: (event: TileEvent) => void;
 }
 
+/**
+ * Return the height that a shopper without a pointer is assumed to look at, as a fraction of the viewport. It is the
+ * middle, except near the start of the feed, whose first rows cannot be scrolled there.
+ */
+export const computeFocusFraction = (scrollOffset: number, viewportHeight: number) =>
+  Math.min(Math.max(scrollOffset / viewportHeight || 0, 0), 0.5);
+
+type ScrollEvent = { nativeEvent: { contentOffset: { y: number }; layoutMeasurement: { height: number } } };
+
 /** The rules, for any toolkit. A tile is focused while the feed rests on it or a pointer does. */
 export class VisibilityTracker {
   private visibleTiles: readonly Tile[] = [];
   private focus?: { tiles: readonly Tile[]; startTime: number; isExact: boolean };
-  private readonly reportedItemIds = new Set<string>();
+  protected readonly reportedItemIds = new Set<string>();
 
   constructor(
     private readonly device: EventRecorder,
@@ -78,26 +87,33 @@ export class VisibilityTracker {
 
 /** For a React Native list of tiles: `<FlatList data={tiles} {...tracker.listProps} />`. */
 export class ListTracker extends VisibilityTracker {
-  private middleTiles: Tile[] = [];
+  private viewableTiles: Tile[] = [];
+  private focusFraction = 0;
   private readonly columnCount: number;
 
   readonly listProps = {
     viewabilityConfig: { itemVisiblePercentThreshold: 50 },
     scrollEventThrottle: 100,
-    onScroll: (): void => this.startFocus(this.middleTiles),
+    onScroll: (event?: ScrollEvent): void => {
+      const { contentOffset, layoutMeasurement } = event?.nativeEvent ?? {};
+      this.focusFraction = computeFocusFraction(contentOffset?.y ?? Infinity, layoutMeasurement?.height ?? 1);
+      this.restartFocus();
+    },
     onViewableItemsChanged: ({ viewableItems }: { viewableItems: readonly { item: Tile }[] }): void => {
-      const tiles = viewableItems.map(({ item }) => item);
-      const middleRow = (Math.ceil(tiles.length / this.columnCount) - 1) / 2;
-      this.middleTiles = tiles.filter(
-        (_, index) => Math.abs(Math.floor(index / this.columnCount) - middleRow) < 1,
-      );
-      this.startFocus(this.middleTiles);
-      this.setVisibleTiles(tiles);
+      this.viewableTiles = viewableItems.map(({ item }) => item);
+      this.restartFocus();
+      this.setVisibleTiles(this.viewableTiles);
     },
   };
 
   constructor(device: EventRecorder, options: VisibilityOptions & { columnCount?: number } = {}) {
     super(device, options);
     this.columnCount = options.columnCount ?? 1;
+  }
+
+  private restartFocus(): void {
+    const { viewableTiles, columnCount } = this;
+    const focusRow = Math.max(this.focusFraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
+    this.startFocus(viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5));
   }
 }

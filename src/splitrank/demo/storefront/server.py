@@ -14,12 +14,16 @@ from splitrank.protocol.messages import GatewayAddress
 STATIC_DIRECTORY = Path(__file__).with_name("static")
 
 _HOST = "127.0.0.1"
-_POLICY = "default-src 'self'; connect-src *; img-src * blob: data:; frame-ancestors 'none'"
+_POLICY = "default-src 'self'; connect-src *; img-src data:; frame-ancestors 'none'"
 
 
 @contextlib.asynccontextmanager
 async def serve_storefront(
-    operator: Operator, gateways: Sequence[GatewayAddress], port: int = 0, recent_orders: Sequence[str] = ()
+    operator: Operator,
+    gateways: Sequence[GatewayAddress],
+    port: int = 0,
+    recent_orders: Sequence[str] = (),
+    picture_routes: Sequence[web.AbstractRouteDef] = (),
 ) -> AsyncIterator[str]:
     """Serve the storefront on loopback and yield its URL. The gateways must not use TLS."""
 
@@ -37,9 +41,8 @@ async def serve_storefront(
         )
 
     application = web.Application()
-    application.add_routes(
-        [web.get("/", get_page), web.post("/identity", create_identity), web.static("/", STATIC_DIRECTORY)]
-    )
+    application.add_routes([web.get("/", get_page), web.post("/identity", create_identity), *picture_routes])
+    application.router.add_static("/", STATIC_DIRECTORY)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:

@@ -1,6 +1,7 @@
 // The scrolling grid: it asks the device for one row at a time, and reports what the shopper does.
 
-import { DomTracker } from "./splitrank.js";
+import { drawPicture } from "./pictures.js";
+import { DomTracker, TileList } from "./splitrank.js";
 
 const TILES_PER_ROW = 2;
 
@@ -13,67 +14,81 @@ function describeEvent({ kind, tile, dwellMs }) {
   return `${kind === "tap" ? "Tapped" : "Skipped"} ${getName(tile)}`;
 }
 
+function describeEnd(device) {
+  if (!device.modelVersion) return "Loading the first slate…";
+  return device.libraryFraction < 1 ? "More products arrive with the next sync." : "You have seen every product.";
+}
+
 export class FeedView {
   #feed = document.getElementById("feed");
   #grid = document.getElementById("tiles");
   #end = document.getElementById("feed-end");
   #template = document.getElementById("tile-template").content.firstElementChild;
-  #elements = new WeakMap(); // By tile.
+  #elements = new Map(); // By the key of their tile.
+  #drawnTiles = new WeakSet();
 
   /** `onEvent` receives a description of each event, and `onOrder` the duration of each re-rank. */
-  constructor(device, pictures, { defaultCurrency, onEvent, onOrder }) {
-    Object.assign(this, { device, pictures, defaultCurrency, onOrder });
+  constructor(device, photos, { defaultCurrency, onEvent, onOrder }) {
+    Object.assign(this, { device, photos, defaultCurrency, onOrder });
+    this.list = new TileList(device, () => queueMicrotask(() => this.update()));
     this.tracker = new DomTracker(device, {
       root: this.#feed,
       onTileEvent: (event) => {
-        if (event.kind !== "skip") this.#elements.get(event.tile).classList.add("liked");
+        if (event.kind !== "skip") this.#elements.get(event.tile.key)?.classList.add("liked");
         onEvent(describeEvent(event), event.kind !== "skip");
       },
     });
-    this.#feed.addEventListener("scroll", () => this.fill(), { passive: true });
-    addEventListener("resize", () => this.fill());
+    this.#feed.addEventListener("scroll", () => this.update(), { passive: true });
+    addEventListener("resize", () => this.update());
   }
 
   restart() {
     this.tracker.clear();
-    this.#grid.replaceChildren();
-    this.fill();
+    this.list.clear();
   }
 
-  /** Add rows only as they come into view, so that each reflects every earlier event. Tiles never move. */
-  fill() {
-    while (this.#end.getBoundingClientRect().top < this.#feed.getBoundingClientRect().bottom) {
-      const startTime = performance.now();
-      const tiles = this.device.getNextTiles(TILES_PER_ROW);
-      if (tiles.length === 0) {
-        if (this.device.modelVersion)
-          this.#end.textContent = "You have seen it all. More arrives with the next sync.";
-        return;
-      }
-      this.onOrder(performance.now() - startTime);
-      this.#end.textContent = "";
-      this.#grid.append(...tiles.map((tile) => this.#createElement(tile)));
+  /** Draw the list. A row is added only as it comes into view, so that it reflects every earlier event. */
+  update() {
+    const { tiles } = this.list;
+    this.#drawTiles(tiles);
+    if (this.#end.getBoundingClientRect().top >= this.#feed.getBoundingClientRect().bottom) return;
+    const startTime = performance.now();
+    this.list.appendTiles(TILES_PER_ROW); // Any change of the list leads to another update.
+    const isExhausted = this.list.tiles === tiles;
+    if (!isExhausted) this.onOrder(performance.now() - startTime);
+    this.#end.textContent = isExhausted ? describeEnd(this.device) : "";
+  }
+
+  #drawTiles(tiles) {
+    const keys = new Set(tiles.map(({ key }) => key));
+    for (const [key, element] of this.#elements) {
+      if (keys.has(key)) continue;
+      this.tracker.unobserve(element);
+      this.#elements.delete(key);
+      element.remove();
+    }
+    for (const tile of tiles) {
+      if (!this.#elements.has(tile.key)) this.#elements.set(tile.key, this.#grid.appendChild(this.#template.cloneNode(true)));
+      if (!this.#drawnTiles.has(tile)) this.#drawTile(this.#elements.get(tile.key), tile);
     }
   }
 
-  #createElement(tile) {
-    const element = this.#template.cloneNode(true);
-    this.pictures.render(element.querySelector(".picture"), tile);
+  #drawTile(element, tile) {
+    drawPicture(element.querySelector(".picture"), tile, this.photos);
     element.querySelector(".brand").textContent = [tile.label, tile.brand].filter(Boolean).join(" · ");
     element.querySelector(".name").textContent = element.title = getName(tile);
     const currency = tile.currency || this.defaultCurrency;
     const regularPrice = Object.assign(document.createElement("s"), {
       textContent: tile.salePrice && formatPrice(tile.regularPrice, currency),
     });
-    element.querySelector(".price").append(`${formatPrice(tile.price, currency)} `, regularPrice);
+    element.querySelector(".price").replaceChildren(`${formatPrice(tile.price, currency)} `, regularPrice);
     Object.assign(element.dataset, {
       itemId: tile.itemId,
       category: tile.category,
       isReranked: tile.isReranked,
     });
     element.oncontextmenu = (event) => event.pointerType === "touch" && event.preventDefault();
-    this.#elements.set(tile, element);
+    this.#drawnTiles.add(tile);
     this.tracker.observe(element, tile);
-    return element;
   }
 }

@@ -1,20 +1,21 @@
 // Connects the SDK to the feed and to the panel beside it. Catalog text is only ever assigned as text.
 
 import { FeedView } from "./feed-view.js";
-import { Pictures } from "./pictures.js";
-import { Device, IndexedDbStorage, decodeRequest } from "./splitrank.js";
+import { loadIdentity, replaceIdentity } from "./identity.js";
+import { BrowserPhotoStore, Device, IndexedDbStorage, PhotoCache, decodeRequest } from "./splitrank.js";
 
 const MAX_LOG_LENGTH = 50;
 const STATUS_INTERVAL_MS = 1000;
 const OUTCOME_POLL_MS = 4000;
 const DEFAULT_CURRENCY = "USD"; // For a catalog that names none; `splitrank demo --currency` sets another.
+const SWITCH_IDS = ["tunnel", "consent"];
 const BLOCKER_TEXTS = {
   noConsent: "training needs your consent",
   noModel: "this device has no usable model yet",
   trainingDisabled: "the shop has switched training off",
   privacyLimits: "the server's privacy parameters are outside this app's limits",
   budgetSpent: "today's privacy budget is spent",
-  sessionTooShort: "this session is not yet 10 s old",
+  sessionTooShort: "it is not yet 10 s old",
   queueFull: "too many uploads lack an outcome",
 };
 
@@ -23,6 +24,7 @@ const setText = (id, text) => (getElement(id).textContent = text);
 const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const isOnline = () => !getElement("tunnel").checked && navigator.onLine;
 
+const relayedOrigins = new Set();
 let sentByteCount = 0;
 
 function prependEntry(listId, entry) {
@@ -39,6 +41,7 @@ function formatField([name, value]) {
 /** The SDK's only way to the network: it fails in the tunnel, and otherwise shows the request. */
 async function fetchVisibly(url, options) {
   if (!isOnline()) throw new TypeError("the device is offline");
+  if (!options.body) return fetch(url, options);
   const entry = getElement("request-template").content.firstElementChild.cloneNode(true);
   const summary = `${new Date().toLocaleTimeString()} · POST ${new URL(url).pathname} · ${options.body.length} bytes`;
   entry.querySelector(".summary").textContent = summary;
@@ -51,20 +54,19 @@ async function fetchVisibly(url, options) {
   return fetch(url, options);
 }
 
-/** Return the stored token, unless the server is a new demo cluster, which would refuse it. */
-async function loadIdentity() {
-  const stored = JSON.parse(localStorage.getItem("identity"));
-  const issued =
-    isOnline() &&
-    (await fetch("identity", { method: "POST" }).then(
-      (response) => response.json(),
-      () => null,
-    ));
-  if (stored && (!issued || issued.gateways[0].url === stored.gateways[0].url)) return stored;
-  if (!issued) throw new Error("The first visit needs the network. Leave the tunnel and reload.");
-  indexedDB.deleteDatabase("splitrank");
-  localStorage.setItem("identity", JSON.stringify(issued));
-  return issued;
+/** A page can store a photo only if its host sends CORS headers, so the shop's server relays the others. */
+async function fetchPhoto(url, options) {
+  const { origin } = new URL(url);
+  const direct = !relayedOrigins.has(origin) && (await fetchVisibly(url, options).catch(() => null));
+  if (direct) return direct;
+  const relayed = await fetchVisibly(`photo?${new URLSearchParams({ url })}`, options);
+  if (relayed.ok) relayedOrigins.add(origin);
+  return relayed;
+}
+
+/** The switches show `localStorage`, which all tabs share. */
+function showSwitches() {
+  for (const id of SWITCH_IDS) getElement(id).checked = localStorage.getItem(id) === "true";
 }
 
 function showNetworkState(serverText, isServerDown) {
@@ -72,24 +74,29 @@ function showNetworkState(serverText, isServerDown) {
   setText("network-state", isOnline() ? serverText : "No signal");
 }
 
+const describeSession = ({ uploadBlocker }) =>
+  uploadBlocker
+    ? `The current session cannot train the model: ${BLOCKER_TEXTS[uploadBlocker]}.`
+    : "Finish the current session to send one randomized upload.";
+
 /** `lastResult` describes how the latest upload ended. */
-function describeUploads({ queuedUploadCount, pendingUploadCount, uploadBlocker }, lastResult) {
+function describeUploads({ queuedUploadCount, pendingUploadCount }, lastResult) {
   const sentences = [
     queuedUploadCount > 0 && `Randomized uploads queued: ${queuedUploadCount}.`,
     pendingUploadCount > 0 && "The server saved the upload. Waiting for the next version.",
     queuedUploadCount + pendingUploadCount === 0 && lastResult,
-    uploadBlocker && `No new upload: ${BLOCKER_TEXTS[uploadBlocker]}.`,
   ];
   return sentences.filter(Boolean).join(" ");
 }
 
 async function openStorefront() {
-  let device, pictures, view;
+  let device, view;
   let lastResult = "";
   let syncText = "Connecting";
   const showStatus = () => {
     const status = device.getStatus();
     showNetworkState(status.isSyncFailing ? "Server unreachable" : syncText, status.isSyncFailing);
+    setText("session-state", describeSession(status));
     setText("upload-state", describeUploads(status, lastResult));
     setText("model-version", device.modelVersion || "–");
     setText("library-fraction", `${Math.round(100 * device.libraryFraction)}%`);
@@ -97,16 +104,14 @@ async function openStorefront() {
   const eventHandlers = {
     install() {
       syncText = `Synced at ${new Date().toLocaleTimeString([], { timeStyle: "short" })}`;
-      pictures?.prefetch();
-      view?.fill();
+      view?.update();
     },
-    consent: ({ hasConsent }) => (getElement("consent").checked = hasConsent),
     refused: ({ code }) => (lastResult = `The server refused the upload: ${code}.`),
     outcome: ({ status, version }) => (lastResult = `The upload was ${status} in version ${version}.`),
     error: ({ error }) => console.warn(error),
   };
   device = await Device.open({
-    ...(await loadIdentity()),
+    ...(await loadIdentity(isOnline())),
     storage: new IndexedDbStorage(),
     hasConsent: getElement("consent").checked,
     fetch: fetchVisibly,
@@ -115,8 +120,9 @@ async function openStorefront() {
       if (device) showStatus();
     },
   });
-  pictures = await Pictures.open(device, isOnline, (count) => setText("image-count", count));
-  view = new FeedView(device, pictures, {
+  const photoStore = new BrowserPhotoStore();
+  const photos = await PhotoCache.open(device, photoStore, fetchPhoto);
+  view = new FeedView(device, photos, {
     defaultCurrency: DEFAULT_CURRENCY,
     onEvent: (textContent, isInterest) =>
       prependEntry(
@@ -125,11 +131,15 @@ async function openStorefront() {
       ),
     onOrder: (durationMs) => setText("rerank-time", `${durationMs.toFixed(1)} ms`),
   });
-  const handleNetworkChange = () => {
+  let wasOnline = isOnline();
+  const applyNetworkState = () => {
+    const { type, saveData } = navigator.connection ?? {};
+    device.setMetered(type === "cellular" || saveData === true);
+    if (isOnline() && !wasOnline) device.notifyOnline();
+    wasOnline = isOnline();
     showStatus();
-    if (isOnline()) device.notifyOnline();
-    pictures.prefetch();
   };
+  const showImageCount = async () => setText("image-count", (await photoStore.listByteCounts()).size);
   const startSession = () => {
     device.startSession();
     view.restart();
@@ -140,10 +150,10 @@ async function openStorefront() {
     return device.endSession();
   };
 
-  ononline = onoffline = handleNetworkChange;
+  for (const type of ["online", "offline", "storage", "change"]) addEventListener(type, applyNetworkState);
+  navigator.connection?.addEventListener("change", applyNetworkState);
   onpagehide = () => void endSession();
   onpageshow = ({ persisted }) => persisted && startSession();
-  getElement("tunnel").addEventListener("change", handleNetworkChange);
   getElement("consent").addEventListener("change", ({ target }) =>
     device.setConsent(target.checked).then(showStatus),
   );
@@ -153,20 +163,19 @@ async function openStorefront() {
     startSession();
   };
   setInterval(showStatus, STATUS_INTERVAL_MS);
+  setInterval(showImageCount, STATUS_INTERVAL_MS);
   // Sooner than the usual timer, so that a visitor sees the outcome. It follows the upload, not behaviour.
   setInterval(() => device.getStatus().pendingUploadCount && device.requestSync(), OUTCOME_POLL_MS);
+  applyNetworkState();
   startSession();
-  pictures.prefetch();
 }
 
-for (const id of ["tunnel", "consent"]) {
-  getElement(id).checked = localStorage.getItem(id) === "true";
-  getElement(id).addEventListener("change", ({ target }) => localStorage.setItem(id, target.checked));
-}
-getElement("reset").onclick = () => {
-  localStorage.clear();
-  location.reload();
-};
+for (const id of SWITCH_IDS) getElement(id).onchange = ({ target }) => localStorage.setItem(id, target.checked);
+addEventListener("storage", showSwitches);
+getElement("reset").onclick = () =>
+  replaceIdentity(isOnline()).catch(() => setText("reset-error", "A new device needs the shop's server, so this one stays."));
+addEventListener("change", () => setText("reset-error", ""));
+showSwitches();
 showNetworkState("Connecting", false);
 navigator.serviceWorker?.register("service-worker.js");
 openStorefront().catch((error) => setText("feed-end", error.message));
