@@ -13,21 +13,23 @@ import pytest
 import pytest_asyncio
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 from playwright.async_api import expect
 
 from fixtures.browser import launch_chromium
 from fixtures.cluster import run_cluster
+from fixtures.image_host import draw_photo, serve_images
 from fixtures.waiting import wait_until
 from splitrank.catalog.item import CatalogItem
+from splitrank.demo.storefront.pictures import ShopPictures
 from splitrank.demo.storefront.server import serve_storefront
 from splitrank.errors import SplitRankError
 
 pytestmark = [pytest.mark.slow, pytest.mark.asyncio(loop_scope="module")]
 
 MARKUP = "<img src=/markup onerror=alert(1)>"
-IMAGE = '<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>'
-ITEM_COUNT = 300
-UNREADABLE_IMAGE_PATH = "/7"
+PHOTO = draw_photo(0, size=(120, 240))
+ITEM_COUNT = 120
 SCROLL_ROWS = """async (rowCount) => {
   const targetCount = tiles.children.length + 2 * rowCount;
   for (let step = 0; step < 4 * rowCount && tiles.children.length < targetCount; step++) {
@@ -47,13 +49,14 @@ expect.set_options(timeout=120_000)
 class Shop:
     def __init__(self):
         self.image_requests = []
+        self.image_status, self.has_cors = 200, True
 
     async def serve_image(self, request):
         self.image_requests.append(request.path)
         headers = {"Cache-Control": "no-store"}
-        if request.path != UNREADABLE_IMAGE_PATH:
+        if self.has_cors:
             headers["Access-Control-Allow-Origin"] = "*"
-        return web.Response(text=IMAGE, content_type="image/svg+xml", headers=headers)
+        return web.Response(body=PHOTO, status=self.image_status, content_type="image/jpeg", headers=headers)
 
     async def open_page(self, **options):
         page = await self.browser.new_page(**{"viewport": {"width": 1160, "height": 880}} | options)
@@ -67,7 +70,7 @@ class Shop:
 async def shop(tmp_path_factory):
     shop = Shop()
     async with launch_chromium() as shop.browser, RawTestServer(shop.serve_image, host="127.0.0.1") as images:
-        items = [
+        shop.items = items = [
             CatalogItem(
                 f"{index}",
                 f"{MARKUP} Silk camisole {index}",
@@ -78,10 +81,14 @@ async def shop(tmp_path_factory):
             )
             for index in range(ITEM_COUNT)
         ]
+        pictures = ShopPictures(items, tmp_path_factory.mktemp("previews"))
         async with (
             run_cluster(tmp_path_factory.mktemp("cluster"), items) as (shop.cluster, shop.operator),
-            serve_storefront(shop.operator, shop.cluster.gateways) as shop.url,
+            serve_storefront(
+                shop.operator, shop.cluster.gateways, picture_routes=pictures.routes
+            ) as shop.url,
         ):
+            await pictures.publish_previews(shop.operator, shop.url)
             yield shop
 
 
@@ -98,7 +105,7 @@ async def list_tiles(page):
 
 
 async def finish_long_session(page):
-    await expect(page.locator("#upload-state")).to_be_empty()
+    await expect(page.locator("#session-state")).to_contain_text("Finish the current session")
     await page.dblclick("#finish-session", delay=300)
 
 
@@ -128,7 +135,7 @@ async def test_lingering_changes_the_next_tiles_in_the_tunnel_and_sends_nothing(
     await check_reaction(page, linger)
     await expect(page.locator("#events")).to_contain_text("Lingered")
     await expect(page.locator("#events")).to_contain_text("Skipped")
-    assert all(request.url.startswith("blob:") for request in requests)
+    assert all(request.url.startswith("data:") for request in requests)
 
 
 async def test_feed_reranks_after_a_reload_without_a_network(page):
@@ -144,7 +151,7 @@ async def test_image_requests_do_not_depend_on_scrolling_and_titles_stay_text(sh
     shop.image_requests.clear()
     await page.locator(".tile").first.click()
     await page.evaluate(SCROLL_ROWS, 10)
-    await expect(page.locator(".tile canvas").nth(19)).to_be_attached()
+    await expect(page.locator(".photo").nth(19)).to_be_attached()
     assert shop.image_requests == []
     await expect(page.locator(".name").first).to_contain_text(MARKUP)
     assert await page.locator("img[onerror]").count() == 0
@@ -154,9 +161,9 @@ async def test_stored_images_are_shown_after_a_reload_without_a_download(shop, p
     shop.image_requests.clear()
     await page.reload()
     await expect(page.locator("#image-count")).to_have_text(str(ITEM_COUNT))
-    await expect(page.locator(".tile canvas").first).to_be_visible()
+    await expect(page.locator(".photo").first).to_be_visible()
     await expect(page.locator("#library-fraction")).to_have_text("100%")
-    assert set(shop.image_requests) == {UNREADABLE_IMAGE_PATH}
+    assert shop.image_requests == []
 
 
 async def test_panel_shows_every_request_body_and_the_outcome(shop, page):
@@ -194,20 +201,29 @@ async def test_second_tab_gets_a_feed_and_shares_consent(shop):
         await expect(pages[0].locator("#consent")).not_to_be_checked()
 
 
-async def test_stop_on_a_touch_screen_is_a_dwell_and_no_skip(shop):
+async def list_event_kinds_after_pause(page, title):
+    await page.evaluate(
+        "new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)))"
+    )
+    await page.wait_for_timeout(4000)
+    await page.evaluate(SCROLL_ROWS, 8)
+    events = await page.locator("#events li").all_text_contents()
+    assert any(event.startswith("Skipped") for event in events)
+    return {event.split()[0] for event in events if event.endswith(title)}
+
+
+@pytest.mark.parametrize("row_count", [0, 3])
+async def test_stop_on_a_touch_screen_is_a_dwell_on_the_first_or_the_middle_row(shop, row_count):
     page = await shop.open_page(viewport={"width": 390, "height": 844}, has_touch=True, is_mobile=True)
     async with page.context:
-        await page.evaluate(SCROLL_ROWS, 2)
-        title = await page.evaluate(FIND_MIDDLE_TITLE)
-        await page.wait_for_timeout(6000)
-        await page.evaluate(SCROLL_ROWS, 6)
-        events = await page.locator("#events li").all_text_contents()
-        assert {event.split()[0] for event in events if event.endswith(title)} == {"Lingered"}
-        assert any(event.startswith("Skipped") for event in events)
+        await page.evaluate(SCROLL_ROWS, row_count)
+        title = await page.evaluate(FIND_MIDDLE_TITLE if row_count else "tiles.children[0].title")
+        assert await list_event_kinds_after_pause(page, title) == {"Lingered"}
 
 
 async def test_first_tiles_have_photos_whole_titles_and_a_currency(page):
-    await expect(page.locator(".tile:not(:has(canvas))")).to_have_count(0)
+    await expect(page.locator(".tile:not(:has(.photo))")).to_have_count(0)
+    await expect(page.locator(".photo").first).to_have_css("object-fit", "contain")
     await expect(page.locator(".price").first).to_have_text("€19.50")
     assert await page.locator(".name").first.evaluate(
         "(name) => name.scrollWidth <= name.clientWidth && name.scrollHeight <= name.clientHeight + 1"
@@ -216,7 +232,7 @@ async def test_first_tiles_have_photos_whole_titles_and_a_currency(page):
 
 async def test_symbol_matches_whole_words(shop):
     async with await shop.browser.new_context() as context:
-        await context.route(re.compile(r"/\d+$"), lambda route: route.abort())
+        await context.route(re.compile(r"/\d+$|/photo\?|/previews/"), lambda route: route.abort())
         page = await context.new_page()
         await page.goto(shop.url)
         await expect(page.locator(".picture").first).to_have_text("🛍️")
@@ -232,30 +248,117 @@ async def test_page_reports_an_unreachable_server_and_its_return(page):
 
 
 async def test_short_sessions_spend_no_budget_and_the_text_follows_consent_and_training(shop, page):
-    upload_state = page.locator("#upload-state")
+    upload_state, session_state = page.locator("#upload-state"), page.locator("#session-state")
     await page.check("#tunnel")
     await page.reload()  # The first session has lasted as long as the images took.
     await page.check("#consent")
     for _ in range(2):
         await page.reload()
-        await expect(upload_state).to_have_text("No new upload: this session is not yet 10 s old.")
+        await expect(session_state).to_contain_text("not yet 10 s old")
     await finish_long_session(page)
     await expect(upload_state).to_have_text("Randomized uploads queued: 1.")
     await page.uncheck("#consent")
-    await expect(upload_state).to_have_text("No new upload: training needs your consent.")
+    await expect(session_state).to_contain_text("training needs your consent")
+    await expect(upload_state).to_be_empty()
     await page.check("#consent")
     await page.uncheck("#tunnel")
 
     async def is_switch_reported():
         await page.reload()
         await expect(page.locator("#network-state")).to_contain_text("Synced at")
-        return "No new upload: the shop has switched training off." in await upload_state.text_content()
+        return "the shop has switched training off" in await session_state.text_content()
 
     await shop.operator.set_controls(is_training_enabled=False)
     try:
         await wait_until(is_switch_reported)
     finally:
         await shop.operator.set_controls(is_training_enabled=True)
+
+
+async def test_tile_that_scrolls_under_a_still_pointer_gets_a_dwell(page):
+    await page.locator(".tile").nth(2).hover()
+    row_height = await page.evaluate("tiles.children[4].offsetTop - tiles.children[2].offsetTop")
+    await page.mouse.wheel(0, row_height)
+    await expect(page.locator("#feed")).to_have_js_property("scrollTop", row_height)
+    title = await page.locator(".tile").nth(4).get_attribute("title")
+    assert await list_event_kinds_after_pause(page, title) == {"Lingered"}
+
+
+async def test_photos_without_cors_headers_are_stored_once(shop, monkeypatch):
+    monkeypatch.setattr(shop, "has_cors", False)
+    page = await shop.open_page()
+    async with page.context:
+        await expect(page.locator("#image-count")).to_have_text(str(ITEM_COUNT))
+        shop.image_requests.clear()
+        for _ in range(4):
+            await page.reload()
+            await expect(page.locator(".photo").nth(3)).to_be_visible()
+        assert shop.image_requests == []
+
+
+async def test_previews_stand_in_until_the_image_host_recovers(shop, monkeypatch):
+    monkeypatch.setattr(shop, "image_status", 503)
+    shop.image_requests.clear()
+    page = await shop.open_page()
+    async with page.context:
+        await expect(page.locator(".tile:not(:has(.preview))")).to_have_count(0)
+        await wait_until(lambda: shop.image_requests)
+        shop.image_status = 200
+        await expect(page.locator(".tile:not(:has(.photo))")).to_have_count(0)
+
+
+async def test_tiles_on_screen_follow_the_catalog(shop):
+    async with await shop.browser.new_context() as context:
+        await context.clock.install()
+        page = await context.new_page()
+        await page.goto(shop.url)
+        await expect(page.locator(".tile").nth(1)).to_be_visible()
+        repriced, sold_out = [shop.items[int(tile["itemId"])] for tile in (await list_tiles(page))[:2]]
+        changes = {
+            repriced.item_id: replace(repriced, price="7"),
+            sold_out.item_id: replace(sold_out, available=False),
+        }
+
+        async def has_new_price():
+            await context.clock.fast_forward(5000)
+            return await page.locator(".price").first.inner_text() == "€7.00"
+
+        await shop.operator.import_catalog([changes.get(item.item_id, item) for item in shop.items])
+        try:
+            await wait_until(has_new_price)
+            await expect(page.locator(f'[data-item-id="{sold_out.item_id}"]')).to_have_count(0)
+            await expect(page.locator("#events")).to_be_empty()
+        finally:
+            await shop.operator.import_catalog(shop.items)
+
+
+async def test_new_device_needs_the_network_and_replaces_the_device_in_every_tab(shop):
+    async with await shop.browser.new_context() as context:
+        page, other_page = [await context.new_page() for _ in range(2)]
+        for each in (page, other_page):
+            await each.goto(shop.url)
+            await expect(each.locator(".tile").first).to_be_visible()
+        await page.check("#consent")
+        await page.check("#tunnel")
+        await page.click("#reset")
+        await expect(page.locator("#reset-error")).to_contain_text("needs the shop's server")
+        await page.reload()
+        await expect(page.locator(".tile").first).to_be_visible()
+        await expect(other_page.locator("#consent")).to_be_checked()
+        await page.uncheck("#tunnel")
+        async with other_page.expect_navigation():
+            await page.click("#reset")
+        for each in (page, other_page):
+            await expect(each.locator("#consent")).not_to_be_checked()
+            await expect(each.locator("#session-state")).to_contain_text("needs your consent")
+            await expect(each.locator(".tile").first).to_be_visible()
+
+
+async def test_layout_fits_every_width(page):
+    for width in (320, 375, 861, 900, 1400):
+        await page.set_viewport_size({"width": width, "height": 800})
+        for selector in ("html", "aside"):
+            assert await page.eval_on_selector(selector, "(each) => each.scrollWidth <= each.clientWidth")
 
 
 async def test_taken_port_is_a_clear_error(shop):
@@ -266,20 +369,57 @@ async def test_taken_port_is_a_clear_error(shop):
             pass
 
 
-async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
+@contextlib.asynccontextmanager
+async def run_demo(browser, *arguments):
     process = await asyncio.create_subprocess_exec(
-        Path(sys.executable).with_name("splitrank"), "demo", "--web", stdout=asyncio.subprocess.PIPE
+        Path(sys.executable).with_name("splitrank"),
+        "demo",
+        "--web",
+        *arguments,
+        stdout=asyncio.subprocess.PIPE,
     )
     try:
-        url = (await process.stdout.readline()).decode().split()[-1]
-        children = psutil.Process(process.pid).children(recursive=True)
-        async with await shop.browser.new_context() as context:
+        while "http://" not in (line := (await process.stdout.readuntil()).decode()):
+            pass
+        async with await browser.new_context() as context:
             page = await context.new_page()
-            await page.goto(url)
-            await expect(page.locator('.tile[data-category*="Sneakers"]').first).to_be_visible()
+            await page.goto(line.split()[-1])
+            yield process, page
     finally:
+        process.send_signal(signal.SIGCONT)
         process.send_signal(signal.SIGINT)
     assert await process.wait() == 0
+
+
+@pytest.mark.parametrize("is_host_reachable", [True, False])
+async def test_demo_builds_previews_and_shows_every_product_while_suspended(
+    shop, tmp_path, is_host_reachable
+):
+    async with serve_images() as images:
+        rows = [
+            f"{index},Product {index},Category {index % 2},{images.url}/photos/{index}" for index in range(40)
+        ]
+        (path := tmp_path / "products.csv").write_text("\n".join(["item_id,title,category,image", *rows]))
+        if not is_host_reachable:
+            await images.close()
+        async with run_demo(shop.browser, "--catalog", path) as (process, page):
+            await process.stdout.readuntil(b"40 of 40 photos" if is_host_reachable else b"without previews")
+            await expect(page.locator(".photo" if is_host_reachable else ".tile").first).to_be_visible()
+            await page.evaluate("navigator.serviceWorker.ready")
+            process.send_signal(signal.SIGSTOP)
+            new_page = await page.context.new_page()
+            await new_page.goto(page.url)
+            await expect(new_page.locator(".tile").first).to_be_visible()
+            await new_page.evaluate(SCROLL_ROWS, 21)
+            await expect(new_page.locator(".tile")).to_have_count(40)
+            await expect(new_page.locator("#feed-end")).to_have_text("You have seen every product.")
+
+
+async def test_demo_command_serves_the_feed_and_stops_cleanly(shop):
+    async with run_demo(shop.browser) as (process, page):
+        children = psutil.Process(process.pid).children(recursive=True)
+        await process.stdout.readuntil(b"4 invented orders")
+        await expect(page.locator('.tile[data-category*="Sneakers"]').first).to_be_visible()
     assert children
     for child in children:
         with contextlib.suppress(psutil.NoSuchProcess):

@@ -34,6 +34,18 @@ test("a stop is a dwell on the middle row, and no skip of the others on the scre
   expect(events).toEqual(["dwell c 6000", "dwell d 6000"]);
 });
 
+test.each([
+  [0, "a"],
+  [300, "b"],
+])("a stop at offset %i is a dwell on row %s", (y, itemId) => {
+  const { events, tracker, scrollTo } = createList();
+  scrollTo("abc", 0);
+  tracker.listProps.onScroll({ nativeEvent: { contentOffset: { y }, layoutMeasurement: { height: 600 } } });
+  vi.advanceTimersByTime(4000);
+  tracker.endFocus();
+  expect(events).toEqual([`dwell ${itemId} 4000`]);
+});
+
 test("slow continuous scrolling is no dwell", () => {
   const { events, tracker, scrollTo } = createList();
   scrollTo("a", 0);

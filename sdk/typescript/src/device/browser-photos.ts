@@ -11,6 +11,7 @@ export class BrowserPhotoStore implements PhotoStore {
     this.cache = caches.open(name);
   }
 
+  /** The result follows this store's later writes. */
   async listByteCounts() {
     for (const key of await (await this.cache).keys()) {
       const { searchParams } = new URL(key.url);

@@ -1,7 +1,12 @@
 /** Skips, dwells and taps from the elements of a web page, with a mouse or a touch screen. */
 
 import type { Tile } from "./feed.js";
-import { type EventRecorder, type VisibilityOptions, VisibilityTracker, computeFocusFraction } from "./visibility.js";
+import {
+  type EventRecorder,
+  type VisibilityOptions,
+  VisibilityTracker,
+  computeFocusFraction,
+} from "./visibility.js";
 
 const VISIBLE_FRACTION = 0.5;
 const THRESHOLDS = [0, 0.1, 0.25, VISIBLE_FRACTION]; // A tile may be much taller than the screen.

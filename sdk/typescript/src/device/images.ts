@@ -13,7 +13,7 @@ import { getUnixTime } from "./timing.js";
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.
 const PREVIEW_BUDGET_SHARE = 7 / 8; // Of a day's bytes. A photo costs as much as 40 previews.
-const RETRY_INSTALL_COUNT = 10; // A failed image is listed again after this many installs.
+const RETRY_INSTALL_COUNT = 10; // Until an image is listed again; 1 after its first failure.
 
 /** The bytes of one day since the Unix epoch, by network. */
 export const ImageSpending = defineRecord({ day: uint32, metered: float, unmetered: float });
@@ -32,6 +32,7 @@ export class ImagePlanner {
   private retainedHashes = new Set<number>();
   private readonly reservations = new Map<string, { network: Network; byteCount: number }>();
   private readonly retryCounters = new Map<number, number>(); // By hash: the slate counter of its next attempt.
+  private readonly failedHashes = new Set<number>();
   private slateCounter = 0;
   private hasPathFailed = false; // Like `arePreviewsPostponed`, until the next install.
   private arePreviewsPostponed = false;
@@ -170,7 +171,7 @@ export class ImagePlanner {
     this.reservations.delete(url);
     this.unsavedSpending[reservation.network] += byteCount - reservation.byteCount;
     if (isCached) this.addImage(url, byteCount);
-    else this.postponeImage(hashText(url));
+    else this.recordFailure(hashText(url));
     return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
   }
 
@@ -199,8 +200,13 @@ export class ImagePlanner {
     this.cachedHashes.add(hash);
   }
 
-  private postponeImage(hash: number): void {
-    this.retryCounters.set(hash, this.slateCounter + RETRY_INSTALL_COUNT);
+  private recordFailure(hash: number): void {
+    this.postponeImage(hash, this.failedHashes.has(hash) ? RETRY_INSTALL_COUNT : 1);
+    this.failedHashes.add(hash);
+  }
+
+  private postponeImage(hash: number, installCount = RETRY_INSTALL_COUNT): void {
+    this.retryCounters.set(hash, this.slateCounter + installCount);
   }
 
   /** Return the rows whose image should be fetched, among those with the best `maxImageCount` images. */

@@ -114,6 +114,8 @@ export class ListTracker extends VisibilityTracker {
   private restartFocus(): void {
     const { viewableTiles, columnCount } = this;
     const focusRow = Math.max(this.focusFraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
-    this.startFocus(viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5));
+    this.startFocus(
+      viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5),
+    );
   }
 }

@@ -16,7 +16,9 @@ function describeEvent({ kind, tile, dwellMs }) {
 
 function describeEnd(device) {
   if (!device.modelVersion) return "Loading the first slate…";
-  return device.libraryFraction < 1 ? "More products arrive with the next sync." : "You have seen every product.";
+  return device.libraryFraction < 1
+    ? "More products arrive with the next sync."
+    : "You have seen every product.";
 }
 
 export class FeedView {
@@ -68,7 +70,8 @@ export class FeedView {
       element.remove();
     }
     for (const tile of tiles) {
-      if (!this.#elements.has(tile.key)) this.#elements.set(tile.key, this.#grid.appendChild(this.#template.cloneNode(true)));
+      if (!this.#elements.has(tile.key))
+        this.#elements.set(tile.key, this.#grid.appendChild(this.#template.cloneNode(true)));
       if (!this.#drawnTiles.has(tile)) this.#drawTile(this.#elements.get(tile.key), tile);
     }
   }

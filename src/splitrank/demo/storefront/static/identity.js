@@ -30,7 +30,8 @@ export async function loadIdentity(isOnline) {
 export async function replaceIdentity(isOnline) {
   const identity = await requestIdentity(isOnline);
   for (const name of await caches.keys()) if (name.startsWith("splitrank")) await caches.delete(name);
-  for (const { name } of await indexedDB.databases()) if (name.startsWith("splitrank")) indexedDB.deleteDatabase(name);
+  for (const { name } of await indexedDB.databases())
+    if (name.startsWith("splitrank")) indexedDB.deleteDatabase(name);
   localStorage.removeItem("consent");
   writeIdentity(identity);
   location.reload();

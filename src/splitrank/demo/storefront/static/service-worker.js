@@ -1,11 +1,22 @@
 // Lets the page load without waiting for the network, as an installed app does.
 
 const CACHE_NAME = "storefront";
-const FILES = ["./", "storefront.css", "storefront.js", "feed-view.js", "identity.js", "pictures.js", "splitrank.js"];
+const FILES = [
+  "./",
+  "storefront.css",
+  "storefront.js",
+  "feed-view.js",
+  "identity.js",
+  "pictures.js",
+  "splitrank.js",
+];
 const URLS = new Set(FILES.map((file) => new URL(file, location).href));
 
 // It stores all files or none, so their versions always match.
-const storeFiles = () => caches.open(CACHE_NAME).then((cache) => cache.addAll(FILES.map((file) => new Request(file, { cache: "no-store" }))));
+const storeFiles = () =>
+  caches
+    .open(CACHE_NAME)
+    .then((cache) => cache.addAll(FILES.map((file) => new Request(file, { cache: "no-store" }))));
 
 addEventListener("install", (event) => event.waitUntil(storeFiles()));
 

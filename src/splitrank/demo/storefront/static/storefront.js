@@ -139,7 +139,6 @@ async function openStorefront() {
     wasOnline = isOnline();
     showStatus();
   };
-  const showImageCount = async () => setText("image-count", (await photoStore.listByteCounts()).size);
   const startSession = () => {
     device.startSession();
     view.restart();
@@ -163,17 +162,21 @@ async function openStorefront() {
     startSession();
   };
   setInterval(showStatus, STATUS_INTERVAL_MS);
-  setInterval(showImageCount, STATUS_INTERVAL_MS);
   // Sooner than the usual timer, so that a visitor sees the outcome. It follows the upload, not behaviour.
   setInterval(() => device.getStatus().pendingUploadCount && device.requestSync(), OUTCOME_POLL_MS);
   applyNetworkState();
   startSession();
+  const byteCounts = await photoStore.listByteCounts();
+  setInterval(() => setText("image-count", byteCounts.size), STATUS_INTERVAL_MS);
 }
 
-for (const id of SWITCH_IDS) getElement(id).onchange = ({ target }) => localStorage.setItem(id, target.checked);
+for (const id of SWITCH_IDS)
+  getElement(id).onchange = ({ target }) => localStorage.setItem(id, target.checked);
 addEventListener("storage", showSwitches);
 getElement("reset").onclick = () =>
-  replaceIdentity(isOnline()).catch(() => setText("reset-error", "A new device needs the shop's server, so this one stays."));
+  replaceIdentity(isOnline()).catch(() =>
+    setText("reset-error", "A new device needs the shop's server, so this one stays."),
+  );
 addEventListener("change", () => setText("reset-error", ""));
 showSwitches();
 showNetworkState("Connecting", false);
