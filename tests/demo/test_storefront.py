@@ -277,9 +277,10 @@ async def test_short_sessions_spend_no_budget_and_the_text_follows_consent_and_t
 
 async def test_tile_that_scrolls_under_a_still_pointer_gets_a_dwell(page):
     await page.locator(".tile").nth(2).hover()
-    row_height = await page.evaluate("tiles.children[4].offsetTop - tiles.children[2].offsetTop")
-    await page.mouse.wheel(0, row_height)
-    await expect(page.locator("#feed")).to_have_js_property("scrollTop", row_height)
+    for offset in (60, 120, 180, 240):  # One row.
+        await page.wait_for_function("(end) => feed.scrollHeight - feed.clientHeight >= end", arg=offset)
+        await page.mouse.wheel(0, 60)
+        await expect(page.locator("#feed")).to_have_js_property("scrollTop", offset)
     title = await page.locator(".tile").nth(4).get_attribute("title")
     assert await list_event_kinds_after_pause(page, title) == {"Lingered"}
 
