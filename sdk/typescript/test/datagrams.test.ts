@@ -112,3 +112,12 @@ test("a path that drops only full-size parts leads to HTTPS", async () => {
   phone.datagramServer!.transmit = (parts) => parts.filter(({ length }) => length < 1200);
   expect((await syncNow(3)).pop()).toBe("probe");
 });
+
+test("an unanswered ticket is not sent from another network", async () => {
+  await syncNow(); // The first four tickets of the scripted gateway are equal.
+  const server = phone.datagramServer!;
+  server.transmit = (parts) =>
+    server.networkName === "home" ? ((server.networkName = "cellular"), []) : parts;
+  expect(await syncNow()).toEqual(["udp", "udp"]);
+  expect(phone.sent[1].body.slice(10, 67)).not.toEqual(phone.sent[0].body.slice(10, 67));
+});

@@ -219,8 +219,8 @@ export class ProtocolClient {
         "upload",
         !(isTokenUsable && this.uploader.canUpload && state.queue.queued.length > 0),
       );
-      if (platform && scheduler.getDueTime() <= getMonotonicTime())
-        scheduler.setNetwork(platform.getNetworkName());
+      const isDue = scheduler.getDueTime() <= getMonotonicTime();
+      if (platform && isDue && scheduler.setNetwork(platform.getNetworkName())) state.tickets.deleteExposed();
       const hasTicket = platform !== undefined && state.tickets.hasTicket();
       const attempt = scheduler.poll({
         hasTicket,
