@@ -61,7 +61,7 @@ class VirtualProcess(SocketOwner):
         self.tasks: dict[asyncio.Task[Any], None] = {}  # The unfinished ones.
         self._is_stopped = False
         self._exit_waiters: list[asyncio.Future[int]] = []
-        self._children: list[VirtualProcess] = []
+        self.children: list[VirtualProcess] = []
         self._signal_handlers: dict[int, tuple[Any, ...]] = {}
         self._locked_files: list[IO[Any]] = []
         self._socket_addresses: dict[object, Address] = {}
@@ -110,7 +110,7 @@ class VirtualProcess(SocketOwner):
                 socket.unsent.clear()  # The host has lost power, so its peers get no notice.
         for file in self._locked_files:
             file.close()
-        for child in self._children:
+        for child in self.children:
             child.send_signal(signal.SIGHUP)
         for waiter in self._exit_waiters:
             if not waiter.done():
@@ -224,7 +224,7 @@ class VirtualProcess(SocketOwner):
     async def subprocess_exec(self, create_protocol: Any, *arguments: Any, **options: Any) -> Any:  # type: ignore[override]
         assert self.table.start_command, "this simulation has no commands"
         child = self.table.start_command(self, list(map(str, arguments)), options)
-        self._children.append(child)
+        self.children.append(child)
         transport, protocol = _ChildTransport(child), create_protocol()
         protocol.connection_made(transport)
         protocol.stdout.feed_eof()

@@ -66,6 +66,10 @@ class MainProcess(VirtualProcess):
         logging.disable()  # What killed processes would now log has never happened.
         _unwind_tasks(self.table)
         logging.disable(logging.NOTSET)
+        # aiohttp caches its applications, each of which would otherwise keep the whole simulation in memory.
+        while self.table.processes:
+            self.table.processes.pop().children.clear()
+        self.scheduler.timers.clear()
         gc.unfreeze()  # Each gateway worker has frozen the heap.
         gc.enable()
 

@@ -40,11 +40,11 @@ class Scheduler:
         self.random = Random(seed)
         self.ready: deque[Callback] = deque()
         self.sequence = itertools.count()
-        self._timers: list[tuple[float, int, Callback]] = []
+        self.timers: list[tuple[float, int, Callback]] = []
         self._trace = hashlib.sha256()
 
     def add_timer(self, due_time: float, callback: Callback) -> None:
-        heapq.heappush(self._timers, (due_time, next(self.sequence), callback))
+        heapq.heappush(self.timers, (due_time, next(self.sequence), callback))
 
     def extend_trace(self, content: bytes) -> None:
         """The time enters the digest too, and it depends on every earlier callback."""
@@ -78,9 +78,9 @@ class Scheduler:
     def run_until(self, is_done: Callable[[], object]) -> None:
         self.run_ready_callbacks()
         while not is_done():
-            if not self._timers:
+            if not self.timers:
                 raise RuntimeError("deadlock: no callback is ready and no timer is pending")
-            due_time, _, callback = heapq.heappop(self._timers)
+            due_time, _, callback = heapq.heappop(self.timers)
             if callback.function is not None:
                 self.now = max(self.now, due_time)
                 self.ready.append(callback)

@@ -72,7 +72,14 @@ class CatalogGroundTruth:
     def get_item_indexes(self, cache: Cache, rows: NDArray[np.integer]) -> NDArray[np.intp]:
         return np.array([self.get_item_index(cache, row) for row in rows.tolist()], np.intp)
 
-    def get_slate_indexes(self, cache: Cache) -> NDArray[np.intp]:
-        slots = (cache.slate or EMPTY_SLATE).slots
-        inline_rows = cache.library.slot_count + np.arange(np.count_nonzero(slots == NO_SLOT))
-        return self.get_item_indexes(cache, np.append(slots[slots < cache.library.slot_count], inline_rows))
+    def count_new_items(self, cache: Cache) -> tuple[int, int]:
+        """Return how many of the slate's items were inserted during the run, and how many it has in all."""
+        slate, library = cache.slate or EMPTY_SLATE, cache.library
+        numbers = np.append(
+            library.columns["item_number"][slate.slots[slate.slots < library.slot_count]],
+            slate.inline_items.columns["item_number"][: np.count_nonzero(slate.slots == NO_SLOT)],
+        )
+        # The first import numbers its items from 0.
+        return int(((numbers >= self.inventory.listed_count) & (numbers != NO_ITEM_NUMBER)).sum()), len(
+            numbers
+        )

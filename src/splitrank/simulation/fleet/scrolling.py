@@ -88,9 +88,9 @@ class Scroller:
     def count_new_items(self, cache: Cache) -> None:
         context, catalog = self._context, self._context.catalog
         if catalog.inserted_share and context.is_measured(get_unix_time()):
-            indexes = catalog.get_slate_indexes(cache)
-            context.statistics.add_total("new_items", int((indexes >= catalog.inventory.listed_count).sum()))
-            context.statistics.add_total("expected_new_items", len(indexes) * catalog.inserted_share)
+            new_count, item_count = catalog.count_new_items(cache)
+            context.statistics.add_total("new_items", new_count)
+            context.statistics.add_total("expected_new_items", item_count * catalog.inserted_share)
 
     def _show_viewport(self, intended_time: float) -> None:
         context, app, statistics = self._context, self._app, self._context.statistics

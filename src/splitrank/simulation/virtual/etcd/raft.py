@@ -24,6 +24,7 @@ class RaftMember:
 
     def __init__(self, log: MemberLog, apply_entry: Callable[[LogEntry], None]) -> None:
         self.log = log
+        self.member_id: int = log.metadata.member_id
         self.process = get_current_process()
         self.members: dict[int, Any] = {}  # etcd's `Member` messages, by identifier.
         self.removed_ids: set[int] = set()
@@ -33,10 +34,6 @@ class RaftMember:
         self._idle_tick_count = 0  # Since the last contact with the leader or, on the leader, with a quorum.
         self._match_indexes: dict[int, int] = {}
         self._scheduled_ids: set[int] = set()
-
-    @property
-    def member_id(self) -> int:
-        return int(self.log.metadata.member_id)
 
     @property
     def is_leader(self) -> bool:

@@ -92,6 +92,7 @@ class EtcdServer:
         urls = dict(entry.split("=") for entry in flags["initial-cluster"].split(","))
         if not raft.member_id:
             (self._bootstrap_group if flags["initial-cluster-state"] == "new" else self._join_group)(urls)
+            raft.member_id = self._log.metadata.member_id
         if not raft.member_id:
             return self._process.exit(1)
         raft.commit_entries(self._log.state.commit)
