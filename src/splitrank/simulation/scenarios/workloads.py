@@ -25,7 +25,7 @@ _CHILD_FAULTS = [(kind, "random") for kind in ("child_kill", "child_pause", "pac
 _DISASTER_FAULTS = [(kind, "random") for kind in ("machine_replacement", "majority_loss", "cluster_loss")]
 _FACTORS = {"disk_slow": [20, 200, 1000], "server_clock_step": [-172800, -60, 60, 172800]}
 _TRIGGERS = (None, "after_ack", "during_publication", "after_publication")
-_DURATION_SECONDS = 40.0
+_DURATION_SECONDS = 24.0
 
 
 def draw_faults(
@@ -59,9 +59,11 @@ def draw_faults(
 def draw_workload(rng: Random, seed: int) -> Workload:
     """Each seed repeats a few kinds of faults, which makes their rare combinations likely."""
     faults = rng.sample([*PROCESS_FAULTS, *DISK_LOSS_FAULTS, *_CHILD_FAULTS * 2], rng.randint(1, 5))
-    timeline = draw_faults(rng, faults, _DURATION_SECONDS, rng.choice((3, 5, 10)))
+    timeline = draw_faults(rng, faults, _DURATION_SECONDS, rng.choice((2, 4, 10)))
     disasters = rng.choices(_DISASTER_FAULTS, k=rng.choice((0, 0, 0, 1, 2)))
-    timeline += draw_faults(rng, disasters, _DURATION_SECONDS, 10)[: len(disasters)] if disasters else ()
+    timeline += (
+        draw_faults(rng, disasters, 1.5 * _DURATION_SECONDS, 10)[: len(disasters)] if disasters else ()
+    )
     # The checker assumes that the timeline makes every change of an item, and that none is lost.
     has_churn = not disasters and rng.random() < 0.3
     loss_fraction = rng.choice((0, 0.02, 0.1))
@@ -70,7 +72,7 @@ def draw_workload(rng: Random, seed: int) -> Workload:
             "seed": seed,
             "warmup_s": 1,
             "duration_s": _DURATION_SECONDS,
-            "drain_s": 10,
+            "drain_s": 6,
             "time_scale": 10,
         },
         "server": {"machine_count": rng.choice((3, 3, 3, 3, 3, 3, 3, 5))},
