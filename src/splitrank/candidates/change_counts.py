@@ -25,3 +25,9 @@ class ChangeCounts:
         change_count = self.count_changes(revision)
         step = 1 << max(change_count.bit_length() - 1 - precision_bits, 0)
         return self.revisions[bisect_left(self._totals, self._totals[-1] - change_count & -step)]
+
+
+def round_start(start_revision: int, end_revision: int) -> int:
+    """Round `start_revision` down by less than an eighth of its distance, so that devices share it."""
+    step = 1 << max((end_revision - start_revision).bit_length() - 4, 0)
+    return max(end_revision + (start_revision - end_revision & -step), 0)

@@ -56,7 +56,7 @@ def encode_details(step: LibraryStep, rows: RowCache, since_revision: int, block
     encoder = step.encoder
     changed_slots = step.find_slots(DETAIL_CHANGES, since_revision)
     changed_slots = changed_slots[changed_slots < block_count * BLOCK_SIZE]
-    revisions, positions = step.slot_revisions[:, changed_slots], list[int]()
+    revisions, positions = step.select_revisions(changed_slots), list[int]()
     for kind, (change, read_table) in enumerate(_ROW_KINDS):
         is_changed = revisions[change] > since_revision
         if kind:

@@ -1,5 +1,6 @@
 """Encoding one region's items, at one revision and in one feature space, as item tables."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property, lru_cache
@@ -15,7 +16,6 @@ from splitrank.catalog.view import (
     ITEMS,
     LOST_RELATIVES,
     OVERRIDE_DTYPE,
-    POPULARITY_OFFSETS,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
@@ -44,8 +44,8 @@ _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 _BUCKET_DTYPE = np.dtype(ATTRIBUTE_DTYPE.descr[1:])
 _REGIONAL_REVISION_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
 
-# When each slot last changed: a row for each Change, and a column for each slot.
-SlotRevisions = NDArray[np.uint64]
+# When each slot last changed: an array by slot for each Change. Regions and steps share equal arrays.
+SlotRevisions = list[NDArray[np.uint64]]
 
 
 class Change(IntEnum):
@@ -103,7 +103,7 @@ class Frames(NamedTuple):
 def find_changed_slots(
     revisions: SlotRevisions, since_revision: int, block_count: int = MAX_BLOCK_COUNT
 ) -> ChangedSlots:
-    is_changed = revisions[:, : block_count * BLOCK_SIZE] > since_revision
+    is_changed = np.stack([row[: block_count * BLOCK_SIZE] > since_revision for row in revisions])
     is_changed[Change.RELATED] |= is_changed[Change.LOST_RELATIVE]
     is_changed[1:] &= ~is_changed[Change.ITEM]
     return ChangedSlots(*map(np.flatnonzero, is_changed[: len(ChangedSlots._fields)]))
@@ -171,30 +171,37 @@ class FrameEncoder:
         """Return those of the whole catalog. An item may repeat."""
         return np.concatenate([self.view.list_changed_items(*each, since_revision) for each in self._sources])
 
+    def list_regional_changes(self) -> list[Change]:
+        """Return those in which this region may differ from the default one, if it has the same plan."""
+        changes = Change.AVAILABILITY, Change.PRICE
+        return [change for change in changes if self.view.get_chain("".join(self._sources[change])).tables]
+
     def read_slot_revisions(
-        self, slots: NDArray[np.uint16], previous: SlotRevisions | None = None
+        self,
+        slots: NDArray[np.uint16],
+        previous: SlotRevisions | None = None,
+        changes: Iterable[Change] = Change,
     ) -> SlotRevisions:
-        """Read the columns of `slots`, and copy the others from `previous`."""
-        shape = len(Change), len(self.plan.item_numbers)
-        revisions = np.zeros(shape, np.uint64) if previous is None else previous.copy()
-        item_numbers = self.plan.item_numbers[slots]
-
-        def read_revisions(name: str) -> NDArray[np.uint64]:
-            return self.view.get_chain(name).get_rows(item_numbers, REVISION_DTYPE)["revision"]
-
-        additional = {ITEMS: self.plan.revisions[slots], PRIORS: read_revisions(POPULARITY_OFFSETS)}
-        for row, (name, suffix) in zip(revisions, self._sources, strict=False):
-            values = np.maximum(read_revisions(name), additional.get(name, 0))
-            if suffix:
-                overrides = self.view.get_chain(name + suffix).get_rows(
-                    item_numbers, _REGIONAL_REVISION_DTYPE
-                )
-                values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
-            row[slots] = values
-        revisions[Change.ASSIGNMENT, slots] = additional[ITEMS]
-        base_revisions = read_edits(self.view, item_numbers)["base_revision"]
-        revisions[Change.WHOLE_ITEM, slots] = np.maximum(base_revisions, additional[ITEMS])
+        """Read `changes` of `slots`, and take everything else from `previous`."""
+        revisions = list(previous or [np.zeros(len(self.plan.item_numbers), np.uint64)] * len(Change))
+        for change in changes if len(slots) else ():
+            if ((values := self._read_revisions(change, slots)) != revisions[change][slots]).any():
+                revisions[change] = revisions[change].copy()
+                revisions[change][slots] = values
         return revisions
+
+    def _read_revisions(self, change: Change, slots: NDArray[np.uint16]) -> NDArray[np.uint64]:
+        item_numbers, assignments = self.plan.item_numbers[slots], self.plan.revisions[slots]
+        if change == Change.ASSIGNMENT:
+            return assignments
+        if change == Change.WHOLE_ITEM:
+            return np.asarray(np.maximum(read_edits(self.view, item_numbers)["base_revision"], assignments))
+        name, suffix = self._sources[change]
+        values = self.view.get_chain(name).get_rows(item_numbers, REVISION_DTYPE)["revision"]
+        if suffix:
+            overrides = self.view.get_chain(name + suffix).get_rows(item_numbers, _REGIONAL_REVISION_DTYPE)
+            values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
+        return np.maximum(values, assignments) if change == Change.ITEM else values
 
     def encode_block(self, block_index: int, count: int = 1) -> Frames:
         slots = self._list_visible_slots(block_index, count)

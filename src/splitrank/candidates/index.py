@@ -20,7 +20,7 @@ from splitrank.candidates.fields import encode_cursor, encode_prefix
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem, OrderIndex
 from splitrank.candidates.slates import CatalogCounts, CompactSlateBuilder, SlateBuilder
-from splitrank.candidates.steps import LibraryStep, compute_step
+from splitrank.candidates.steps import LibraryStep, compute_step, read_library
 from splitrank.candidates.variants import FeedVariant
 from splitrank.catalog.view import DEFAULT_REGION, CatalogView
 from splitrank.environment import get_cpu_time, get_monotonic_time
@@ -140,7 +140,7 @@ class CandidateIndex:
         for slates in (region.slates, region.compact_slates):
             slates.follow_library(self.state.counts, step.changed_items)
 
-    def _take_region(self, name: str) -> _Region | None:
+    def _take_region(self, name: str, default: LibraryStep | None) -> _Region | None:
         for sibling in self._siblings:
             if (
                 sibling.state.catalog_id == self.state.catalog_id
@@ -150,21 +150,25 @@ class CandidateIndex:
                 sibling._current_regions.clear()
                 region = sibling._regions.pop(name)
                 region.library.set_feature_space(self.feature_space)
-                self._apply_step(
-                    region, compute_step(region.library.last_step, self.state.view, self.revision)
-                )
+                last_step = region.library.last_step
+                self._apply_step(region, compute_step(last_step, self.state.view, self.revision, default))
                 return region
         return None
 
     def _follow_region(self, token_region: bytes) -> _Region:
         catalog_id, revision, view, counts, _ = self.state
         name = token_region.decode() if token_region.decode() in view.named_regions else DEFAULT_REGION
-        if region := self._regions.get(name) or self._take_region(name):
+        default = None
+        if name != DEFAULT_REGION:
+            default = (self._current_regions.get(b"") or self._follow_region(b"")).library.last_step
+        if region := self._regions.get(name) or self._take_region(name, default):
             library, slates, compact_slates, *_ = region
             if library.encoder.view is not view:
-                self._apply_step(region, compute_step(library.last_step, view, revision))
+                self._apply_step(region, compute_step(library.last_step, view, revision, default))
         else:
-            library = RegionLibrary(view, revision, name, self.feature_space, self._budget)
+            library = RegionLibrary(
+                read_library(view, revision, name, self.feature_space, default), self._budget
+            )
             slates, compact_slates = SlateBuilder(library, counts), CompactSlateBuilder(library, counts)
         library_id = catalog_id + token_region
         fields = encode_fields(

@@ -25,15 +25,13 @@ from splitrank.candidates.frames import (
     Change,
     FrameEncoder,
     Frames,
-    Plan,
     deflate_vectors,
     find_changed_slots,
 )
 from splitrank.candidates.offers import OFFER_CHANGES, OfferOverlay, list_offer_overlays
 from splitrank.candidates.overlays import OverlayCache, OverlayKey
-from splitrank.candidates.steps import LibraryStep, read_library
+from splitrank.candidates.steps import LibraryStep
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
-from splitrank.catalog.view import CatalogView
 from splitrank.environment import get_monotonic_time
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT
 
@@ -63,9 +61,7 @@ class RegionLibrary:
     encoder: FrameEncoder
     last_step: LibraryStep
 
-    def __init__(
-        self, view: CatalogView, revision: int, region: str, feature_space: bytes, budget: EncodingBudget
-    ) -> None:
+    def __init__(self, step: LibraryStep, budget: EncodingBudget) -> None:
         self.budget = budget
         self.is_available = np.zeros(MAX_BLOCK_COUNT * BLOCK_SIZE, np.bool_)
         self._block_revisions = np.zeros(
@@ -78,10 +74,8 @@ class RegionLibrary:
         self._vector_overlays = OverlayCache[Frames](budget)
         self._offers = OverlayCache[OfferOverlay](budget)
         self._rows: RowCache = {}
-        self._fill_revision, self._fill_revision_expiry = revision, 0.0
-        self.apply_step(
-            read_library(FrameEncoder(view, revision, region, feature_space, Plan(*view.get_plan(region))))
-        )
+        self._fill_revision, self._fill_revision_expiry = 0, 0.0
+        self.apply_step(step)
 
     def set_feature_space(self, feature_space: bytes) -> None:
         """Cached frames get the vectors of `feature_space` when they are next used."""
@@ -95,7 +89,7 @@ class RegionLibrary:
         # The previous encoder would keep the files of its view mapped.
         self.last_step = step._replace(previous=None, changed_items=np.zeros(0, np.uint32))
         self.encoder = step.encoder
-        plan, revisions = step.encoder.plan, step.slot_revisions[:, step.changed_slots]
+        plan, revisions = step.encoder.plan, step.select_revisions(step.changed_slots)
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
         self._detail_logs: dict[int, DetailLog] = {}  # By block count.
@@ -106,9 +100,11 @@ class RegionLibrary:
         self._vector_overlays.max_bytes = max_bytes // 16
         np.maximum.at(self._block_revisions, step.changed_slots // BLOCK_SIZE, revisions.max(axis=0))
         counted_revisions = self._change_counts.revisions
-        if counted_revisions[0] != self.first_revision or len(counted_revisions) > step.slot_revisions.size:
+        if counted_revisions[0] != self.first_revision or len(counted_revisions) > len(Change) * len(
+            plan.revisions
+        ):
             self._reset_counts(self.first_revision)
-            revisions = step.slot_revisions
+            revisions = step.select_revisions(slice(None))
         self._change_counts.add_changes(revisions[: Change.WHOLE_ITEM])
         self._offer_counts.add_changes(revisions[OFFER_CHANGES])
         self.detail_counts.add_changes(revisions[DETAIL_CHANGES])

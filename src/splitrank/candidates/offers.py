@@ -1,14 +1,13 @@
 """A library's changes of prices and stock, and its emptied slots, as fields of a compact response."""
 
-import re
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
 from collections.abc import Sequence
-from functools import lru_cache, partial
+from functools import partial
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.frames import Change, FrameEncoder
@@ -28,7 +27,7 @@ _CHUNK_ROW_COUNT = 512
 _PRECISION_BITS = 5, 1
 _MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
 _MAX_FORMAT_COUNT = 4  # Combinations of a currency and decimal digits in a chunk.
-_PRICE_PATTERN = re.compile(rb"(0|[1-9][0-9]*)(?:\.([0-9]{1,9}))?")
+_MAX_PRICE_LENGTH = 11
 
 
 class OfferOverlay(NamedTuple):
@@ -68,7 +67,7 @@ def list_offer_overlays(
         else:
             cache.require_idle(key)
             slots = step.find_slots(OFFER_CHANGES, key[0])
-            is_changed = step.slot_revisions[:, slots] > key[0]
+            is_changed = step.select_revisions(slots) > key[0]
             encode = partial(_encode_offers, step, slots, is_changed)
             overlay = cache.encode_overlay(key, len(slots), encode)
         overlays.append(overlay)
@@ -76,13 +75,16 @@ def list_offer_overlays(
     return overlays
 
 
-@lru_cache(maxsize=1 << 15)
-def _parse_price(price: bytes) -> tuple[int, int]:
-    """Return the units and the decimal digits; or (0, -1) if they would not reproduce `price`."""
-    match = _PRICE_PATTERN.fullmatch(price)
-    if not match or (units := int(price.replace(b".", b""))) > MAX_RICE_VALUE:
-        return 0, -1
-    return units, len(match[2] or b"")
+def _parse_prices(prices: NDArray[np.bytes_]) -> tuple[NDArray[np.int64], IndexArray, MaskArray]:
+    """Return the units, the decimal digits, and whether those reproduce the text."""
+    lengths, points = np.strings.str_len(prices), np.strings.find(prices, b".")
+    digits = prices.astype(f"S{_MAX_PRICE_LENGTH}").view(np.int8).reshape(len(prices), -1) - ord("0")
+    units = np.zeros(len(prices), np.int64)
+    for column in digits.T[: lengths.max()]:
+        units = np.where(column >= 0, 10 * units + column, units)
+    has_leading_zero = (digits[:, 0] == 0) & (digits[:, 1] >= 0)
+    is_exact = (lengths > 0) & (lengths <= _MAX_PRICE_LENGTH) & (units <= MAX_RICE_VALUE) & ~has_leading_zero
+    return units, np.where(points < 0, 0, lengths - points - 1), is_exact
 
 
 def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, Any]]:
@@ -91,25 +93,20 @@ def _encode_prices(encoder: FrameEncoder, slots: IndexArray) -> list[dict[str, A
     rows = encoder.view.get_regional_rows(
         PRICES, encoder.region, encoder.plan.item_numbers[slots], PRICE_DTYPE
     )
-    formats, other_slots = defaultdict[tuple[bytes, int], list[tuple[int, int]]](list), []
-    columns = slots.tolist(), rows["price"].tolist(), rows["currency"].tolist(), rows["sale_price"].tolist()
-    for slot, price, currency, sale_price in zip(*columns, strict=True):
-        units, digits = _parse_price(price)
-        if (
-            sale_price
-            or digits < 0
-            or (len(formats) == _MAX_FORMAT_COUNT and (currency, digits) not in formats)
-        ):
-            other_slots.append(slot)
-        else:
-            formats[currency, digits].append((slot, units))
-    messages: list[dict[str, Any]] = []
-    for (currency, digits), pairs in formats.items():
-        priced_slots, prices = np.array(pairs).T
-        lists = {"priced_slots": encode_slot_list(priced_slots), "prices": encode_rice_list(prices)}
-        messages.append(lists | {"decimal_digits": digits, "currency": currency.decode()})
-    if other_slots:
-        messages.append({"table": read_frame(encode_table(encoder.read_prices(np.array(other_slots))))[0]})
+    units, digit_counts, is_regular = _parse_prices(rows["price"])
+    is_regular &= np.strings.str_len(rows["sale_price"]) == 0
+    messages, is_unsent = list[dict[str, Any]](), np.ones(len(slots), np.bool_)
+    while len(messages) < _MAX_FORMAT_COUNT and (is_candidate := is_regular & is_unsent).any():
+        currency, digit_count = (column[is_candidate.argmax()] for column in (rows["currency"], digit_counts))
+        is_selected = is_candidate & (rows["currency"] == currency) & (digit_counts == digit_count)
+        lists = {
+            "priced_slots": encode_slot_list(slots[is_selected]),
+            "prices": encode_rice_list(units[is_selected]),
+        }
+        messages.append(lists | {"decimal_digits": int(digit_count), "currency": currency.decode()})
+        is_unsent &= ~is_selected
+    if is_unsent.any():
+        messages.append({"table": read_frame(encode_table(encoder.read_prices(slots[is_unsent])))[0]})
     return messages
 
 

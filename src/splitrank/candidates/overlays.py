@@ -10,7 +10,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 
-_ENTRY_BYTES = 256  # The memory of an empty entry.
+ENTRY_BYTES = 512  # The memory of an empty entry.
 _MAX_INLINE_ROW_COUNT = 1000  # About 1 ms. A larger overlay is encoded outside the event loop.
 
 
@@ -47,7 +47,7 @@ class OverlayCache(Generic[_OverlayT]):
         entries = self.entries
         while entries and (key in entries or self._byte_count > self.max_bytes):
             evicted = entries.pop(key if key in entries else next(iter(entries)))
-            self._byte_count -= len(evicted.content) + _ENTRY_BYTES
+            self._byte_count -= len(evicted.content) + ENTRY_BYTES
         entries[key] = overlay
-        self._byte_count += len(overlay.content) + _ENTRY_BYTES
+        self._byte_count += len(overlay.content) + ENTRY_BYTES
         return overlay

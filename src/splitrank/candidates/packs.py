@@ -10,8 +10,10 @@ from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple
 
+from splitrank.candidates.change_counts import round_start
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, deflate_vectors, find_changed_slots
+from splitrank.candidates.overlays import ENTRY_BYTES
 from splitrank.catalog.segments import Segment
 from splitrank.catalog.view import (
     DICTIONARY,
@@ -45,7 +47,6 @@ _MIN_TAIL_ROW_COUNT, _MAX_TAIL_ROW_COUNT, _ITEMS_PER_TAIL_ROW = 1 << 13, 1 << 15
 _DETAIL_ROW_WEIGHT = 8
 _MAX_PENDING_COUNT = 64
 _MAX_TIME_FRACTION = 0.2
-_ENTRY_BYTES = 1024
 _NAME_PATTERN = re.compile(
     r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[2-7][0-9a-f]){0,16})"
 )
@@ -76,12 +77,6 @@ class Pack(NamedTuple):
     digest: bytes
     reference_field: bytes
     block_count: int  # That of its key, but at most that of the checkpoint's library.
-
-
-def round_start(start_revision: int, end_revision: int) -> int:
-    """Round `start_revision` down by less than an eighth of its distance, so that devices share a pack."""
-    step = 1 << max((end_revision - start_revision).bit_length() - 4, 0)
-    return max(end_revision + (start_revision - end_revision & -step), 0)
 
 
 def parse_pack_name(name: str) -> PackKey | None:
@@ -142,7 +137,7 @@ def _encode_pack(view: CatalogView, key: PackKey) -> Pack:
     block_count = min(key.block_count, plan.block_count)
     if key.kind == PackKind.DETAILS:
         revisions = encoder.read_slot_revisions(plan.sorted_slots)
-        revisions[Change.LOST_RELATIVE] = 0  # The offers have deleted those.
+        revisions[Change.LOST_RELATIVE] = revisions[Change.RELATED]  # The offers delete lost relatives.
         changed = find_changed_slots(revisions, max(key.start, encoder.first_revision), block_count)
         no_slots = changed.items[:0]
         frames = encoder.encode_overlay(
@@ -193,7 +188,7 @@ class PackStore:
         return self._checkpoints.get(revision) or self._retained.get(revision, (0, []))[1]
 
     def _delete_pack(self, key: PackKey) -> None:
-        self._byte_count -= _ENTRY_BYTES + len(self._packs.pop(key).content)
+        self._byte_count -= ENTRY_BYTES + len(self._packs.pop(key).content)
 
     def read_pack(self, path: str) -> bytes | None:
         """Return the content for the path of a request, like `get_pack`."""
@@ -239,5 +234,5 @@ class PackStore:
         while self._byte_count > _MAX_CACHED_BYTES:
             self._delete_pack(next(iter(self._packs)))
         self._packs[key] = pack
-        self._byte_count += _ENTRY_BYTES + len(pack.content)
+        self._byte_count += ENTRY_BYTES + len(pack.content)
         return pack

@@ -10,7 +10,7 @@ from splitrank.candidates.index import CandidateIndex, CatalogState
 from splitrank.candidates.ordered_items import OrderIndex
 from splitrank.candidates.packs import PackStore
 from splitrank.candidates.slates import CatalogCounts
-from splitrank.candidates.steps import compute_step
+from splitrank.candidates.steps import compute_steps
 from splitrank.catalog.blobs import BlobStore
 from splitrank.catalog.head import HEAD_KEY, CatalogHead, decode_head
 from splitrank.catalog.revisions import RevisionBuilder
@@ -76,8 +76,7 @@ class CatalogReplica(KeyFollower):
         previous = {tag: index.list_active_steps(view) for tag, index in self._indexes.items()}
         steps = await asyncio.to_thread(
             lambda: {
-                tag: [compute_step(each, view, head.revision) for each in last_steps]
-                for tag, last_steps in previous.items()
+                tag: compute_steps(last_steps, view, head.revision) for tag, last_steps in previous.items()
             }
         )
         new_indexes = {

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Sequence
 from functools import lru_cache
 from itertools import zip_longest
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import msgspec
 import numpy as np
@@ -18,7 +19,8 @@ from splitrank.candidates.frames import encode_references
 from splitrank.candidates.library import RegionLibrary
 from splitrank.candidates.ordered_items import OrderedItem
 from splitrank.catalog.pages import MAX_PAGE_COUNT, PAGE_SIZE, PREFIX_BLOCK_COUNTS, SLATE_SIZE, Page, PageSets
-from splitrank.catalog.view import PAGES, SINGLE_KEY, Availability, ItemNumbers
+from splitrank.catalog.segments import Table
+from splitrank.catalog.view import PAGES, Availability, ItemNumbers
 from splitrank.model.arrays import IndexArray
 from splitrank.protocol.integers import encode_rice_list, encode_slot_list
 from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncResponse
@@ -68,6 +70,16 @@ class _Group(NamedTuple):
 
 _EMPTY_GROUP = _Group(b"", b"")
 
+_decode_page_sets = lru_cache(maxsize=32)(msgspec.msgpack.Decoder(PageSets).decode)
+_page_sets: WeakKeyDictionary[Table, PageSets] = WeakKeyDictionary()
+
+
+def _decode_pages(table: Table) -> PageSets:
+    """Return the same object for all regions with these pages, also after their segment is merged."""
+    if table not in _page_sets:
+        _page_sets[table] = _decode_page_sets(table.get_contents(slice(1))[0])
+    return _page_sets[table]
+
 
 class SlateBuilder:
     _max_inline_group_bytes = 100_000
@@ -75,7 +87,6 @@ class SlateBuilder:
     def __init__(self, library: RegionLibrary, counts: CatalogCounts) -> None:
         self._library = library
         self._encoder = library.encoder
-        self._encoded_pages = b""
         self._page_sets: PageSets = {}
         self._pages: dict[tuple[int, int], tuple[_Group, IndexArray]] = {}
         self._checked_pages: dict[tuple[int, int], _Group] = {}  # Those known to be full at this revision.
@@ -93,12 +104,9 @@ class SlateBuilder:
         self._encoder, self._checked_pages = encoder, {}
         self._page_selections: dict[int, tuple[int, int, Sequence[Page]]] = {}  # By block count.
         view = encoder.view
-        encoded_pages = view.get_chain(PAGES + view.get_plan_region(encoder.region)).get_contents(SINGLE_KEY)[
-            0
-        ]
-        if encoded_pages != self._encoded_pages or encoder.plan is not old.plan:
-            self._encoded_pages, self._pages = encoded_pages, {}
-            self._page_sets = msgspec.msgpack.decode(encoded_pages, type=PageSets)
+        pages = _decode_pages(view.get_chain(PAGES + view.get_plan_region(encoder.region)).tables[-1])
+        if pages is not self._page_sets or encoder.plan is not old.plan:
+            self._page_sets, self._pages = pages, {}
         if self._library.last_step.categories is not self._categories:
             self._categories, self._category_groups = self._library.last_step.categories, {}
         if (
@@ -107,9 +115,9 @@ class SlateBuilder:
             or len(changed_items) > _MAX_TRACKED_CHANGE_COUNT
         ):
             self._discard_groups()
-        else:
-            for item_number in changed_items.tolist():
-                for key in self._group_keys.pop(item_number, ()):
+        elif self._group_keys:
+            for item_number in self._group_keys.keys() & changed_items.tolist():
+                for key in self._group_keys.pop(item_number):
                     self._groups.pop(key, None)
 
         # Groups of new items are keyed by their range. It is renewed when it has grown by a quarter.

@@ -48,6 +48,12 @@ _TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|[^\W_\u3040-\u30ff\u3
 Matrix = NDArray[np.float32]
 
 
+def _round_to_four_levels(unit_vectors: Matrix) -> Matrix:
+    """Steps are one standard deviation. Vectors then compress to half; see journal/packs.md."""
+    scale = VECTOR_DIMENSION**0.5
+    return np.asarray((np.clip(np.floor(unit_vectors * scale), -2, 1) + 0.5) / scale)
+
+
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ItemEncoder:
     """Fitted once per feature space; later items, brands and categories encode into the same space."""
@@ -81,7 +87,7 @@ class ItemEncoder:
         vectors = np.zeros((len(items), VECTOR_DIMENSION // 2), np.uint8)
         for start in range(0, len(items), _BATCH_SIZE):
             batch = slice(start, start + _BATCH_SIZE)
-            vectors[batch] = pack_vectors(self._compute_vectors(items[batch]))
+            vectors[batch] = pack_vectors(_round_to_four_levels(self._compute_vectors(items[batch])))
         return vectors
 
     def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitrank.candidates.variants import CampaignSet, FeedVariant
+from splitrank.candidates.variants import CampaignTracker, FeedVariant
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.experiments import MAX_ARM_COUNT, Arm, ArmAssigner
 from splitrank.feed_settings.records import (
@@ -114,25 +114,28 @@ class VariantSelector:
             for name in each.segments
         }
         self._variants: dict[tuple[int, int | None, str | None, bytes], FeedVariant] = {}
-        self._regional_variants: dict[bytes, FeedVariant] = {}  # Used if nothing else distinguishes devices.
-        self._campaign_sets: dict[tuple[bytes, tuple[str, ...]], CampaignSet] = {}
+        self._regions = {
+            name.encode() for each in served.settings.campaigns.values() for name in each.regions
+        }
+        self._common_variant: FeedVariant | None = None  # Set if nothing distinguishes devices.
+        self._campaigns = CampaignTracker(served.settings.campaigns)
 
     def select_variant(self, claims: TokenClaims) -> FeedVariant:
-        if variant := self._regional_variants.get(claims.region):
+        if variant := self._common_variant:
             return variant
         key = (
             self._assign_arms(claims.unit_code) if self._experiments else 0,
             claims.arm_code,
             self._segments.get(claims.segment_code),
-            claims.region,
+            claims.region if claims.region in self._regions else b"",
         )
         variant = self._variants.get(key)
         if variant is None:
             if len(self._variants) >= _MAX_VARIANT_COUNT:
                 del self._variants[next(iter(self._variants))]
             variant = self._variants[key] = self._create_variant(*key)
-            if not (self._experiments or self._segments) and len(self._variants) < _MAX_VARIANT_COUNT:
-                self._regional_variants[claims.region] = variant
+            if not (self._experiments or self._segments or self._regions):
+                self._common_variant = variant
         return variant
 
     def _list_arms(self, arm_digits: int, arm_code: int | None) -> dict[str, Arm]:
@@ -158,15 +161,13 @@ class VariantSelector:
         (settings, manifests, _), controls, feature_space = self.inputs
         arms = self._list_arms(arm_digits, arm_code)
         arm_paths = {f"{name}/{arm.name}" for name, arm in arms.items()}
-        campaigns = {
-            name: each
-            for name, each in settings.campaigns.items()
+        campaign_indexes = tuple(
+            index
+            for index, each in enumerate(settings.campaigns.values())
             if (not each.regions or region.decode() in each.regions)
             and (not each.segments or segment in each.segments)
             and (not each.arms or arm_paths.intersection(each.arms))
-        }
-        if (set_key := (region, tuple(campaigns))) not in self._campaign_sets:
-            self._campaign_sets[set_key] = CampaignSet(campaigns)
+        )
         frozen = next((manifests[arm.frozen_version] for arm in arms.values() if arm.frozen_version), None)
         rules = FeedRules(
             arms=tuple(ArmAssignment(name, arm.name) for name, arm in arms.items()),
@@ -181,5 +182,5 @@ class VariantSelector:
         )
         excluded_sources = {source for arm in arms.values() for source in arm.excluded_sources}
         return FeedVariant(
-            rules, settings.revision, self._campaign_sets[set_key], excluded_sources, switch_fields
+            rules, settings.revision, self._campaigns, campaign_indexes, excluded_sources, switch_fields
         )
