@@ -33,7 +33,7 @@ import { encodeMessage } from "../src/protocol/wire.js";
 import { listServerOrder, retrieveRows } from "../src/model/retrieval.js";
 import { computeCrc32, computeDigest, readOrSkip } from "../src/protocol/framing.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
-import { decodeSyncBody } from "../src/protocol/tables.js";
+import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/timing.js";
 import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
@@ -43,8 +43,8 @@ import { fromHex, toHex, toSnakeCase } from "./support.js";
 const renameKeys = (value: object) =>
   Object.fromEntries(Object.entries(value).map(([key, each]) => [toSnakeCase(key), each]));
 
-function installResponse(cache: Cache, body: string): Cache {
-  const decoded = runSteps(decodeSyncBody(fromHex(body)));
+function installResponse(cache: Cache, body: string, packs: string[] = []): Cache {
+  const decoded = runSteps(decodeSyncBody(fromHex(body), packs.map(fromHex)));
   return runSteps(applySyncResponse(cache, decoded, decoded.response.unixTime));
 }
 

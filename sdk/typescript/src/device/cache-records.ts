@@ -1,7 +1,7 @@
 /** The stored form of the cache. The cursor's record holds a checksum of each record that belongs to it. */
 
 import { type Block, PART_NAMES, alignRecord, computeChecksum } from "./library.js";
-import { type Cache, EMPTY_CACHE, limitBlocks, selectWeights } from "./cache.js";
+import { type Cache, EMPTY_CACHE, limitBlocks, listHeldBlocks, selectWeights } from "./cache.js";
 import { Model, SyncResponse } from "../protocol/messages.js";
 import { FORMAT_1_KEYS, loadFormat1Cache } from "./migration.js";
 import { decodeMessage, encodeMessage } from "../protocol/wire.js";
@@ -56,7 +56,7 @@ export function* encodeCacheChanges(stored: Records, cache: Cache): Steps<Record
   for (const key in stored)
     if (BLOCK_KEY_PATTERN.test(key) || FORMAT_1_KEYS.includes(key)) records[key] = NO_BYTES;
   const blockChecksums = [];
-  for (const [prefix, blocks] of Object.entries({ inline: inlineBlocks, library: cache.blocks })) {
+  for (const [prefix, blocks] of Object.entries({ inline: inlineBlocks, library: listHeldBlocks(cache) })) {
     for (const [index, block] of blocks.entries()) {
       block.forEach((record, part) => (records[getBlockKey(prefix, index, part)] = record));
       blockChecksums.push(block.map((record) => getChecksum(record)));

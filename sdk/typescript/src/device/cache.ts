@@ -1,11 +1,15 @@
 /** The installed model, library and slate, and the rules by which a sync response replaces them. */
 
-import { type Block, EMPTY_BLOCK, VECTORS, applyUpdates } from "./library.js";
+import { type Block, COLUMNS, EMPTY_BLOCK, VECTORS, applyUpdates, readValues } from "./library.js";
 import { BLOCK_SIZE, MAX_BLOCK_COUNT, type Model, SyncResponse } from "../protocol/messages.js";
 import { NO_BYTES, areBytesEqual, check, computeDigest } from "../protocol/framing.js";
-import type { SyncBody, Table } from "../protocol/tables.js";
+import type { SyncBody } from "../protocol/sync-body.js";
+import type { Table } from "../protocol/tables.js";
 import type { Steps } from "./timing.js";
 import { getUsableWeights } from "../model/weights.js";
+
+const MAX_SERVER_SCORE = 510;
+const EMPTY_BULK = { model: undefined, halfWeights: NO_BYTES, displayDictionary: NO_BYTES, promotedUpdates: NO_BYTES, outcomes: [], offers: [], rows: NO_BYTES, groups: [] };
 
 /** In server order. */
 export interface Slate {
@@ -25,7 +29,8 @@ export interface Cache {
   model?: Model;
   weights?: number[]; // Present if this SDK can apply the model to the items.
   dictionary: Uint8Array;
-  blocks: Block[];
+  blocks: Block[]; // Those that may be shown.
+  hiddenBlocks?: Block[]; // They follow `blocks`.
   slate?: Slate;
 }
 
@@ -47,11 +52,16 @@ export const getReportedFeatureSpace = (cache: Cache) =>
 export const selectWeights = (model: Model, frozenModel = model) =>
   areBytesEqual(frozenModel.featureSpace, model.featureSpace) ? getUsableWeights(frozenModel) : undefined;
 
+export const listHeldBlocks = ({ blocks, hiddenBlocks = [] }: Cache) => [...blocks, ...hiddenBlocks];
+
 /** Return `cache` with at most `maxCount` blocks, and a cursor that says so. */
 export function limitBlocks(cache: Cache, maxCount: number): Cache {
-  const blocks = cache.blocks.slice(0, maxCount);
-  const vectorBlockCount = Math.min(cache.cursor.vectorBlockCount, blocks.length);
-  return { ...cache, blocks, cursor: { ...cache.cursor, blockCount: blocks.length, vectorBlockCount } };
+  const blocks = listHeldBlocks(cache).slice(0, maxCount);
+  const blockCount = blocks.length;
+  const hiddenBlocks = blocks.splice(cache.cursor.blockCount - cache.cursor.hiddenBlockCount);
+  const vectorBlockCount = Math.min(cache.cursor.vectorBlockCount, blockCount);
+  const cursor = { ...cache.cursor, blockCount, vectorBlockCount, hiddenBlockCount: hiddenBlocks.length };
+  return { ...cache, blocks, hiddenBlocks, cursor };
 }
 
 /** Return `cache` without what followed from the token's orders, segment and experiment unit. */
@@ -67,11 +77,19 @@ export function removePersonalization(cache: Cache): Cache {
 const resizeBlocks = (blocks: Block[], slotCount: number) =>
   Array.from({ length: Math.ceil(slotCount / BLOCK_SIZE) }, (_, index) => blocks[index] ?? EMPTY_BLOCK);
 
+function computeCompactScore(group: Table, row: number, blocks: Block[]): number {
+  const slot = group.slots?.[row] ?? Infinity;
+  const popularity = slot < blocks.length * BLOCK_SIZE ? readValues(blocks, COLUMNS.popularity, slot)[0] : group.popularity?.[row];
+  return Math.min(Math.max((popularity ?? 0) + group.scoreOffsets![row], 0), MAX_SERVER_SCORE);
+}
+
+/** `groupScores` belong to the leading `groups`. The others are compact, and need the `libraryBlocks`. */
 export function* createSlate(
   groups: Table[],
   groupScores: ArrayLike<number>,
   dictionary: Uint8Array,
   promotedBlocks: Block[] = [],
+  libraryBlocks: Block[] = [],
 ): Steps<Slate> {
   const inlineTables: Table[] = [];
   const referencesByScore: number[][] = [];
@@ -79,10 +97,10 @@ export function* createSlate(
   groups.forEach((group, groupIndex) => {
     const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
     if (!group.slots) inlineTables.push({ ...group, slots });
-    for (let row = 0; row < group.rowCount; row++)
-      (referencesByScore[groupScores[groupIndex] + group.score![row]] ??= []).push(
-        group.slots ? slots[row] : ~slots[row],
-      );
+    for (let row = 0; row < group.rowCount; row++) {
+      const score = group.score ? groupScores[groupIndex] + group.score[row] : computeCompactScore(group, row, libraryBlocks);
+      (referencesByScore[score] ??= []).push(group.slots ? slots[row] : ~slots[row]);
+    }
   });
   return {
     scores: referencesByScore.flatMap((references, score) => references.map(() => score)).reverse(),
@@ -117,18 +135,19 @@ export function* applySyncResponse(
   const { featureSpace } = model;
   check(
     [...updates, ...groups, ...promotedUpdates].every(
-      (table) => !table.vector || areBytesEqual(table.featureSpace!, featureSpace),
+      (table) => !table.vector || areBytesEqual(table.featureSpace ?? featureSpace, featureSpace),
     ),
     `a table's vectors lack the feature_space of version ${modelVersion}`,
   );
+  const previousBlocks = listHeldBlocks(previous);
   check(
-    keptBlockCount <= previous.blocks.length,
-    `kept_block_count ${keptBlockCount} exceeds ${previous.blocks.length}`,
+    keptBlockCount <= previousBlocks.length,
+    `kept_block_count ${keptBlockCount} exceeds ${previousBlocks.length}`,
   );
   const isSameSpace = areBytesEqual(featureSpace, previous.featureSpace);
   const dictionary = keptBlockCount > 0 ? previous.dictionary : response.displayDictionary;
   const blocks = Array.from({ length: Math.min(response.blockCount, maxBlockCount) }, (_, index) => {
-    const block = index < keptBlockCount ? previous.blocks[index] : EMPTY_BLOCK;
+    const block = index < keptBlockCount ? previousBlocks[index] : EMPTY_BLOCK;
     return isSameSpace ? block : block.map((record, part) => (part === VECTORS ? NO_BYTES : record));
   });
   const keepsRules =
@@ -140,9 +159,11 @@ export function* applySyncResponse(
     dictionary,
   );
   const isTrainingEnabled = response.isTrainingEnabled && !rules?.frozenModel;
-  const omitted = { model: undefined, displayDictionary: NO_BYTES, promotedUpdates: NO_BYTES, outcomes: [] };
+  const keepsGateways = response.continuation.length > 0 && response.gateways.length === 0;
+  const { gateways } = keepsGateways ? previous.cursor : response;
+  const heldBlocks = yield* applyUpdates(blocks, updates, dictionary);
   const cache = {
-    cursor: { ...response, ...omitted, rules, isTrainingEnabled },
+    cursor: { ...response, ...EMPTY_BULK, gateways, rules, isTrainingEnabled },
     featureSpace,
     slateCounter: previous.slateCounter + 1,
     clockOffset: (response.unixTime || unixTime) - unixTime,
@@ -150,8 +171,8 @@ export function* applySyncResponse(
     model,
     weights: selectWeights(model, rules?.frozenModel),
     dictionary,
-    blocks: yield* applyUpdates(blocks, updates, dictionary),
-    slate: yield* createSlate(groups, response.groupScores, dictionary, promotedBlocks),
+    blocks: heldBlocks,
+    slate: yield* createSlate(groups, response.groupScores, dictionary, promotedBlocks, heldBlocks),
   };
   return limitBlocks(cache, maxBlockCount);
 }

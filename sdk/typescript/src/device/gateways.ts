@@ -36,17 +36,20 @@ export class GatewayList {
 
   /** Adopt a server's list. `current` stays first, unless the list dropped it or has a new first entry. */
   setListed(urls = this.listed, current = ""): void {
-    const isTlsRequired = this.configured.every((url) => parseEndpoint(url)!.isTls);
-    const isUsable = (url: string) => (isTlsRequired ? parseEndpoint(url)?.isTls : parseEndpoint(url));
     const [previous, listed] = [
       this.listed,
-      (this.listed = urls.filter(isUsable).slice(0, MAX_GATEWAY_COUNT)),
+      (this.listed = urls.filter((url) => this.isUsable(url)).slice(0, MAX_GATEWAY_COUNT)),
     ];
     const isDropped = !listed.includes(current) && (previous.length === 0 || previous.includes(current));
     if (isDropped || (previous.length > 0 && previous[0] !== listed[0])) current = "";
     const unlisted = this.configured.filter((url) => !listed.includes(url));
     const all = [...listed.slice(0, 2), ...unlisted.slice(0, 1), ...listed.slice(2), ...unlisted.slice(1)];
     this.ordered = [...all.filter((url) => url === current), ...all.filter((url) => url !== current)];
+  }
+
+  isUsable(url: string): boolean {
+    const endpoint = parseEndpoint(url);
+    return !!endpoint && (endpoint.isTls || !this.configured.every((each) => parseEndpoint(each)!.isTls));
   }
 
   /** If `url` is first, put a random other one first. */

@@ -1,7 +1,7 @@
 /** Keeping the stored library within the app's limits and the free storage. */
 
 import type { Block } from "./library.js";
-import { type Cache, limitBlocks } from "./cache.js";
+import { type Cache, limitBlocks, listHeldBlocks } from "./cache.js";
 import { BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT } from "../protocol/messages.js";
 import type { Settings } from "./options.js";
 import { ORDER_BYTES_PER_BLOCK } from "./sort-indexes.js";
@@ -20,7 +20,7 @@ export class Installer {
   getMaxBlockCount(cache: Cache): number {
     const count = Math.min(
       this.countFittingBlocks(cache),
-      this.remainingPauseCount > 0 ? cache.blocks.length : MAX_BLOCK_COUNT,
+      this.remainingPauseCount > 0 ? cache.cursor.blockCount : MAX_BLOCK_COUNT,
       Math.floor(this.settings.maxLibraryItemCount / BLOCK_SIZE),
     );
     return Math.max(count, MIN_BLOCK_COUNT);
@@ -31,7 +31,7 @@ export class Installer {
    * One failure may be transient, so the `heldCount` blocks that are already held are given up only after a second.
    */
   async installCache<T>(cache: Cache, heldCount: number, commit: (cache: Cache) => Promise<T>): Promise<T> {
-    const fullCount = Math.min(cache.blocks.length, this.countFittingBlocks(cache));
+    const fullCount = Math.min(cache.cursor.blockCount, this.countFittingBlocks(cache));
     const fractions = this.remainingPauseCount > 0 ? [1, 7 / 8, 1 / 2, 0] : [1];
     const counts = [
       ...new Set([fullCount, ...fractions.map((each) => Math.floor(each * Math.min(heldCount, fullCount)))]),
@@ -49,9 +49,9 @@ export class Installer {
   }
 
   /** Blocks that are not held yet count as large as the largest held one, and one more is left as a margin. */
-  private countFittingBlocks({ blocks, dictionary }: Cache): number {
-    const sizes = blocks.map(countBytes);
-    let freeBytes = this.settings.maxLibraryBytes - dictionary.length;
+  private countFittingBlocks(cache: Cache): number {
+    const sizes = listHeldBlocks(cache).map(countBytes);
+    let freeBytes = this.settings.maxLibraryBytes - cache.dictionary.length;
     const index = sizes.findIndex((size) => (freeBytes -= size) < 0);
     return index >= 0 ? index : sizes.length + Math.max(Math.floor(freeBytes / Math.max(1, ...sizes)) - 1, 0);
   }

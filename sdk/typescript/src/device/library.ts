@@ -6,7 +6,7 @@
 import { decodeFields } from "../protocol/displays.js";
 import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket } from "../protocol/items.js";
 import { BLOCK_SIZE } from "../protocol/messages.js";
-import { NO_BYTES, areBytesEqual, encodeText, hashText, readOrSkip } from "../protocol/framing.js";
+import { NO_BYTES, areBytesEqual, encodeText, hashText, joinBytes, readOrSkip } from "../protocol/framing.js";
 import { MAX_RELATED_COUNT, type Table } from "../protocol/tables.js";
 import type { Steps } from "./timing.js";
 
@@ -137,6 +137,28 @@ class BlockEditor {
     return (this.texts.get(display)?.[row]?.length ?? this.getView(display)[row]) > 0;
   }
 
+  getDisplay(row: number): Uint8Array {
+    const { display } = TEXT_COLUMNS;
+    return this.texts.get(display)?.[row] ?? readText([this.original], display, row);
+  }
+
+  emptyRow(row: number): void {
+    for (const column of Object.values(COLUMNS)) this.setValues(column, row, undefined, 0);
+    for (const column of Object.values(TEXT_COLUMNS)) this.setText(column, row, NO_BYTES);
+  }
+
+  /** `isEmptied` is by slot plus 1. */
+  deleteRelatedSlots(isEmptied: Uint8Array): void {
+    const values = this.getView(COLUMNS.relatedSlots);
+    for (let index = 0; index < values.length; index++) {
+      if (!isEmptied[values[index]]) continue;
+      const start = index - (index % MAX_RELATED_COUNT);
+      const kept = new Uint16Array(MAX_RELATED_COUNT);
+      kept.set(values.subarray(start, start + MAX_RELATED_COUNT).filter((value) => !isEmptied[value]));
+      this.setValues(COLUMNS.relatedSlots, start / MAX_RELATED_COUNT, kept, 0);
+    }
+  }
+
   /** Copy row `sourceRow` of `source`, or zeros. */
   setValues(column: Column, row: number, source: ArrayLike<number> | undefined, sourceRow: number): void {
     const { part, width } = column;
@@ -220,21 +242,21 @@ function applyRow(
   names: ColumnName[],
   dictionary: Uint8Array,
 ) {
-  const display = table.displays?.[index];
-  if (!display && !editor.hasItem(row)) return;
+  const isWhole = table.itemNumber !== undefined;
+  if (table.emptiesSlots) return editor.emptyRow(row);
+  if (!isWhole && !editor.hasItem(row)) return;
+  let display = table.displays?.[index];
+  if (table.keptLengths)
+    display = joinBytes([editor.getDisplay(row).subarray(0, table.keptLengths[index]), display!]);
   const derived: ColumnValues | undefined = display ? deriveFromDisplay(display, dictionary) : {};
-  if (!derived) {
-    for (const column of Object.values(COLUMNS)) editor.setValues(column, row, undefined, 0);
-    for (const column of Object.values(TEXT_COLUMNS)) editor.setText(column, row, NO_BYTES);
-    return;
-  }
+  if (!derived) return editor.emptyRow(row);
   if (display) editor.setText(TEXT_COLUMNS.display, row, display);
   const setPrice = (column: Column, price = "") => (
     editor.setText(column, row, encodeText(price)),
     [computePriceBucket(price)]
   );
-  if (display || table.prices) derived.priceBucket = setPrice(TEXT_COLUMNS.price, table.prices?.[index]);
-  if (display || table.salePrices)
+  if (isWhole || table.prices) derived.priceBucket = setPrice(TEXT_COLUMNS.price, table.prices?.[index]);
+  if (isWhole || table.salePrices)
     derived.salePriceBucket = setPrice(TEXT_COLUMNS.salePrice, table.salePrices?.[index]);
   if (table.currencies?.[index]) derived.currency = encodeText(table.currencies[index]);
   for (const name of names) {
@@ -246,14 +268,27 @@ function applyRow(
 /** Return `blocks` after `updates`, each of which has slots. A row with invalid display fields empties its slot. */
 export function* applyUpdates(blocks: Block[], updates: Table[], dictionary: Uint8Array): Steps<Block[]> {
   const editors: BlockEditor[] = [];
+  let isEmptied: Uint8Array | undefined;
+  // One pass over the column serves consecutive tables that empty slots.
+  function* deleteRelatedSlots(): Steps<void> {
+    for (let index = 0; isEmptied && index < blocks.length; index++)
+      yield (editors[index] ??= new BlockEditor(blocks[index])).deleteRelatedSlots(isEmptied);
+    isEmptied = undefined;
+  }
   for (const table of updates) {
+    if (table.relatedSlots) yield* deleteRelatedSlots();
+    if (table.emptiesSlots)
+      for (const slot of Array.from(table.slots!)) (isEmptied ??= new Uint8Array(1 << 16))[slot + 1] = 1;
     const sources: Partial<Record<ColumnName, unknown>> = {
       ...table,
       priceBucket: table.prices,
       salePriceBucket: table.salePrices,
       currency: table.currencies,
+      identifierCode: table.displays,
+      itemIdHash: table.displays,
+      imageHash: table.displays,
     };
-    const names = (Object.keys(COLUMNS) as ColumnName[]).filter((name) => table.displays || sources[name]);
+    const names = (Object.keys(COLUMNS) as ColumnName[]).filter((name) => table.itemNumber || sources[name]);
     const slots = table.slots!;
     for (let index = 0; index < table.rowCount && slots[index] < blocks.length * BLOCK_SIZE; index++) {
       const blockIndex = Math.floor(slots[index] / BLOCK_SIZE);
@@ -262,6 +297,7 @@ export function* applyUpdates(blocks: Block[], updates: Table[], dictionary: Uin
       if (index % (table.displays ? ITEMS_PER_STEP : CHANGES_PER_STEP) === 0) yield;
     }
   }
+  yield* deleteRelatedSlots();
   const result = [];
   for (let index = 0; index < blocks.length; index++) {
     result.push(editors[index]?.buildBlock() ?? blocks[index]);

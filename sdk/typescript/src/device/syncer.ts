@@ -9,25 +9,23 @@ import { encodeOrders } from "./sort-indexes.js";
 import { createPool } from "./candidates.js";
 import { expireDebits } from "../privacy/randomizer.js";
 import { encodeMessage } from "../protocol/wire.js";
+import { PackDownloader } from "./packs.js";
 import type { Runner } from "./runner.js";
 import type { Attempt } from "./scheduler.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
-import { decodeSyncBody } from "../protocol/tables.js";
-import { type Steps, getMonotonicTime, getUnixTime, runInSlices } from "./timing.js";
+import { decodeSyncBody } from "../protocol/sync-body.js";
+import { getMonotonicTime, getUnixTime } from "./timing.js";
 import type { UploadQueue } from "./uploads.js";
 import { FEATURE_SCHEMA } from "../model/weights.js";
-
-// The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
-const INSTALL_QUIET_FACTOR = 8;
 
 const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
   entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
 
 export class Syncer {
-  /** Ends the pause between two slices of an install. */
-  resumeInstall?: () => void;
+  readonly packs: PackDownloader;
   private readonly installer: Installer;
+  private acceptsCompact = true;
 
   constructor(
     private readonly state: DeviceState,
@@ -35,6 +33,11 @@ export class Syncer {
     settings: Settings,
   ) {
     this.installer = new Installer(settings);
+    this.packs = new PackDownloader(runner, settings.meteredDailyPackBytes);
+  }
+
+  startSession(): void {
+    [this.acceptsCompact, this.packs.cdnFailureCount] = [true, 0];
   }
 
   sendSync(attempt: Attempt): Promise<void> {
@@ -45,8 +48,13 @@ export class Syncer {
     const receipts = pending.map(({ receipt }) => receipt);
     const maxBlockCount = this.installer.getMaxBlockCount(cache);
     const capabilities = { maxBlockCount, maxFeatureSchema: FEATURE_SCHEMA };
+    const { packs, acceptsCompact } = this;
+    const downloaded = packs.listContents();
     const body = encodeMessage(SyncRequest, {
       ...cache.cursor,
+      ...(acceptsCompact
+        ? { acceptsCompact, downloadedPackCount: downloaded.length, maxPackBytes: packs.getMaxPackBytes() }
+        : { continuation: undefined, catalogRevision: cache.cursor.catalogRevision - cache.cursor.detailLag }),
       ...capabilities,
       rulesDigest: cache.cursor.rules?.digest,
       rulesRevision: cache.cursor.rules?.revision,
@@ -62,35 +70,38 @@ export class Syncer {
         const { runner } = this;
         const arrivalTime = getMonotonicTime();
         const update =
-          isCurrent() && (await this.installResponse(response, maxBlockCount, pending, isCurrent));
+          isCurrent() && (await this.installResponse(response, downloaded, maxBlockCount, pending, isCurrent));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
         runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
+        packs.adoptList();
+        // The last pack may have arrived during this sync.
+        if (packs.isComplete && !downloaded.includes(packs.listContents().pop()!)) runner.scheduler.request("sync");
         for (const outcome of update.outcomes) runner.emit({ type: "outcome", ...outcome });
         await runner.saveHistory();
         if (attempt.route === "probe") await state.update(() => ({})); // Store that this network blocks UDP.
       },
+      onPermanentRefusal: acceptsCompact ? async () => this.retryWithPlainRequest(attempt) : undefined,
     });
   }
 
-  /** During a session, the work runs in slices, so that it delays no event. */
+  /** The gateway may be of release 0.2.0. */
+  private retryWithPlainRequest(attempt: Attempt): void {
+    this.acceptsCompact = false;
+    this.packs.dropList();
+    this.runner.scheduler.recordFailure(attempt);
+  }
+
   private async installResponse(
     body: Uint8Array,
+    packs: Uint8Array[],
     maxBlockCount: number,
     pending: UploadQueue["receipts"],
     isCurrent: () => boolean,
   ) {
     const { state } = this;
-    const { scheduler } = this.runner;
-    let quietUntil = getMonotonicTime();
-    const run = <T>(steps: Steps<T>) =>
-      runInSlices(steps, (sliceMs) => {
-        if (!this.runner.isInSession) return;
-        quietUntil += (INSTALL_QUIET_FACTOR * sliceMs) / 1000;
-        scheduler.quietUntil = Math.max(scheduler.quietUntil, quietUntil);
-        return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
-      });
-    const decoded = await run(decodeSyncBody(body));
+    const run = this.runner.createSliceRunner();
+    const decoded = await run(decodeSyncBody(body, packs));
     const { response } = decoded;
     check(response.outcomes.length === pending.length, `expected ${pending.length} outcomes`);
     const outcomes = response.outcomes
@@ -102,7 +113,7 @@ export class Syncer {
       .filter(({ status }) => status !== "pending");
     const commit = async (cache: Cache) => {
       const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
-      const changes = await run(encodeCacheChanges(state.store.records, cache));
+      const changes = { ...(await run(encodeCacheChanges(state.store.records, cache))), ...this.packs.encodeSpending() };
       if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
       return state.update(() => {
         const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));
@@ -113,6 +124,6 @@ export class Syncer {
       });
     };
     const cache = await run(applySyncResponse(state.cache, decoded, getUnixTime(), maxBlockCount));
-    return this.installer.installCache(cache, state.cache.blocks.length, commit);
+    return this.installer.installCache(cache, state.cache.cursor.blockCount, commit);
   }
 }

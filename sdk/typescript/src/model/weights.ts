@@ -1,7 +1,7 @@
 /** The shape of the model that this SDK runs. */
 
 import type { Model } from "../protocol/messages.js";
-import { check, createView, readOrSkip } from "../protocol/framing.js";
+import { check, convertFloat16, createView, readOrSkip } from "../protocol/framing.js";
 
 export const FEATURE_SCHEMA = 2;
 export const FEATURE_COUNT = 43;
@@ -12,13 +12,6 @@ const MAX_WEIGHT_MAGNITUDE = 64;
 // Of the network of release 0.2.0, whose weights follow the others and are ignored.
 const MAX_DIMENSIONS = [32, 4, 4, 1];
 const INPUT_COUNT = 12;
-
-/** Infinity and NaN give a magnitude of at least 65,536. */
-function convertFloat16(bits: number): number {
-  const exponent = (bits >> 10) & 31;
-  const magnitude = exponent ? (1024 + (bits & 1023)) * 2 ** (exponent - 25) : (bits & 1023) * 2 ** -24;
-  return bits >> 15 ? -magnitude : magnitude;
-}
 
 export function decodeWeights(encoded: Uint8Array, count = WEIGHT_COUNT, byteCount: 2 | 4 = 4): number[] {
   check(encoded.length === byteCount * count, `expected ${count} weights, got ${encoded.length} bytes`);

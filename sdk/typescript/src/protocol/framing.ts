@@ -109,7 +109,21 @@ export function hashText(value: string, previous = 0): number {
 
 export const computeDigest = (content: Uint8Array, size = 16) => shake128(content, { dkLen: size });
 
+/** Like `computeDigest`, in steps of a few milliseconds in Hermes. */
+export function* computeLongDigest(content: Uint8Array): Generator<void, Uint8Array> {
+  const hash = shake128.create({ dkLen: 16 });
+  for (let offset = 0; offset < content.length; ) yield void hash.update(content.subarray(offset, (offset += 1024)));
+  return hash.digest();
+}
+
 export const createView = (array: Uint8Array) => new DataView(array.buffer, array.byteOffset, array.length);
+
+/** Infinity and NaN give a magnitude of at least 65,536. */
+export function convertFloat16(bits: number): number {
+  const exponent = (bits >> 10) & 31;
+  const magnitude = exponent ? (1024 + (bits & 1023)) * 2 ** (exponent - 25) : (bits & 1023) * 2 ** -24;
+  return bits >> 15 ? -magnitude : magnitude;
+}
 
 export function areBytesEqual(first: Uint8Array, second: Uint8Array): boolean {
   let index = first.length === second.length ? 0 : Infinity;

@@ -10,31 +10,16 @@ import {
   zlibInflateSetDictionary,
 } from "pako";
 import { VECTOR_SIZE } from "./items.js";
-import {
-  BLOCK_SIZE,
-  FeedRules,
-  ItemTable,
-  MAX_BLOCK_COUNT,
-  MAX_RULE_COUNT,
-  SyncResponse,
-} from "./messages.js";
-import { check, decodeText, readFrame } from "./framing.js";
-import type { Steps } from "../device/timing.js";
+import { BLOCK_SIZE, ItemTable, MAX_BLOCK_COUNT } from "./messages.js";
+import { check, decodeText } from "./framing.js";
 
 export const MAX_RELATED_COUNT = 8;
 export const MAX_SLOT_COUNT = MAX_BLOCK_COUNT * BLOCK_SIZE;
+export const PRICE_SOURCE = /(?:\d{1,20}(?:\.\d{1,11})?)?/.source;
 
-const MAX_UPDATE_COUNT = 2048;
-const MAX_UPDATE_ROW_COUNT = 1 << 19;
-const MAX_RULE_ITEM_COUNT = 2048;
-const MAX_PROMOTED_ITEM_COUNT = 512;
-const MAX_PROMOTED_UPDATE_COUNT = 8;
-const MAX_GROUP_COUNT = 64;
-const MAX_SLATE_ROW_COUNT = 2048;
-const MAX_DICTIONARY_BYTES = 1 << 15;
 const FAST_PATH_MARGIN = 8; // pako leaves its fast loop near the end of the input. Bytes past the end read as 0.
 const MAX_LINE_BYTES = 33;
-const PRICE_PATTERN = /^(\d{1,20}(\.\d{1,11})?)?$/;
+const PRICE_PATTERN = new RegExp(`^${PRICE_SOURCE}$`);
 const CURRENCY_PATTERN = /^([A-Z]{3})?$/;
 
 // The fields of each column of planes, with their sizes in bytes.
@@ -51,13 +36,24 @@ type PlaneField = { [K in PlaneColumn]: keyof (typeof PLANE_COLUMNS)[K] }[PlaneC
 /** Each field has `rowCount` rows, or is undefined if its column is absent. */
 export interface Table extends Partial<Record<PlaneField | "slots", ArrayLike<number>>> {
   rowCount: number;
-  featureSpace?: Uint8Array;
+  featureSpace?: Uint8Array; // Absent for a response's own rows, which have its tag.
   vector?: ArrayLike<number>;
   relatedSlots?: ArrayLike<number>; // MAX_RELATED_COUNT a row, each plus 1, then zeros.
-  displays?: Uint8Array[]; // Present if each row is a whole item.
+  displays?: Uint8Array[]; // Without `keptLengths`, each row is then a whole item.
   prices?: string[];
   salePrices?: string[];
   currencies?: string[];
+  // Only the other parts of a compact response are decoded to these.
+  keptLengths?: number[]; // Each of `displays` follows this many bytes of the held one.
+  scoreOffsets?: number[]; // The server score minus the item's popularity.
+  emptiesSlots?: boolean;
+}
+
+export function accumulateSlots(gaps: Uint32Array): Uint32Array {
+  let slot = -1;
+  const slots = gaps.map((gap) => (slot += gap + 1));
+  check(slot < MAX_SLOT_COUNT, `a slot must be below ${MAX_SLOT_COUNT}, got ${slot}`);
+  return slots;
 }
 
 const stream = new ZStream();
@@ -121,7 +117,7 @@ function decodeRelatedSlots(column: Uint8Array, rowCount: number): Uint16Array {
   return slots;
 }
 
-function decodeTable(content: Uint8Array, maxRowCount: number): Table {
+export function decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): Table {
   const message = ItemTable.decode(content);
   const { rowCount, featureSpace } = message;
   check(rowCount > 0 && rowCount <= maxRowCount, `row_count must be in [1, ${maxRowCount}], got ${rowCount}`);
@@ -135,11 +131,10 @@ function decodeTable(content: Uint8Array, maxRowCount: number): Table {
   for (const name of Object.keys(PLANE_COLUMNS) as PlaneColumn[])
     if (message[name].length > 0)
       Object.assign(table, decodePlanes<string>(message[name], rowCount, PLANE_COLUMNS[name]));
-  if (message.slots.length > 0) {
-    let slot = -1;
-    table.slots = decodePlanes(message.slots, rowCount, { gap: 2 }).gap.map((gap) => (slot += gap + 1));
-    check(slot < MAX_SLOT_COUNT, `a slot must be below ${MAX_SLOT_COUNT}, got ${slot}`);
-  }
+  if (message.slots.length > 0)
+    table.slots = accumulateSlots(decodePlanes(message.slots, rowCount, { gap: 2 }).gap);
+  if (message.deflatedVectors.length > 0)
+    message.vectors = inflateInto(message.deflatedVectors, new Uint8Array(rowCount * VECTOR_SIZE));
   if (message.vectors.length > 0) {
     table.vector = message.vectors;
     check(
@@ -158,69 +153,3 @@ function decodeTable(content: Uint8Array, maxRowCount: number): Table {
   return table;
 }
 
-export interface SyncBody {
-  response: SyncResponse;
-  updates: Table[];
-  groups: Table[];
-  promotedUpdates: Table[];
-}
-
-/** Verify every checksum and limit that needs no device state. Frames after the slate are ignored. */
-export function* decodeSyncBody(body: Uint8Array): Steps<SyncBody> {
-  let [content, rest] = readFrame(body);
-  const response = SyncResponse.decode(content);
-  const { digest, campaigns, promotedItemCount } = response.rules ?? FeedRules.defaultValue;
-  const listSizes = campaigns.map((each) => each.itemNumbers.length);
-  for (const [name, value, maximum] of [
-    ["update_count", response.updateCount, MAX_UPDATE_COUNT],
-    ["block_count", response.blockCount, MAX_BLOCK_COUNT],
-    ["kept_block_count", response.keptBlockCount, response.blockCount],
-    ["vector_block_count", response.vectorBlockCount, response.blockCount],
-    ["the length of group_scores", response.groupScores.length, MAX_GROUP_COUNT],
-    ["the length of display_dictionary", response.displayDictionary.length, MAX_DICTIONARY_BYTES],
-    ["the length of library_id", response.libraryId.length, 64],
-    ["the length of ordered_item_numbers", response.orderedItemNumbers.length, 256],
-    ["the length of the rules' digest", digest.length, 8],
-    ["the number of campaigns", campaigns.length, MAX_RULE_COUNT],
-    [
-      "the length of all item_numbers",
-      listSizes.reduce((sum, size) => sum + size, 0),
-      4 * MAX_RULE_ITEM_COUNT,
-    ],
-    ["the number of positions", Math.max(...campaigns.map((each) => each.positions.length)), 64],
-    ["promoted_item_count", promotedItemCount, MAX_PROMOTED_ITEM_COUNT],
-  ])
-    check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
-  check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
-  check(
-    listSizes.every((size) => size % 4 === 0),
-    "item_numbers has a partial number",
-  );
-  function* readTables(tableCount: number, maxRowCount: number): Steps<Table[]> {
-    const tables = [];
-    while (tables.length < tableCount) {
-      [content, rest] = readFrame(rest);
-      const table = decodeTable(content, Math.min(maxRowCount, MAX_SLOT_COUNT));
-      maxRowCount -= table.rowCount;
-      tables.push(table);
-      yield;
-    }
-    return tables;
-  }
-  const updates = yield* readTables(response.updateCount, MAX_UPDATE_ROW_COUNT);
-  const groups = yield* readTables(response.groupScores.length, MAX_SLATE_ROW_COUNT);
-  const promotedUpdates = [];
-  for (rest = response.promotedUpdates; rest.length > 0;) {
-    check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
-    promotedUpdates.push(...(yield* readTables(1, MAX_PROMOTED_ITEM_COUNT)));
-  }
-  check(
-    [...updates, ...promotedUpdates].every(({ slots }) => slots),
-    "a library update must have slots",
-  );
-  check(
-    groups.every(({ score, slots, displays }) => score && !slots !== !displays),
-    "a slate group must have scores, and either slots or attributes",
-  );
-  return { response, updates, groups, promotedUpdates };
-}

@@ -1,0 +1,152 @@
+/** The whole answer to a sync: the response, the library's updates and the slate's groups. */
+
+import { check, convertFloat16, createView, readFrame } from "./framing.js";
+import { decodeRiceList, decodeSlotList } from "./integers.js";
+import { FeedRules, MAX_BLOCK_COUNT, MAX_PACK_BYTES, MAX_RULE_COUNT, type Offers, type SlateGroup, SyncResponse } from "./messages.js";
+import { decodeItems, decodeRows } from "./rows.js";
+import { type Table, decodeTable } from "./tables.js";
+import type { Steps } from "../device/timing.js";
+
+const MAX_UPDATE_COUNT = 2048;
+const MAX_UPDATE_ROW_COUNT = 1 << 19;
+const MAX_RULE_ITEM_COUNT = 2048;
+const MAX_PROMOTED_ITEM_COUNT = 512;
+const MAX_PROMOTED_UPDATE_COUNT = 8;
+const MAX_GROUP_COUNT = 64;
+const MAX_SLATE_ROW_COUNT = 2048;
+const MAX_DICTIONARY_BYTES = 1 << 15;
+const MAX_PACK_COUNT = 32;
+
+export interface SyncBody {
+  response: SyncResponse;
+  updates: Table[]; // With those of the applied packs, the offers and the rows.
+  groups: Table[];
+  promotedUpdates: Table[];
+}
+
+function checkLimits(response: SyncResponse, downloadedPackCount: number): void {
+  const { digest, campaigns, promotedItemCount } = response.rules ?? FeedRules.defaultValue;
+  const listSizes = campaigns.map((each) => each.itemNumbers.length);
+  for (const [name, value, maximum] of [
+    ["update_count", response.updateCount, MAX_UPDATE_COUNT],
+    ["block_count", response.blockCount, MAX_BLOCK_COUNT],
+    ["kept_block_count", response.keptBlockCount, response.blockCount],
+    ["vector_block_count", response.vectorBlockCount, response.blockCount],
+    ["the length of group_scores", response.groupScores.length, MAX_GROUP_COUNT],
+    ["the length of display_dictionary", response.displayDictionary.length, MAX_DICTIONARY_BYTES],
+    ["the length of library_id", response.libraryId.length, 64],
+    ["the length of ordered_item_numbers", response.orderedItemNumbers.length, 256],
+    ["the length of the rules' digest", digest.length, 8],
+    ["the number of campaigns", campaigns.length, MAX_RULE_COUNT],
+    [
+      "the length of all item_numbers",
+      listSizes.reduce((sum, size) => sum + size, 0),
+      4 * MAX_RULE_ITEM_COUNT,
+    ],
+    ["the number of positions", Math.max(...campaigns.map((each) => each.positions.length)), 64],
+    ["promoted_item_count", promotedItemCount, MAX_PROMOTED_ITEM_COUNT],
+    ["the length of continuation", response.continuation.length, 64],
+    ["hidden_block_count", response.hiddenBlockCount, response.blockCount],
+    ["detail_lag", response.detailLag, response.catalogRevision],
+    ["applied_pack_count", response.appliedPackCount, downloadedPackCount],
+    ["the number of packs", response.packs.length, MAX_PACK_COUNT],
+  ])
+    check(value <= maximum, `${name} must be at most ${maximum}, got ${value}`);
+  check(response.orderedItemNumbers.length % 4 === 0, "ordered_item_numbers has a partial number");
+  check(
+    listSizes.every((size) => size % 4 === 0),
+    "item_numbers has a partial number",
+  );
+  for (const { name, digest, size } of response.packs)
+    check(/^[\w-]{1,128}$/.test(name) && digest.length === 16 && size <= MAX_PACK_BYTES, "invalid PackReference");
+}
+
+function* iterateFrames(frames: Uint8Array, count?: number): Generator<Uint8Array> {
+  for (let content; count === undefined ? frames.length > 0 : count-- > 0; yield content)
+    [content, frames] = readFrame(frames);
+}
+
+function decodeSlotTable(slotList: Uint8Array): Table {
+  const slots = decodeSlotList(slotList);
+  return { rowCount: slots.length, slots };
+}
+
+function formatPrice(units: number, decimalDigits: number): string {
+  const digits = String(units).padStart(decimalDigits + 1, "0");
+  return decimalDigits ? `${digits.slice(0, -decimalDigits)}.${digits.slice(-decimalDigits)}` : digits;
+}
+
+function* decodeOffers(offers: Offers): Generator<Table> {
+  const { decimalDigits, currency } = offers;
+  check(decimalDigits <= 9 && /^([A-Z]{3})?$/.test(currency), "invalid decimal_digits or currency");
+  for (const [value, slotList] of [offers.unavailableSlots, offers.availableSlots].entries()) {
+    if (slotList.length === 0) continue;
+    const table = decodeSlotTable(slotList);
+    yield { ...table, availability: new Uint8Array(table.rowCount).fill(value) };
+  }
+  if (offers.emptiedSlots.length > 0) yield { ...decodeSlotTable(offers.emptiedSlots), emptiesSlots: true };
+  if (offers.pricedSlots.length > 0) {
+    const table = decodeSlotTable(offers.pricedSlots);
+    const prices = Array.from(decodeRiceList(offers.prices), (units) => formatPrice(units, decimalDigits));
+    check(prices.length === table.rowCount, `${table.rowCount} priced_slots have ${prices.length} prices`);
+    const [currencies, salePrices] = [currency, ""].map((text) => prices.map(() => text));
+    const zeros = new Uint8Array(table.rowCount);
+    yield { ...table, prices, currencies, salePrices, saleStart: zeros, saleEnd: zeros };
+  }
+  if (offers.table.length > 0) yield decodeTable(offers.table);
+}
+
+function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
+  check(score <= 255 && !slots.length !== !items.length, "a slate group must have either slots or items");
+  const table = slots.length > 0 ? decodeSlotTable(slots) : decodeItems(items, MAX_SLATE_ROW_COUNT);
+  const codes = scoreOffsets.length > 0 ? decodeRiceList(scoreOffsets) : new Uint8Array(table.rowCount);
+  check(codes.length === table.rowCount, `a slate group of ${table.rowCount} items has ${codes.length} score_offsets`);
+  return { ...table, scoreOffsets: Array.from(codes, (code) => score + ((code >> 1) ^ -(code & 1))) };
+}
+
+/** Return a function that appends to `tables`, and throws at the first table that exceeds a limit. */
+function createAppender(tables: Table[], name: string, maxCount: number, maxRowCount: number) {
+  const message = `a response has at most ${maxCount} ${name} with ${maxRowCount} rows in all`;
+  return (table: Table) => check(tables.push(table) <= maxCount && (maxRowCount -= table.rowCount) >= 0, message);
+}
+
+function convertHalfWeights(halfWeights: Uint8Array): Uint8Array {
+  const [view, length] = [createView(halfWeights), halfWeights.length >> 1];
+  return new Uint8Array(Float32Array.from({ length }, (_, index) => convertFloat16(view.getUint16(2 * index, true))).buffer);
+}
+
+/**
+ * Verify every checksum and limit that needs no device state. Frames after the slate are ignored.
+ * `packs` are the contents of those that the request reported as downloaded.
+ */
+export function* decodeSyncBody(body: Uint8Array, packs: Uint8Array[] = []): Steps<SyncBody> {
+  const [content, rest] = readFrame(body);
+  const response = SyncResponse.decode(content);
+  const { model, halfWeights, updateCount, groupScores } = response;
+  checkLimits(response, packs.length);
+  if (model && halfWeights.length > 0) model.weights = convertHalfWeights(halfWeights);
+  const [updates, groups, promotedUpdates]: Table[][] = [[], [], []];
+  const addUpdate = createAppender(updates, "updates", MAX_UPDATE_COUNT, MAX_UPDATE_ROW_COUNT);
+  const addGroup = createAppender(groups, "groups", MAX_GROUP_COUNT, MAX_SLATE_ROW_COUNT);
+  for (const pack of packs.slice(0, response.appliedPackCount))
+    for (const frame of iterateFrames(pack)) yield addUpdate(decodeTable(frame));
+  let frameCount = 0;
+  for (const frame of iterateFrames(rest, updateCount + groupScores.length))
+    yield (frameCount++ < updateCount ? addUpdate : addGroup)(decodeTable(frame));
+  check(
+    groups.every(({ score, slots, displays }) => score && !slots !== !displays),
+    "a slate group must have scores, and either slots or attributes",
+  );
+  for (const offers of response.offers) for (const table of decodeOffers(offers)) yield addUpdate(table);
+  for (const table of yield* decodeRows(response.rows)) addUpdate(table);
+  for (const group of response.groups) yield addGroup(decodeGroup(group));
+  for (const frame of iterateFrames(response.promotedUpdates)) {
+    check(promotedUpdates.length < MAX_PROMOTED_UPDATE_COUNT, "promoted_updates has too many tables");
+    yield void promotedUpdates.push(decodeTable(frame, MAX_PROMOTED_ITEM_COUNT));
+  }
+  check(
+    [...updates, ...promotedUpdates].every(({ slots }) => slots),
+    "a library update must have slots",
+  );
+  return { response, updates, groups, promotedUpdates };
+}
