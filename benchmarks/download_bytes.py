@@ -27,6 +27,7 @@ from splitrank.config.aggregation import AggregationConfig
 from splitrank.protocol.datagrams import get_message_limit
 from splitrank.protocol.framing import read_frame
 from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH
+from splitrank.protocol.rows import decode_rows, encode_rows
 from splitrank.protocol.versions import Model
 from splitrank.protocol.wire import parse_message
 from splitrank.simulation.shop.changes import CatalogEditor
@@ -46,10 +47,15 @@ _HTTP_HEAD_BYTES = 180
 _CONNECTION_BYTES = 2700  # A TLS 1.3 handshake with a public certificate chain, and five TCP headers.
 _PARTS = {
     "offers": "offers",
-    "rows": "details",
     "model": "model",
     "half_weights": "model",
     "groups": "slates",
+}
+_ROW_PARTS = {
+    "attributes": "new items",
+    "kept_lengths": "images",
+    "priors": "priors",
+    "related_slots": "related",
 }
 
 
@@ -162,6 +168,11 @@ class MeasuredPhone(CatalogPhone):
             first_frame, end = read_frame(content)
             message, sizes["tables"] = parse_message(first_frame, "SyncResponse"), len(content) - end
             self.event_counts["syncs with hidden blocks"] += message.hidden_block_count > 0
+            sizes["inline items"] = sum(len(group.items) for group in message.groups)
+            sizes["slates"] -= sizes["inline items"]
+            for table in decode_rows(message.rows):
+                part = next(part for name, part in _ROW_PARTS.items() if getattr(table, name) is not None)
+                sizes[part] = sum(map(len, encode_rows(table)))
             for name, part in _PARTS.items():
                 sizes[part] += message.ByteSize()
                 message.ClearField(name)

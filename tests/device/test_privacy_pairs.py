@@ -10,7 +10,11 @@ from random import Random
 import msgspec
 import pytest
 
+from fixtures.catalog import create_items
+from fixtures.catalog_phone import CatalogPhone
 from fixtures.scripted_gateway import QuotaStorage, VirtualPhone, create_refusal
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.patches import ItemPatch
 from splitrank.device import PrivacyLimits, trainers
 from splitrank.device.connection import format_request
 from splitrank.device.exchange import Response
@@ -21,7 +25,7 @@ from splitrank.device.transport import Transport
 from splitrank.model.weights import create_initial_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.datagrams import REQUEST_HEADER, ResponseStatus
-from splitrank.protocol.messages import SYNC_PATH, SyncRequest, UploadRequest
+from splitrank.protocol.messages import PACKS_PATH, SYNC_PATH, SyncRequest, UploadRequest
 from splitrank.protocol.refusals import RefusalCode
 from splitrank.protocol.versions import Mechanism
 from splitrank.protocol.wire import decode_request, encode_message
@@ -48,6 +52,8 @@ def record_random_events(device, random):
 
 def mask_random_fields(request):
     """Zero the payload, the upload identifier and the scripted receipts, which echo the identifier."""
+    if request.download:
+        return b"%d" % request.download.offset
     if request.path == SYNC_PATH:
         sync = decode_request(request.body, SyncRequest)
         return encode_message(
@@ -234,3 +240,29 @@ async def test_network_thread_is_blocked_for_the_quiet_period_however_long_train
         phone.device.end_session()
     assert phone.clock.now - start_time == pytest.approx(QUIET_PERIOD_SECONDS)
     assert len(phone.observer.trained) == 1
+
+
+def record_pack_traffic(behave):
+    """The device fills its library over a lossy link, and then lives through a release and a bulk change."""
+    catalog, behaviour = LocalCatalog(create_items(2500)), Random(1)
+    phone = CatalogPhone(catalog)
+    phone.max_download_bytes = 25_000
+    changes = [
+        ItemPatch(f"item-{index}", {"title": f"Hat {index}", "price": f"{index**3}"}) for index in range(2500)
+    ]
+    for change_catalog in (lambda: None, catalog.reencode, lambda: catalog.apply_changes(changes)):
+        change_catalog()
+        phone.device.start_session()
+        for seconds in (0.1, 0.3, 1, 5, 70):
+            phone.run_for(seconds)
+            behave(phone.device, behaviour)
+        phone.device.end_session()
+        phone.run_for(3000)
+    assert {request.path.removeprefix(PACKS_PATH)[0] for request in phone.list_downloads()} == set("123")
+    return get_traffic(phone)
+
+
+@pytest.mark.slow
+def test_compact_syncs_and_downloads_of_packs_do_not_depend_on_behaviour():
+    first, *others = map(record_pack_traffic, (record_no_events, exhaust_the_pool, record_random_events))
+    assert others == [first, first]

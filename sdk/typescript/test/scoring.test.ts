@@ -9,7 +9,7 @@ import { decodeOrders, encodeOrders } from "../src/device/sort-indexes.js";
 import { type Pool, createPool } from "../src/device/candidates.js";
 import { retrieveRows } from "../src/model/retrieval.js";
 import { Scorer } from "../src/model/scoring.js";
-import { decodeSyncBody } from "../src/protocol/tables.js";
+import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/timing.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
 import {

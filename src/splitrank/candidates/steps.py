@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from splitrank.candidates.categories import CategoryIndex
 from splitrank.candidates.frames import Change, FrameEncoder, Plan, SlotRevisions
-from splitrank.catalog.view import DEFAULT_REGION, Availability, CatalogView, ItemNumbers
+from splitrank.catalog.view import DEFAULT_REGION, RETIREMENTS, Availability, CatalogView, ItemNumbers
 from splitrank.model.arrays import MaskArray
 from splitrank.protocol.tables import NO_SLOT
 
@@ -34,6 +34,11 @@ class LibraryStep(NamedTuple):
         return np.stack([row[slots] for row in self.slot_revisions])
 
 
+def _has_default_plan(view: CatalogView, region: str) -> bool:
+    """A region that has returned to the default plan has its items, but other revisions."""
+    return not (view.get_plan_region(region) or view.get_chain(RETIREMENTS + region).tables)
+
+
 def _create_step(
     previous: FrameEncoder | None,
     encoder: FrameEncoder,
@@ -50,7 +55,7 @@ def read_library(
     view: CatalogView, revision: int, region: str, feature_space: bytes, default: LibraryStep | None = None
 ) -> LibraryStep:
     """`default` is the default region's step at `view`. A region with its plan shares its memory."""
-    default = None if view.get_plan_region(region) else default
+    default = default if _has_default_plan(view, region) else None
     plan = default.encoder.plan if default else Plan(*view.get_plan(region))
     encoder, slots = FrameEncoder(view, revision, region, feature_space, plan), plan.sorted_slots
     if default:
@@ -76,7 +81,7 @@ def compute_step(
         return step._replace(previous=previous, changed_items=changed_items)
     slots, changes = plan.find_slots(changed_items), list(Change)
     slots = slots[slots != NO_SLOT]
-    if default and not view.get_plan_region(region):
+    if default and _has_default_plan(view, region):
         changes = encoder.list_regional_changes()
         revisions = [(revisions if each in changes else default.slot_revisions)[each] for each in Change]
     revisions = encoder.read_slot_revisions(slots, revisions, changes)

@@ -46,6 +46,7 @@ _LOGOUT_KEY = "logout"
 _MAX_RECEIPT_BYTES = 128
 _STORAGE_RETRY_SECONDS = 16.0
 _CDN_RETRY_SECONDS = 2.0
+_MAX_HIDING_SYNC_COUNT = 16  # Outside a session, no timer follows such a response, so the next sync does.
 
 _logger = logging.getLogger(__name__)
 
@@ -102,6 +103,7 @@ class ProtocolClient:
         self._options = options
         self.packs = PackDownloads(options, read_record(records, PACK_SPENDING_KEY, PackSpending))
         self._pack_url = ""
+        self._hiding_sync_count = 0  # Consecutive responses with hidden blocks.
         self._accepts_compact = options.accepts_compact
         self._installer = Installer(records, options)
         if format_1_gateways := load_format_1_gateways(records):
@@ -458,8 +460,11 @@ class ProtocolClient:
             self._run_logged(lambda: self._commit({}))
         self._request_uploads()
         self._list_packs(message.packs, message.pack_url)
-        if self.packs.is_complete and tuple(self.packs.contents) != sent.downloaded_packs:
-            self.scheduler.request(RequestType.SYNC)  # The last one arrived during this sync.
+        has_new_packs = self.packs.is_complete and tuple(self.packs.contents) != sent.downloaded_packs
+        self._hiding_sync_count = self._hiding_sync_count + 1 if message.hidden_block_count else 0
+        needs_offers = 0 < self._hiding_sync_count <= _MAX_HIDING_SYNC_COUNT
+        if has_new_packs or (needs_offers and not self.scheduler.is_in_session):
+            self.scheduler.request(RequestType.SYNC)
         self.on_install(self.cache)
         self._observer.on_install(self.cache)
 

@@ -191,8 +191,9 @@ class Feed:
             if tile.reset_count != self._reset_count:
                 return None
             if (row := candidates.find_row(tile.item_id)) is None:
-                is_expired = candidates.cache.state.price_time - tile.price_time > MAX_UNCONFIRMED_SECONDS
-                return None if tile.is_in_library or is_expired else tile
+                state = candidates.cache.state
+                is_expired = state.price_time - tile.price_time > MAX_UNCONFIRMED_SECONDS
+                return None if (tile.is_in_library and not state.hidden_block_count) or is_expired else tile
             library, slot = candidates.locate_row(row)
             is_available = library.columns["availability"][slot] == 1
             return replace(tile, **self._read_current_fields(row)) if is_available else None

@@ -12,6 +12,8 @@ from splitrank.protocol.framing import Message, decode_frame, encode_frame
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import NO_SLOT, ItemTable
 
+_MAX_SERVER_SCORE = 510
+
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Slate:
@@ -40,7 +42,7 @@ def _compute_scores(group: ItemTable, group_score: int, library: Library) -> NDA
         popularities[is_held] = library.columns["popularity"][group.slots[is_held]]
     elif group.priors is not None:
         popularities += group.priors["popularity"]
-    return np.asarray(popularities + group.score_offsets, "<i4")
+    return np.asarray((popularities + group.score_offsets).clip(0, _MAX_SERVER_SCORE), "<i4")
 
 
 def create_slate(

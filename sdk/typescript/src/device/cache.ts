@@ -9,7 +9,16 @@ import type { Steps } from "./timing.js";
 import { getUsableWeights } from "../model/weights.js";
 
 const MAX_SERVER_SCORE = 510;
-const EMPTY_BULK = { model: undefined, halfWeights: NO_BYTES, displayDictionary: NO_BYTES, promotedUpdates: NO_BYTES, outcomes: [], offers: [], rows: NO_BYTES, groups: [] };
+const EMPTY_BULK = {
+  model: undefined,
+  halfWeights: NO_BYTES,
+  displayDictionary: NO_BYTES,
+  promotedUpdates: NO_BYTES,
+  outcomes: [],
+  offers: [],
+  rows: NO_BYTES,
+  groups: [],
+};
 
 /** In server order. */
 export interface Slate {
@@ -79,7 +88,10 @@ const resizeBlocks = (blocks: Block[], slotCount: number) =>
 
 function computeCompactScore(group: Table, row: number, blocks: Block[]): number {
   const slot = group.slots?.[row] ?? Infinity;
-  const popularity = slot < blocks.length * BLOCK_SIZE ? readValues(blocks, COLUMNS.popularity, slot)[0] : group.popularity?.[row];
+  const popularity =
+    slot < blocks.length * BLOCK_SIZE
+      ? readValues(blocks, COLUMNS.popularity, slot)[0]
+      : group.popularity?.[row];
   return Math.min(Math.max((popularity ?? 0) + group.scoreOffsets![row], 0), MAX_SERVER_SCORE);
 }
 
@@ -98,7 +110,9 @@ export function* createSlate(
     const slots = group.slots ?? Array.from({ length: group.rowCount }, () => inlineCount++);
     if (!group.slots) inlineTables.push({ ...group, slots });
     for (let row = 0; row < group.rowCount; row++) {
-      const score = group.score ? groupScores[groupIndex] + group.score[row] : computeCompactScore(group, row, libraryBlocks);
+      const score = group.score
+        ? groupScores[groupIndex] + group.score[row]
+        : computeCompactScore(group, row, libraryBlocks);
       (referencesByScore[score] ??= []).push(group.slots ? slots[row] : ~slots[row]);
     }
   });

@@ -77,6 +77,7 @@ export class ProtocolClient {
 
   startSession(): void {
     this.uploader.startSession();
+    this.syncer.startSession();
     this.feed.startSession();
     this.state.tickets.deleteExposed();
     this.scheduler.startSession();
@@ -87,7 +88,7 @@ export class ProtocolClient {
   endSession(): Promise<void> {
     const training = this.uploader.endSession(this.feed.endSession());
     this.scheduler.endSession();
-    this.syncer.resumeInstall?.(); // Timers may stop once the app is hidden.
+    this.runner.resumeInstall?.(); // Timers may stop once the app is hidden.
     this.saveTickets();
     return training;
   }
@@ -219,6 +220,7 @@ export class ProtocolClient {
         "upload",
         !(isTokenUsable && this.uploader.canUpload && state.queue.queued.length > 0),
       );
+      scheduler.setPaused("pack", !this.syncer.packs.canDownload);
       const isDue = scheduler.getDueTime() <= getMonotonicTime();
       if (platform && isDue && scheduler.setNetwork(platform.getNetworkName())) state.tickets.deleteExposed();
       const hasTicket = platform !== undefined && state.tickets.hasTicket();
@@ -244,9 +246,9 @@ export class ProtocolClient {
   }
 
   private startAttempt(attempt: Attempt): void {
-    void (attempt.requestType === "sync"
-      ? this.syncer.sendSync(attempt)
-      : this.uploader.startUpload(attempt));
+    if (attempt.requestType === "sync") void this.syncer.sendSync(attempt);
+    else if (attempt.requestType === "pack") void this.syncer.packs.startDownload(attempt);
+    else void this.uploader.startUpload(attempt);
     if (attempt.failureCount === 1 && attempt.route === "datagram") this.saveTickets();
   }
 }

@@ -202,7 +202,8 @@ export class Feed {
     const row = findRow(pool, tile.itemId);
     if (row !== undefined)
       return pool.columns.availability[row] === 1 ? { ...tile, ...this.readCurrentFields(row) } : undefined;
-    return tile.isInLibrary || pool.cache.priceTime - tile.priceTime > MAX_UNCONFIRMED_SECONDS
+    const hasLeftLibrary = tile.isInLibrary && pool.cache.cursor.hiddenBlockCount === 0;
+    return hasLeftLibrary || pool.cache.priceTime - tile.priceTime > MAX_UNCONFIRMED_SECONDS
       ? undefined
       : tile;
   }

@@ -9,6 +9,7 @@ import type { DatagramPlatform } from "./transport.js";
 
 const MIN_LIBRARY_BYTES = 250_000;
 const DEFAULT_LIBRARY_BYTES = 4_800_000;
+const DEFAULT_METERED_PACK_BYTES = 4_000_000; // Allows two whole libraries.
 const DEFAULT_IMAGE_POLICY = {
   meteredDailyBytes: 2_000_000,
   unmeteredDailyBytes: 50_000_000,
@@ -42,6 +43,7 @@ export interface DeviceOptions {
   imagePolicy?: Partial<ImagePolicy>;
   maxLibraryItemCount?: number;
   maxLibraryBytes?: number;
+  meteredDailyPackBytes?: number;
   /** Replaces `crypto.getRandomValues`, which React Native lacks. Only training needs it. */
   getRandomValues?: RandomSource;
   fetch?: typeof fetch;
@@ -63,6 +65,8 @@ export function checkCount(name: string, value: number, minimum = 0): void {
 /** Return the limits of `options` with their defaults, or throw an error that names the invalid one. */
 export function resolveSettings(options: DeviceOptions) {
   const { maxLibraryItemCount = MAX_SLOT_COUNT, maxLibraryBytes = DEFAULT_LIBRARY_BYTES } = options;
+  const { meteredDailyPackBytes = DEFAULT_METERED_PACK_BYTES } = options;
+  checkCount("meteredDailyPackBytes", meteredDailyPackBytes);
   const imagePolicy = { ...DEFAULT_IMAGE_POLICY, ...options.imagePolicy };
   checkCount("maxLibraryItemCount", maxLibraryItemCount, MIN_BLOCK_COUNT * BLOCK_SIZE);
   checkCount("maxLibraryBytes", maxLibraryBytes, MIN_LIBRARY_BYTES);
@@ -74,6 +78,7 @@ export function resolveSettings(options: DeviceOptions) {
   return {
     maxLibraryItemCount,
     maxLibraryBytes,
+    meteredDailyPackBytes,
     imagePolicy,
     privacyLimits: resolveLimits(options.privacyLimits),
   };

@@ -47,7 +47,9 @@ export class PackDownloader {
   /** Return the downloaded ones of the installed response's leading packs. Another tab may have installed it. */
   listContents(): Uint8Array[] {
     const { packs } = this.runner.state.cache.cursor;
-    const contents = packs.map((pack) => this.contents[this.references.findIndex((each) => isSamePack(each, pack))]);
+    const contents = packs.map(
+      (pack) => this.contents[this.references.findIndex((each) => isSamePack(each, pack))],
+    );
     return contents.slice(0, [...contents, undefined].indexOf(undefined));
   }
 
@@ -71,13 +73,20 @@ export class PackDownloader {
   /** Whether a pack is missing, and the budget allows it. */
   get canDownload(): boolean {
     const sizes = this.references.slice(0, this.contents.length + 1).map(({ size }) => size);
-    return sizes.length > this.contents.length && sizes.reduce((sum, size) => sum + size) <= this.getMaxPackBytes();
+    return (
+      sizes.length > this.contents.length && sizes.reduce((sum, size) => sum + size) <= this.getMaxPackBytes()
+    );
   }
 
   getMaxPackBytes(): number {
     const { metered, unmetered } = this.getSpending();
-    const remainingBytes = this.runner.isMetered ? this.meteredDailyBytes - metered : UNMETERED_DAILY_BYTES - unmetered;
-    return Math.min(Math.max(remainingBytes, 0) + countBytes([...this.contents, ...this.chunks]), MAX_PACK_BYTES);
+    const remainingBytes = this.runner.isMetered
+      ? this.meteredDailyBytes - metered
+      : UNMETERED_DAILY_BYTES - unmetered;
+    return Math.min(
+      Math.max(remainingBytes, 0) + countBytes([...this.contents, ...this.chunks]),
+      MAX_PACK_BYTES,
+    );
   }
 
   encodeSpending(): Records {
@@ -107,7 +116,9 @@ export class PackDownloader {
         return usesCdn ? scheduler.recordFailure(attempt, CDN_RETRY_SECONDS) : this.dropList();
       }
       const content = joinBytes(chunks.splice(0));
-      const isIntact = content.length === size && areBytesEqual(await runner.createSliceRunner()(computeLongDigest(content)), digest);
+      const isIntact =
+        content.length === size &&
+        areBytesEqual(await runner.createSliceRunner()(computeLongDigest(content)), digest);
       check(isIntact, `the pack ${name} does not match its size and digest`);
       if (!scheduler.isOpen(attempt)) return;
       this.contents.push(content);

@@ -15,11 +15,13 @@ import type { DeviceEvent, DeviceOptions } from "./options.js";
 import { ProtocolError } from "../protocol/framing.js";
 import { type Attempt, Scheduler, isFirst } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
-import { SYSTEM_CLOCK } from "./timing.js";
+import { SYSTEM_CLOCK, type Steps, getMonotonicTime, runInSlices } from "./timing.js";
 import { Transport } from "./transport.js";
 import { PreviewDownloader } from "./preview-downloader.js";
 
 const STORAGE_RETRY_SECONDS = 16;
+// The app's work runs between the slices of an install, so a request waits for this multiple of their duration.
+const INSTALL_QUIET_FACTOR = 8;
 
 interface ResponseHandlers {
   onSuccess(body: Uint8Array, gatewayUrl: string): Promise<void>;
@@ -34,6 +36,8 @@ export class Runner {
   isMetered = true;
   isClosed = false;
   pendingTaskCount = 0;
+  /** Ends the pause between two slices of an install. */
+  resumeInstall?: () => void;
   private readonly requests = new Map<Attempt, [GatewayRequest, AbortController]>();
 
   constructor(
@@ -76,6 +80,19 @@ export class Runner {
   /** A failure is only reported: nothing that the server sees may depend on this commit. */
   saveHistory(): Promise<void> {
     return this.state.saveHistory(this.isInSession).catch((error) => this.emit({ type: "error", error }));
+  }
+
+  /** During a session, the returned function runs its work in slices, so that it delays no event. */
+  createSliceRunner() {
+    const { scheduler } = this;
+    let quietUntil = getMonotonicTime();
+    return <T>(steps: Steps<T>) =>
+      runInSlices(steps, (sliceMs) => {
+        if (!this.isInSession) return;
+        quietUntil += (INSTALL_QUIET_FACTOR * sliceMs) / 1000;
+        scheduler.quietUntil = Math.max(scheduler.quietUntil, quietUntil);
+        return new Promise<void>((resolve) => setTimeout((this.resumeInstall = resolve)));
+      });
   }
 
   requestUploads(): void {
@@ -135,11 +152,27 @@ export class Runner {
     const datagram = isDatagram
       ? new DatagramAttempt(transport.platform!, tickets, attempt.kind, body)
       : undefined;
+    await this.runAttempt(attempt, { url, body, datagram, session }, async (response) => {
+      tickets.addTickets(splitTickets(decodeBase64(response.ticketsHeader ?? "")));
+      if (response.status === 200) await handlers.onSuccess(response.body, gatewayUrl);
+      else if (isDatagram && response.status === USE_HTTPS_STATUS) scheduler.requireHttps(attempt);
+      else await this.handleRefusal(attempt, response, handlers);
+    });
+  }
+
+  /** The attempt fails if it gets no response, or if `handleResponse` throws. */
+  async runAttempt(
+    attempt: Attempt,
+    fields: Omit<GatewayRequest, "signal" | "onProgress">,
+    handleResponse: (response: GatewayResponse) => Promise<void>,
+  ): Promise<void> {
+    const { scheduler, transport } = this;
+    const { url, datagram } = fields;
     const recordProgress = () =>
       scheduler.isOpen(attempt) && scheduler.recordProgress(attempt, datagram?.isUnsent);
     const controller = new AbortController();
     const onProgress = () => (recordProgress(), this.onChange());
-    const request = { url, body, datagram, session, signal: controller.signal, onProgress };
+    const request = { ...fields, signal: controller.signal, onProgress };
     this.requests.set(attempt, [request, controller]);
     const response = await transport.send(request).then(
       (response) => (recordProgress(), response),
@@ -151,10 +184,7 @@ export class Runner {
       if (this.isClosed || !scheduler.isOpen(attempt)) return;
       try {
         if (response instanceof Error) throw response;
-        tickets.addTickets(splitTickets(decodeBase64(response.ticketsHeader ?? "")));
-        if (response.status === 200) await handlers.onSuccess(response.body, gatewayUrl);
-        else if (isDatagram && response.status === USE_HTTPS_STATUS) scheduler.requireHttps(attempt);
-        else await this.handleRefusal(attempt, response, handlers);
+        await handleResponse(response);
       } catch (error) {
         const isGatewayFault = error === response || error instanceof ProtocolError;
         if (scheduler.isOpen(attempt))

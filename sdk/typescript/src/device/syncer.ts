@@ -19,6 +19,8 @@ import { getMonotonicTime, getUnixTime } from "./timing.js";
 import type { UploadQueue } from "./uploads.js";
 import { FEATURE_SCHEMA } from "../model/weights.js";
 
+const MAX_HIDING_SYNC_COUNT = 16; // Outside a session, no timer follows such a response, so the next sync does.
+
 const hasUploadId = (entries: { uploadId: Uint8Array }[], uploadId: Uint8Array) =>
   entries.some((entry) => areBytesEqual(entry.uploadId, uploadId));
 
@@ -26,6 +28,7 @@ export class Syncer {
   readonly packs: PackDownloader;
   private readonly installer: Installer;
   private acceptsCompact = true;
+  private hidingSyncCount = 0; // Consecutive responses with hidden blocks.
 
   constructor(
     private readonly state: DeviceState,
@@ -54,7 +57,10 @@ export class Syncer {
       ...cache.cursor,
       ...(acceptsCompact
         ? { acceptsCompact, downloadedPackCount: downloaded.length, maxPackBytes: packs.getMaxPackBytes() }
-        : { continuation: undefined, catalogRevision: cache.cursor.catalogRevision - cache.cursor.detailLag }),
+        : {
+            continuation: undefined,
+            catalogRevision: cache.cursor.catalogRevision - cache.cursor.detailLag,
+          }),
       ...capabilities,
       rulesDigest: cache.cursor.rules?.digest,
       rulesRevision: cache.cursor.rules?.revision,
@@ -70,13 +76,16 @@ export class Syncer {
         const { runner } = this;
         const arrivalTime = getMonotonicTime();
         const update =
-          isCurrent() && (await this.installResponse(response, downloaded, maxBlockCount, pending, isCurrent));
+          isCurrent() &&
+          (await this.installResponse(response, downloaded, maxBlockCount, pending, isCurrent));
         if (!update || !runner.scheduler.isOpen(attempt)) return runner.scheduler.cancel("sync");
         runner.recordInstall(arrivalTime, attempt, gatewayUrl);
         runner.requestUploads();
         packs.adoptList();
-        // The last pack may have arrived during this sync.
-        if (packs.isComplete && !downloaded.includes(packs.listContents().pop()!)) runner.scheduler.request("sync");
+        const hasNewPacks = packs.isComplete && !downloaded.includes(packs.listContents().pop()!);
+        this.hidingSyncCount = state.cache.cursor.hiddenBlockCount > 0 ? this.hidingSyncCount + 1 : 0;
+        const needsOffers = this.hidingSyncCount > 0 && this.hidingSyncCount <= MAX_HIDING_SYNC_COUNT;
+        if (hasNewPacks || (needsOffers && !runner.isInSession)) runner.scheduler.request("sync");
         for (const outcome of update.outcomes) runner.emit({ type: "outcome", ...outcome });
         await runner.saveHistory();
         if (attempt.route === "probe") await state.update(() => ({})); // Store that this network blocks UDP.
@@ -113,7 +122,10 @@ export class Syncer {
       .filter(({ status }) => status !== "pending");
     const commit = async (cache: Cache) => {
       const pool = await run(createPool(cache, getUnixTime(), this.state.feed.pool));
-      const changes = { ...(await run(encodeCacheChanges(state.store.records, cache))), ...this.packs.encodeSpending() };
+      const changes = {
+        ...(await run(encodeCacheChanges(state.store.records, cache))),
+        ...this.packs.encodeSpending(),
+      };
       if (pool.orders !== state.feed.pool.orders) changes.orders = encodeOrders(pool.orders, cache.blocks);
       return state.update(() => {
         const receipts = state.queue.receipts.filter(({ uploadId }) => !hasUploadId(outcomes, uploadId));

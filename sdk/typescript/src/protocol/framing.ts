@@ -112,7 +112,8 @@ export const computeDigest = (content: Uint8Array, size = 16) => shake128(conten
 /** Like `computeDigest`, in steps of a few milliseconds in Hermes. */
 export function* computeLongDigest(content: Uint8Array): Generator<void, Uint8Array> {
   const hash = shake128.create({ dkLen: 16 });
-  for (let offset = 0; offset < content.length; ) yield void hash.update(content.subarray(offset, (offset += 1024)));
+  for (let offset = 0; offset < content.length;)
+    yield void hash.update(content.subarray(offset, (offset += 1024)));
   return hash.digest();
 }
 

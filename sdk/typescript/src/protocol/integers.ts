@@ -14,7 +14,10 @@ export class ByteReader {
 
   /** Without `length`, a varint gives it. */
   readBytes(length = this.readVarint()): Uint8Array {
-    check(this.offset + length <= this.content.length, `${length} bytes at offset ${this.offset} are truncated`);
+    check(
+      this.offset + length <= this.content.length,
+      `${length} bytes at offset ${this.offset} are truncated`,
+    );
     return this.content.subarray(this.offset, (this.offset += length));
   }
 

@@ -17,6 +17,8 @@ import { check, decodeText, text, uint32 } from "./framing.js";
 
 export const SYNC_PATH = "/v2/sync";
 export const UPLOADS_PATH = "/v2/uploads";
+export const PACKS_PATH = "/v2/packs/";
+export const MAX_PACK_BYTES = 4 << 20;
 export const MAX_RECEIPTS_PER_SYNC = 16;
 export const MAX_RESPONSE_BYTES = 4 << 20;
 export const BLOCK_SIZE = 256;
@@ -60,6 +62,7 @@ export const Model = defineMessage("Model", {
   referenceWeights: [8, BYTES],
   comparisonFraction: [9, DOUBLE],
   dimensions: [10, defineRepeated(UINT32)],
+  resetVersion: [11, UINT32],
   trainingWeights: [12, BYTES],
   candidateWeights: [13, BYTES],
   cohortSeed: [14, BYTES],
@@ -121,7 +124,38 @@ export const SyncRequest = defineMessage("SyncRequest", {
   maxFeatureSchema: [11, UINT32],
   rulesDigest: [12, BYTES],
   rulesRevision: [13, UINT32],
+  acceptsCompact: [14, BOOL],
+  continuation: [15, BYTES],
+  downloadedPackCount: [16, UINT32],
+  maxPackBytes: [17, UINT32],
 });
+
+export const PackReference = defineMessage("PackReference", {
+  name: [1, STRING],
+  digest: [2, BYTES],
+  size: [3, UINT32],
+});
+export type PackReference = Decoded<typeof PackReference>;
+
+export const Offers = defineMessage("Offers", {
+  unavailableSlots: [1, BYTES],
+  availableSlots: [2, BYTES],
+  emptiedSlots: [3, BYTES],
+  pricedSlots: [4, BYTES],
+  prices: [5, BYTES],
+  decimalDigits: [6, UINT32],
+  currency: [7, STRING],
+  table: [8, BYTES],
+});
+export type Offers = Decoded<typeof Offers>;
+
+export const SlateGroup = defineMessage("SlateGroup", {
+  score: [1, UINT32],
+  slots: [2, BYTES],
+  scoreOffsets: [3, BYTES],
+  items: [4, BYTES],
+});
+export type SlateGroup = Decoded<typeof SlateGroup>;
 
 export const SyncResponse = defineMessage("SyncResponse", {
   modelVersion: [1, UINT32],
@@ -147,6 +181,16 @@ export const SyncResponse = defineMessage("SyncResponse", {
   orderedItemNumbers: [21, BYTES],
   rules: [22, defineNested(FeedRules)],
   promotedUpdates: [23, BYTES],
+  continuation: [24, BYTES],
+  hiddenBlockCount: [25, UINT32],
+  detailLag: [26, UINT64],
+  appliedPackCount: [27, UINT32],
+  offers: [28, defineRepeated(defineNested(Offers))],
+  rows: [29, BYTES],
+  groups: [30, defineRepeated(defineNested(SlateGroup))],
+  packs: [31, defineRepeated(defineNested(PackReference))],
+  packUrl: [32, STRING],
+  halfWeights: [33, BYTES],
 });
 export type SyncResponse = Decoded<typeof SyncResponse>;
 
@@ -166,6 +210,7 @@ export const ItemTable = defineMessage("ItemTable", {
   salePeriods: [13, BYTES],
   relatedSlots: [14, BYTES],
   scores: [15, BYTES],
+  deflatedVectors: [16, BYTES],
 });
 
 export const UploadRequest = defineMessage("UploadRequest", {

@@ -48,7 +48,13 @@ function readItem(reader: ByteReader, availability = 1): Row {
   return { ...features, ...offer, displays: reader.readBytes(), ...readRelated(reader) };
 }
 
-const ROW_READERS = [readItem, (reader: ByteReader) => readItem(reader, 0), readDisplay, readPriors, readRelated];
+const ROW_READERS = [
+  readItem,
+  (reader: ByteReader) => readItem(reader, 0),
+  readDisplay,
+  readPriors,
+  readRelated,
+];
 
 function joinRows(rows: Row[]): Table {
   const names = Object.keys(rows[0]) as (keyof Table)[];
@@ -59,7 +65,7 @@ function joinRows(rows: Row[]): Table {
 /** Return the inline items of a slate group. `content` is not empty. */
 export function decodeItems(content: Uint8Array, maxCount: number): Table {
   const rows = [];
-  for (const reader = new ByteReader(content); reader.hasContent; )
+  for (const reader = new ByteReader(content); reader.hasContent;)
     check(rows.push(readItem(reader)) <= maxCount, `a slate has more than ${maxCount} inline items`);
   return joinRows(rows);
 }

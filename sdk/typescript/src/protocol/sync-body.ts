@@ -2,7 +2,15 @@
 
 import { check, convertFloat16, createView, readFrame } from "./framing.js";
 import { decodeRiceList, decodeSlotList } from "./integers.js";
-import { FeedRules, MAX_BLOCK_COUNT, MAX_PACK_BYTES, MAX_RULE_COUNT, type Offers, type SlateGroup, SyncResponse } from "./messages.js";
+import {
+  FeedRules,
+  MAX_BLOCK_COUNT,
+  MAX_PACK_BYTES,
+  MAX_RULE_COUNT,
+  type Offers,
+  type SlateGroup,
+  SyncResponse,
+} from "./messages.js";
 import { decodeItems, decodeRows } from "./rows.js";
 import { type Table, decodeTable } from "./tables.js";
 import type { Steps } from "../device/timing.js";
@@ -58,7 +66,10 @@ function checkLimits(response: SyncResponse, downloadedPackCount: number): void 
     "item_numbers has a partial number",
   );
   for (const { name, digest, size } of response.packs)
-    check(/^[\w-]{1,128}$/.test(name) && digest.length === 16 && size <= MAX_PACK_BYTES, "invalid PackReference");
+    check(
+      /^[\w-]{1,128}$/.test(name) && digest.length === 16 && size <= MAX_PACK_BYTES,
+      "invalid PackReference",
+    );
 }
 
 function* iterateFrames(frames: Uint8Array, count?: number): Generator<Uint8Array> {
@@ -100,19 +111,25 @@ function decodeGroup({ score, slots, scoreOffsets, items }: SlateGroup): Table {
   check(score <= 255 && !slots.length !== !items.length, "a slate group must have either slots or items");
   const table = slots.length > 0 ? decodeSlotTable(slots) : decodeItems(items, MAX_SLATE_ROW_COUNT);
   const codes = scoreOffsets.length > 0 ? decodeRiceList(scoreOffsets) : new Uint8Array(table.rowCount);
-  check(codes.length === table.rowCount, `a slate group of ${table.rowCount} items has ${codes.length} score_offsets`);
+  check(
+    codes.length === table.rowCount,
+    `a slate group of ${table.rowCount} items has ${codes.length} score_offsets`,
+  );
   return { ...table, scoreOffsets: Array.from(codes, (code) => score + ((code >> 1) ^ -(code & 1))) };
 }
 
 /** Return a function that appends to `tables`, and throws at the first table that exceeds a limit. */
 function createAppender(tables: Table[], name: string, maxCount: number, maxRowCount: number) {
   const message = `a response has at most ${maxCount} ${name} with ${maxRowCount} rows in all`;
-  return (table: Table) => check(tables.push(table) <= maxCount && (maxRowCount -= table.rowCount) >= 0, message);
+  return (table: Table) =>
+    check(tables.push(table) <= maxCount && (maxRowCount -= table.rowCount) >= 0, message);
 }
 
 function convertHalfWeights(halfWeights: Uint8Array): Uint8Array {
   const [view, length] = [createView(halfWeights), halfWeights.length >> 1];
-  return new Uint8Array(Float32Array.from({ length }, (_, index) => convertFloat16(view.getUint16(2 * index, true))).buffer);
+  return new Uint8Array(
+    Float32Array.from({ length }, (_, index) => convertFloat16(view.getUint16(2 * index, true))).buffer,
+  );
 }
 
 /**

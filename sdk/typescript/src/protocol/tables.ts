@@ -152,4 +152,3 @@ export function decodeTable(content: Uint8Array, maxRowCount = MAX_SLOT_COUNT): 
     table.relatedSlots = decodeRelatedSlots(message.relatedSlots, rowCount);
   return table;
 }
-

@@ -1,0 +1,116 @@
+"""A device's downloads of packs, on a virtual clock."""
+
+from itertools import pairwise
+
+import pytest
+
+from fixtures.catalog import create_items
+from fixtures.catalog_phone import CatalogPhone
+from fixtures.scripted_gateway import GATEWAYS, create_refusal
+from splitrank.candidates.fields import encode_value
+from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.patches import ItemPatch
+from splitrank.protocol.messages import SyncRequest
+from splitrank.protocol.refusals import RefusalCode
+from splitrank.protocol.wire import decode_request
+
+BLOCK_COUNT = 20
+CDN_URL = "https://cdn.test/feed"
+
+
+@pytest.fixture
+def catalog():
+    return LocalCatalog(create_items(5000))
+
+
+def count_blocks(phone):
+    return phone.device.client.cache.library.block_count
+
+
+def test_interrupted_downloads_resume_and_the_gateways_stay_listed(catalog):
+    phone = CatalogPhone(catalog)
+    phone.max_download_bytes = 20_000
+    phone.device.start_session()
+    phone.run_for(0.1)
+    assert count_blocks(phone) == 4 and len(phone.device.get_next_tiles(300)) == 300
+    phone.run_for(20)
+    offsets = [request.download.offset for request in phone.list_downloads()]
+    assert offsets[:3] == [0, 20_000, 40_000] and offsets.count(0) == 2
+    assert all(not request.body and not request.query for request in phone.list_downloads())
+    phone.restart()
+    assert count_blocks(phone) == BLOCK_COUNT and phone.device.client.gateways.listed == GATEWAYS
+
+
+def test_metered_budget_survives_a_restart_and_spares_other_networks(catalog):
+    phone = CatalogPhone(catalog, metered_daily_pack_bytes=100_000)
+    answer_download = phone.answer_download
+    phone.answer_download = lambda request: (200, bytes(len(answer_download(request)[1])))
+    phone.open_feed()
+    phone.run_for(100)
+    phone.answer_download = answer_download
+    phone.restart()
+    phone.open_feed()
+    phone.run_for(200)
+    assert count_blocks(phone) == 4 and len(phone.list_downloads()) == 1
+    phone.device.set_metered(False)
+    phone.run_for(80)
+    assert count_blocks(phone) == BLOCK_COUNT
+
+
+@pytest.mark.parametrize("cdn_answer", [(404, b"missing"), (200, b"forged"), (206, b"")])
+def test_faulty_cdn_is_replaced_by_the_gateways(catalog, cdn_answer):
+    catalog.pack_lister.url_field, phone = encode_value("pack_url", CDN_URL), CatalogPhone(catalog)
+    answer_download = phone.answer_download
+    phone.answer_download = lambda each: (
+        cdn_answer if each.gateways[0].url == CDN_URL else answer_download(each)
+    )
+    phone.open_feed()
+    phone.run_for(30)
+    assert [each.gateways[0].url == CDN_URL for each in phone.list_downloads()] == [True, True, False, False]
+    assert count_blocks(phone) == BLOCK_COUNT
+
+
+def test_refused_download_is_not_repeated_before_the_next_sync(catalog):
+    phone = CatalogPhone(catalog)
+    phone.answer_download = lambda request: create_refusal(RefusalCode.OVERLOADED)
+    phone.open_feed()
+    phone.run_for(300)
+    times = [time for time, request in phone.sent if request.download]
+    assert len(times) >= 4 and all(later - earlier > 44 for earlier, later in pairwise(times))
+
+
+def reprice_items(catalog):
+    prices = {f"item-{index}": f"{index * 2654435761 % 10**9}.5" for index in range(5000)}
+    catalog.apply_changes([ItemPatch(item_id, {"price": price}) for item_id, price in prices.items()])
+    return prices
+
+
+def test_blocks_without_current_prices_stay_hidden_after_a_restart_and_at_an_older_gateway(catalog):
+    phone = CatalogPhone(catalog)
+    phone.open_feed()
+    last_tile, prices = phone.device.get_next_tiles(5000)[-1], reprice_items(catalog)
+    phone.sync_again()
+    assert phone.device.refresh_tile(last_tile) is not None
+    phone.restart()
+    tiles = phone.device.get_next_tiles(5000)
+    assert 1024 <= len(tiles) < 4000 and all(tile.price == prices[tile.item_id] for tile in tiles)
+
+    def refuse_new_fields(path, body, *max_bytes):
+        request = decode_request(body, SyncRequest)
+        if request.accepts_compact or request.continuation or request.max_pack_bytes:
+            return create_refusal(RefusalCode.MALFORMED)
+        return phone.answer_from_catalog(path, body)
+
+    phone.answer = refuse_new_fields
+    phone.open_feed()
+    assert {tile.item_id: tile.price for tile in phone.device.get_next_tiles(5000)} == prices
+
+
+def test_sync_outside_a_session_continues_until_no_block_is_hidden(catalog):
+    phone = CatalogPhone(catalog)
+    for _ in range(2):
+        phone.device.request_sync()
+        phone.run_for(600)
+        assert count_blocks(phone) == BLOCK_COUNT
+        reprice_items(catalog)
+    assert 6 <= len(phone.sent) <= 9
