@@ -9,7 +9,7 @@ codec. UDP, TCP, IP and TLS overheads are calculated for IPv4 with an MTU of 1,5
 import argparse
 import json
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -22,7 +22,7 @@ from fixtures.catalog import create_claims, create_model
 from fixtures.catalog_phone import CatalogPhone
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import PackKind
-from splitrank.catalog.maintenance import SWAPS_PER_INTERVAL
+from splitrank.catalog.maintenance import STOCKOUT_INTERVAL_COUNT, SWAPS_PER_INTERVAL
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.protocol.datagrams import get_message_limit
 from splitrank.protocol.framing import read_frame
@@ -78,6 +78,7 @@ class Shop:
         views = self._generate_views() if has_view_log else None
         self.catalog = LocalCatalog(self.synthetic.create_items(), views=views)
         self.catalog.pack_lister.unspread_packs_per_second = 0
+        self._swap_revisions = deque([0], STOCKOUT_INTERVAL_COUNT)
         self.time = 0.0
 
     def get_model(self) -> Model:
@@ -137,7 +138,8 @@ class Shop:
         if count_periods(_RELEASE_INTERVAL_DAYS * _DAY_SECONDS, 2 * _DAY_SECONDS):
             catalog.reencode()
         if hour_count := count_periods(_HOUR_SECONDS):
-            catalog.plan_libraries(hour_count * SWAPS_PER_INTERVAL)
+            catalog.plan_libraries(hour_count * SWAPS_PER_INTERVAL, self._swap_revisions[0])
+            self._swap_revisions += [catalog.revision] * hour_count
             catalog.relate_items()
         self.time = new_time
 

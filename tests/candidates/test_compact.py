@@ -8,6 +8,7 @@ from fixtures.catalog import (
     DATAGRAM_LIMIT,
     CompactClient,
     IndexClient,
+    create_item,
     create_items,
     create_model,
 )
@@ -233,3 +234,23 @@ def test_forged_continuation_gets_a_valid_response(catalog, client):
         content = catalog.answer_sync(request, client.claims, model, max_bytes=DATAGRAM_LIMIT)
         response = decode_sync_body(content, [b""] * request.downloaded_pack_count).response
         assert len(content) <= DATAGRAM_LIMIT or response.kept_block_count < 4
+
+
+@pytest.mark.parametrize("syncs_while_partial", [False, True])
+def test_removed_relative_in_a_missing_block_leaves_the_related_slots(catalog, syncs_while_partial):
+    client = CompactClient(max_block_count=5)
+    client.catch_up(catalog)
+    slots = client.cache.library.columns["related_slots"]
+    item_numbers = catalog.view.get_plan("")[0][np.unique(slots[(slots > 3000) & (slots < 7000)])[:20]]
+    catalog.apply_changes(
+        [create_item(8000 + index) for index in range(20)], [f"item-{each}" for each in item_numbers]
+    )
+    for _ in range(2):
+        change_items(catalog, 7000, draw_price)
+    change_items(catalog, 1100, draw_image)
+    if syncs_while_partial:
+        client.catch_up(catalog)
+    client.max_block_count = 255
+    client.catch_up(catalog)
+    assert len(item_numbers)
+    check_equals_new_library(catalog, client)

@@ -184,3 +184,14 @@ def test_displaced_item_leaves_its_slot_although_the_successor_was_removed_befor
     client.sync(catalog.get_index())
     assert successor.item_id in client.get_items()
     check_client(catalog, client)
+
+
+def test_only_a_lasting_stockout_costs_an_item_its_slot():
+    catalog = LocalCatalog(create_items(6000), slot_count=3072)
+    plan, earlier_revision = catalog.view.get_plan("")[0], catalog.revision
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"available": False}) for index in range(2000, 3000)])
+    swap_counts = []
+    for stock_revision in (earlier_revision, catalog.revision):
+        catalog.plan_libraries(10, stock_revision)
+        swap_counts.append(np.count_nonzero(catalog.view.get_plan("")[0] != plan))
+    assert swap_counts == [0, 10]

@@ -118,7 +118,7 @@ class LibraryUpdate:
             first_assignment = library.encoder.plan.revisions[self.block_count * BLOCK_SIZE :].min()
             if int(first_assignment) << INDEX_BITS >= self._position:  # The details have all their items.
                 self.block_count = self.vector_count = max_count
-                self._repeat_offers(revision)
+                self._repeat_offers()
 
     def _apply_packs(self, pack_revision: int) -> None:
         sent, pack_position = self._sent, pack_revision + 1 << INDEX_BITS
@@ -138,10 +138,12 @@ class LibraryUpdate:
             self._position = min(self._position, pack_position)
         else:
             return
-        self._repeat_offers(pack_revision)
+        self._repeat_offers()
 
-    def _repeat_offers(self, since_revision: int) -> None:
-        self._offer_revision = self._hidden_revision = min(self._hidden_revision, since_revision)
+    def _repeat_offers(self) -> None:
+        """Those since the details' revision include the emptied slots that held items may be related to."""
+        since_revision = min(self._hidden_revision, (self._position >> INDEX_BITS) - 1)
+        self._offer_revision = self._hidden_revision = since_revision
         self.shown_count = self.block_count
 
     def add_first_blocks(self, max_bytes: int) -> None:
@@ -156,7 +158,7 @@ class LibraryUpdate:
             self.vector_count += 1
         if self.vector_count > self.block_count or self.shown_count < self._min_count:
             self.block_count = max(self.block_count, self.vector_count)
-            self._repeat_offers(self._offer_revision)
+            self._repeat_offers()
 
     def encode_offers(self, max_bytes: int) -> bytes:
         """Return the offers of as many leading blocks as fit, and hide the other blocks."""

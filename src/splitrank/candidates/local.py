@@ -172,9 +172,11 @@ class LocalCatalog:
                 self._append_segment(plan_libraries(self.view, self.revision, slot_count=self._slot_count))
         return differences.create_result(self.revision)
 
-    def plan_libraries(self, swap_count: int = 0) -> None:
+    def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> None:
         self.revision += 1
-        self._append_segment(plan_libraries(self.view, self.revision, swap_count, self._slot_count))
+        self._append_segment(
+            plan_libraries(self.view, self.revision, swap_count, self._slot_count, stock_revision)
+        )
 
     def relate_items(self, views: Sequences | None = None) -> None:
         """Derive the related items again, after replacing the view log if `views` is given."""

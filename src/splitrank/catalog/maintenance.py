@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from splitrank.catalog.blobs import COMMITTED, MARKER_PREFIX, BlobStore, delete_blob, get_cache_directory
@@ -25,7 +26,8 @@ from splitrank.store.stores import Stores
 PLANNING_INTERVAL_SECONDS = 300.0
 MIN_PLANNING_INTERVAL_WALL_SECONDS = 15.0
 SWAP_INTERVAL_SECONDS = 3600.0
-SWAPS_PER_INTERVAL = 12  # About 22 KB a day for each device.
+SWAPS_PER_INTERVAL = 12  # At most about 25 KB a day for each device.
+STOCKOUT_INTERVAL_COUNT = 24  # After this many, an item that is still out of stock may lose its slot.
 RELATING_INTERVAL_WALL_SECONDS = 3600.0  # Imports relate their items at once.
 NEW_ITEM_PERIOD_SECONDS = 86400.0  # An item counts as new for one to two periods.
 REPLACED_BLOB_TIMEOUT_SECONDS = 30.0  # Lets readers of the previous head finish.
@@ -152,6 +154,7 @@ class _Indexer:
         self._writer = writer
         self._time_scale = time_scale
         self._planned_revision = 0
+        self._swap_revisions = deque([0], STOCKOUT_INTERVAL_COUNT)
         self._plans_due_at = self._pages_due_at = -math.inf
         self._relating_due_at = get_monotonic_time() + RELATING_INTERVAL_WALL_SECONDS
         self._swaps_due_at = get_monotonic_time() + SWAP_INTERVAL_SECONDS / time_scale
@@ -178,10 +181,11 @@ class _Indexer:
         start_time = get_monotonic_time()
         has_swaps = start_time >= self._swaps_due_at
         if start_time >= self._plans_due_at and (has_swaps or input_revision != self._planned_revision):
-            await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps)
+            await self._writer.plan_libraries(SWAPS_PER_INTERVAL * has_swaps, self._swap_revisions[0])
             self._planned_revision = input_revision
             self._plans_due_at = start_time + (get_monotonic_time() - start_time) / _MAX_PLANNING_DUTY_CYCLE
             if has_swaps:
+                self._swap_revisions.append(input_revision)
                 self._swaps_due_at = start_time + SWAP_INTERVAL_SECONDS / self._time_scale
 
     async def expire_items(self) -> None:

@@ -41,9 +41,11 @@ class Planner:
         self._committer = committer
         self._rebuilder = rebuilder
 
-    async def plan_libraries(self, swap_count: int = 0) -> CatalogHead:
+    async def plan_libraries(self, swap_count: int = 0, stock_revision: int = 0) -> CatalogHead:
         """See `plans.plan_libraries`."""
-        return await self._append_plans(lambda view, revision: plan_libraries(view, revision, swap_count))
+        return await self._append_plans(
+            lambda view, revision: plan_libraries(view, revision, swap_count, None, stock_revision)
+        )
 
     async def relate_items(self) -> CatalogHead:
         """See `related_items.relate_items`."""

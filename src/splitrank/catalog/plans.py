@@ -21,6 +21,7 @@ from splitrank.catalog.view import (
     RELATED,
     RELATED_DTYPE,
     RETIREMENTS,
+    REVISION_DTYPE,
     SINGLE_KEY,
     SUPPLIED,
     Availability,
@@ -32,7 +33,7 @@ from splitrank.protocol.items import NO_ITEM_NUMBER, ItemArray
 from splitrank.protocol.messages import BLOCK_SIZE
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 
-MAX_LIBRARY_BYTES = 2_670_000  # On the wire, over the life of an installation.
+MAX_LIBRARY_BYTES = 2_710_000  # On the wire, over the life of an installation.
 # Text is paid for again whenever a title, an image or the item itself is replaced.
 _TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see journal/library-simulation.md.
 _MAX_WITHHELD_ITEM_COUNT = PAGE_SIZE - SLATE_SIZE  # A region that lacks no more shares the default plan.
@@ -46,6 +47,7 @@ _MAX_OVERSIZE_FACTOR = 1.5
 _FREE_PLANNING_COST = 5000
 _PLANNING_COST_PER_CHANGE = 200
 _MAX_PLANNING_COST = 250_000  # Other changes wait for the commit.
+_STOCK_DTYPE = np.dtype(OVERRIDE_DTYPE.descr + REVISION_DTYPE.descr)
 _LENGTH_DTYPE = np.dtype([("length", "<u4")])
 
 
@@ -89,11 +91,16 @@ def create_snapshot(segment: Segment, revision: int, slot_count: int | None = No
 
 
 def plan_libraries(
-    view: CatalogView, revision: int, swap_count: int = 0, slot_count: int | None = None
+    view: CatalogView,
+    revision: int,
+    swap_count: int = 0,
+    slot_count: int | None = None,
+    stock_revision: int = 0,
 ) -> Segment:
     """Fill each plan's free slots, admit the top best sellers, and replace at most `swap_count` more items.
 
-    `slot_count` replaces the limit of MAX_LIBRARY_BYTES.
+    `slot_count` replaces the limit of MAX_LIBRARY_BYTES. Only an item that has been out of stock since
+    `stock_revision` ranks lower for it: most return within hours, and would then be sent again.
     """
     item_numbers = view.list_item_numbers()
     records = view.get_records(item_numbers)
@@ -105,7 +112,7 @@ def plan_libraries(
     has_moved_relative, has_lost_relative = np.zeros((2, len(item_numbers)), np.bool_)
     for region in regions:
         old_plan, old_revisions = view.get_plan(region)
-        order = _order_candidates(view, region, records, old_plan)
+        order = _order_candidates(view, region, records, old_plan, stock_revision)
         fitting_count = max(int(np.cumsum(sizes[order]).searchsorted(MAX_LIBRARY_BYTES)), _MIN_SLOT_COUNT)
         capacity = min(slot_count or fitting_count, MAX_SLOT_COUNT)
         plan = _assign_slots(old_plan, item_numbers[order], capacity, swap_count)
@@ -142,7 +149,7 @@ def plan_libraries(
 
 
 def _order_candidates(
-    view: CatalogView, region: str, records: ItemArray, old_plan: NDArray[np.uint32]
+    view: CatalogView, region: str, records: ItemArray, old_plan: NDArray[np.uint32], stock_revision: int
 ) -> IndexArray:
     """Return the indexes of all `records` that may have a slot, in the ideal order."""
     availabilities = view.get_availabilities(region, records["item_number"])
@@ -150,6 +157,8 @@ def _order_candidates(
     indexes = np.flatnonzero(is_retained | (availabilities == Availability.AVAILABLE))
     candidates = records.take(indexes)
     penalties = np.minimum(candidates["popularity"], _OUT_OF_STOCK_PENALTY)
+    rows = view.get_regional_rows(AVAILABILITIES, region, records["item_number"][is_retained], _STOCK_DTYPE)
+    is_retained[is_retained.copy()] = rows["revision"] <= stock_revision
     candidates["popularity"] -= penalties * is_retained[indexes]
     return indexes[order_library(candidates, len(candidates))]
 
