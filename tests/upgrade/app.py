@@ -5,6 +5,7 @@ import sys
 import threading
 import time
 from contextlib import nullcontext
+from random import Random
 
 from splitrank.device import (
     BackgroundRunner,
@@ -42,6 +43,13 @@ class EventPrinter(Observer):
         print_event("outcome", uploadId=upload_id.hex(), status=status, version=outcome.version)
 
 
+class NonComparingRandom(Random):
+    """With a model of 0.1.0, a draw below 0.1 selects a comparison. The server now refuses unasked ones."""
+
+    def random(self):
+        return 0.1 + 0.9 * super().random()
+
+
 def wait_until(is_complete):
     deadline = time.monotonic() + settings["timeoutSeconds"]
     while not is_complete():
@@ -56,7 +64,9 @@ device = Device(
     storage=SqliteStorage(settings["storagePath"]),
     has_consent=True,
     options=DeviceOptions(
-        observer=EventPrinter(), privacy_limits=PrivacyLimits(daily_epsilon=settings["dailyEpsilon"])
+        random_source=NonComparingRandom(),
+        observer=EventPrinter(),
+        privacy_limits=PrivacyLimits(daily_epsilon=settings["dailyEpsilon"]),
     ),
 )
 with (

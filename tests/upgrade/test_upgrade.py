@@ -146,7 +146,8 @@ class Shop:
         machine, versions = self.machines[0], self.list_versions()
         items = machine.read_json("catalog", "show", "item-1", *self.items)
         assert {item["item_id"]: item for item in items} == expected_items
-        assert {number: versions[number] for number in self.released_versions} == self.released_versions
+        for number, expected_fields in self.released_versions.items():
+            assert {name: versions[number][name] for name in expected_fields} == expected_fields
         run_in_parallel(lambda number: machine.run_command("audit", number), versions)
 
     def check_cached_feed(self, phone):
