@@ -104,7 +104,7 @@ def client(catalog):
 def change_items(catalog, count, create_values):
     rng = random.Random(catalog.revision)
     catalog.apply_changes(
-        [ItemPatch(f"item-{index}", create_values(rng)) for index in rng.sample(range(7000), count)]
+        [ItemPatch(item_id, create_values(rng)) for item_id in rng.sample(list(catalog.entries), count)]
     )
 
 
@@ -237,20 +237,17 @@ def test_forged_continuation_gets_a_valid_response(catalog, client):
 
 
 @pytest.mark.parametrize("syncs_while_partial", [False, True])
-def test_removed_relative_in_a_missing_block_leaves_the_related_slots(catalog, syncs_while_partial):
-    client = CompactClient(max_block_count=5)
+def test_removed_relative_in_a_missing_block_leaves_the_related_slots(syncs_while_partial):
+    catalog = LocalCatalog(create_items(7000), related_items={"item-1": ["item-6000", "item-2"]})
+    client = CompactClient(max_block_count=4)
     client.catch_up(catalog)
-    slots = client.cache.library.columns["related_slots"]
-    item_numbers = catalog.view.get_plan("")[0][np.unique(slots[(slots > 3000) & (slots < 7000)])[:20]]
-    catalog.apply_changes(
-        [create_item(8000 + index) for index in range(20)], [f"item-{each}" for each in item_numbers]
-    )
-    for _ in range(2):
-        change_items(catalog, 7000, draw_price)
-    change_items(catalog, 1100, draw_image)
+    catalog.apply_changes([create_item(8000)], ["item-6000"])
+    catalog.plan_libraries()
+    for count, create_values in ((7000, draw_price), (1100, draw_image)):
+        change_items(catalog, count, create_values)
     if syncs_while_partial:
         client.catch_up(catalog)
     client.max_block_count = 255
     client.catch_up(catalog)
-    assert len(item_numbers)
+    assert catalog.entries["item-8000"].item_number in catalog.view.get_plan("")[0][:7000]
     check_equals_new_library(catalog, client)
