@@ -1,0 +1,24 @@
+package splitrank
+
+import android.net.ConnectivityManager
+import android.net.Uri
+import expo.modules.kotlin.exception.Exceptions
+import expo.modules.kotlin.modules.Module
+import expo.modules.kotlin.modules.ModuleDefinition
+
+/** src/native-module.ts declares the interface. The manifest of expo-network has ACCESS_NETWORK_STATE. */
+class SplitRankModule : Module() {
+  private val context get() = appContext.reactContext ?: throw Exceptions.ReactContextLost()
+  private val sockets = UdpSockets { sendEvent("onSocketEvent", it) }
+
+  override fun definition() = ModuleDefinition {
+    Name("SplitRank")
+    Events("onSocketEvent")
+    Function("getNoBackupDirectory") { Uri.fromFile(context.noBackupFilesDir).toString() }
+    Function("isNetworkMetered") { context.getSystemService(ConnectivityManager::class.java).isActiveNetworkMetered }
+    Function("openSocket") { socketId: Int, host: String, port: Int -> sockets.openSocket(socketId, host, port) }
+    Function("sendDatagram") { socketId: Int, datagram: ByteArray -> sockets.sendDatagram(socketId, datagram) }
+    Function("closeSocket") { socketId: Int -> sockets.closeSocket(socketId) }
+    OnDestroy { sockets.closeAllSockets() }
+  }
+}

@@ -1,0 +1,16 @@
+import { requireOptionalNativeModule } from "expo";
+
+export interface SplitRankModule {
+  getNoBackupDirectory(): string; // A file URL.
+  isNetworkMetered(): boolean; // Also true for a hotspot, and in iOS's Low Data Mode.
+  openSocket(socketId: number, host: string, port: number): void;
+  sendDatagram(socketId: number, datagram: Uint8Array): void; // Queued until the host name is resolved.
+  closeSocket(socketId: number): void;
+  addListener(
+    name: "onSocketEvent",
+    listener: (event: { socketId: number; datagram?: Uint8Array; error?: string }) => void,
+  ): { remove(): void };
+}
+
+/** Null in an app built without it, such as Expo Go. */
+export const nativeModule = requireOptionalNativeModule<SplitRankModule>("SplitRank");

@@ -1,0 +1,56 @@
+import { type Device, type DeviceEvent, ProtocolError, type RelatedItem } from "@splitrank/device";
+import { type ReactNode, createContext, use, useEffect, useEffectEvent, useState } from "react";
+import { Runtime, type RuntimeOptions } from "./runtime";
+
+export type ProviderProps = RuntimeOptions & { children: ReactNode };
+
+const RuntimeContext = createContext<Runtime | undefined | null>(null);
+
+/** Put it above the navigator, because unmounting it ends the session. Only `token`, `hasConsent` and `onEvent` may change. */
+export function SplitRankProvider({ children, ...options }: ProviderProps) {
+  const { token, hasConsent = false } = options;
+  const [runtime, setRuntime] = useState<Runtime>();
+  const onEvent = useEffectEvent((event: DeviceEvent) => options.onEvent?.(event));
+  /** An invalid prop is thrown to the error boundary. A storage failure leaves the feed empty, and the app running. */
+  function handleError(error: unknown): void {
+    if (![TypeError, RangeError, ProtocolError].some((type) => error instanceof type))
+      return onEvent({ type: "error", error });
+    setRuntime(() => {
+      throw error;
+    });
+  }
+
+  useEffect(() => {
+    let isMounted = true;
+    const opening = Runtime.open({ ...options, onEvent }).catch(handleError);
+    void opening.then((opened) => isMounted && opened && setRuntime(opened));
+    return () => {
+      isMounted = false;
+      void opening.then((opened) => opened?.close());
+    };
+  }, []);
+  useEffect(() => void runtime?.device.setToken(token).catch(handleError), [runtime, token]);
+  useEffect(() => void runtime?.device.setConsent(hasConsent).catch(handleError), [runtime, hasConsent]);
+
+  return <RuntimeContext value={runtime}>{children}</RuntimeContext>;
+}
+
+export function useRuntime(): Runtime | undefined {
+  const runtime = use(RuntimeContext);
+  if (runtime === null)
+    throw new Error("SplitRank's hooks and components need a SplitRankProvider above them");
+  return runtime;
+}
+
+/** Return the device, for calls such as `recordView` and `reset`, or undefined until its storage is loaded. */
+export const useDevice = (): Device | undefined => useRuntime()?.device;
+
+/** For a product page. It downloads the photos of all `items`, so that no request shows which of them become tiles. */
+export function useRelatedItems(items: readonly RelatedItem[] | undefined): void {
+  const runtime = useRuntime();
+  useEffect(() => {
+    if (!items) return;
+    runtime?.device.setRelatedItems(items);
+    runtime?.photos?.loadPagePhotos(items.flatMap(({ image }) => image ?? []));
+  }, [runtime, JSON.stringify(items)]);
+}

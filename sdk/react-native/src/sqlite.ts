@@ -1,0 +1,119 @@
+/** Records and photos in SQLite, whose work runs off the JavaScript thread. */
+
+import type { DeviceStorage, Photo, PhotoStore, Records } from "@splitrank/device";
+import { type SQLiteDatabase, deleteDatabaseAsync, openDatabaseAsync } from "expo-sqlite";
+
+const FORMAT_VERSION = 1;
+const CORRUPTION_PATTERN = /malformed|not a database/;
+
+/** One file with one table. It is opened at its first use, and tasks take turns on its connection. */
+class Database {
+  private connection?: SQLiteDatabase;
+  private hasSucceeded = false; // Until then, no caller relies on its content, so a corrupt file can be replaced.
+  private lastTask: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    protected readonly directory: string,
+    private readonly name: string,
+    private readonly tableDefinition: string,
+  ) {}
+
+  private get fileName(): string {
+    return `splitrank-${this.name}-${FORMAT_VERSION}.db`;
+  }
+
+  protected runTask<T>(task: (connection: SQLiteDatabase) => Promise<T>): Promise<T> {
+    const attemptTask = async () => task(this.connection ?? (await this.openConnection()));
+    const result = this.lastTask.then(attemptTask).catch(async (error) => {
+      if (this.hasSucceeded || !CORRUPTION_PATTERN.test(String(error))) throw error;
+      await this.connection?.closeAsync();
+      this.connection = undefined;
+      await deleteDatabaseAsync(this.fileName, this.directory);
+      return attemptTask();
+    });
+    this.lastTask = result.then(
+      () => (this.hasSucceeded = true),
+      () => {},
+    );
+    return result;
+  }
+
+  private async openConnection(): Promise<SQLiteDatabase> {
+    const connection = await openDatabaseAsync(this.fileName, {}, this.directory);
+    // secure_delete overwrites freed pages, so that a reset leaves no behaviour in the file.
+    await connection
+      .execAsync(
+        `PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
+       CREATE TABLE IF NOT EXISTS ${this.tableDefinition}`,
+      )
+      .catch(async (error) => {
+        await connection.closeAsync();
+        throw error;
+      });
+    return (this.connection = connection);
+  }
+}
+
+export class SqliteStorage extends Database implements DeviceStorage {
+  private previews?: SqliteStorage;
+
+  constructor(directory: string, name = "records") {
+    super(directory, name, "records (key TEXT PRIMARY KEY, value BLOB NOT NULL)");
+  }
+
+  getPreviewStorage(): DeviceStorage {
+    return (this.previews ??= new SqliteStorage(this.directory, "previews"));
+  }
+
+  async load(): Promise<Records> {
+    const rows = await this.runTask((connection) =>
+      connection.getAllAsync<{ key: string; value: Uint8Array }>("SELECT key, value FROM records"),
+    );
+    return Object.fromEntries(rows.map(({ key, value }) => [key, value]));
+  }
+
+  commit(changes: Records): Promise<void> {
+    return this.runTask((connection) =>
+      connection.withTransactionAsync(async () => {
+        for (const [key, value] of Object.entries(changes))
+          if (value.length > 0) await connection.runAsync("REPLACE INTO records VALUES (?, ?)", key, value);
+          else await connection.runAsync("DELETE FROM records WHERE key = ?", key);
+      }),
+    );
+  }
+}
+
+/** All photos are in one file, so an operating system that frees space cannot evict them by use. */
+export class SqlitePhotoStore extends Database implements PhotoStore {
+  constructor(directory: string) {
+    super(
+      directory,
+      "photos",
+      "photos (url TEXT PRIMARY KEY, mediaType TEXT NOT NULL, content BLOB NOT NULL)",
+    );
+  }
+
+  async listByteCounts(): Promise<Map<string, number>> {
+    const rows = await this.runTask((connection) =>
+      connection.getAllAsync<{ url: string; size: number }>(
+        "SELECT url, length(content) AS size FROM photos",
+      ),
+    );
+    return new Map(rows.map(({ url, size }) => [url, size]));
+  }
+
+  async readPhoto(url: string): Promise<Photo | undefined> {
+    const query = "SELECT mediaType, content FROM photos WHERE url = ?";
+    return (await this.runTask((connection) => connection.getFirstAsync<Photo>(query, url))) ?? undefined;
+  }
+
+  async writePhoto(url: string, { mediaType, content }: Photo): Promise<void> {
+    await this.runTask((connection) =>
+      connection.runAsync("REPLACE INTO photos VALUES (?, ?, ?)", url, mediaType, content),
+    );
+  }
+
+  async deletePhoto(url: string): Promise<void> {
+    await this.runTask((connection) => connection.runAsync("DELETE FROM photos WHERE url = ?", url));
+  }
+}

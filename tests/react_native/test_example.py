@@ -1,0 +1,209 @@
+"""The React Native package, as `make test-react-native` installs it in the Expo example."""
+
+import asyncio
+import base64
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from fixtures.browser import launch_chromium
+from fixtures.cluster import create_items, run_cluster
+from fixtures.image_host import LOOPBACK_LIMITS, draw_photo, serve_images
+from fixtures.waiting import wait_until
+from splitrank.previews.publishing import publish_previews
+from splitrank.versions.audit import audit_version
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif("EXPO_DIRECTORY" not in os.environ, reason="run `make test-react-native`"),
+]
+
+EXPO_DIRECTORY = Path(os.environ.get("EXPO_DIRECTORY", "")).resolve()
+SDK_DIRECTORY = Path(__file__).parents[2] / "sdk" / "typescript"
+TEST_DIRECTORY = SDK_DIRECTORY.parent / "react-native" / "test"
+REPLACED_PACKAGES = ["expo", "expo-crypto", "expo-file-system", "expo-network", "expo-sqlite", "react-native"]
+TIMEOUT_MS = 90_000
+HIDE_PAGE = """() => {
+  Object.defineProperty(document, "visibilityState", { value: "hidden" });
+  document.dispatchEvent(new Event("visibilitychange"));
+}"""
+
+
+async def run_program(*arguments, **variables):
+    variables = {**os.environ, "NODE_PATH": EXPO_DIRECTORY / "node_modules", **variables}
+    return await asyncio.to_thread(
+        subprocess.check_output, arguments, cwd=EXPO_DIRECTORY, env=variables, timeout=400
+    )
+
+
+async def export_app(output_directory, platform, **variables):
+    (output_directory / "metro").mkdir()  # A shared cache would keep the values of an earlier run.
+    await run_program(
+        *["npx", "expo", "export", "--platform", platform, "--max-workers", "2"],
+        *["--output-dir", output_directory / "app"],
+        **{
+            "CI": "1",
+            "EXPO_OFFLINE": "1",
+            "EXPO_NO_TELEMETRY": "1",
+            "TMPDIR": output_directory / "metro",
+            **variables,
+        },
+    )
+
+
+def create_pictured_items(host, item_count):
+    return [replace(item, image=f"{host.url}/photos/{item.item_id}") for item in create_items(item_count)]
+
+
+async def count_uploads(operator):
+    await operator.publish()
+    versions = range(2, await operator.get_latest_version() + 1)
+    return sum([(await audit_version(operator.stores, each)).counted_upload_count for each in versions])
+
+
+def test_feed_takes_at_most_40_lines():
+    assert len((EXPO_DIRECTORY / "App.tsx").read_text().splitlines()) <= 40
+
+
+@pytest.mark.parametrize(("platform", "linked_platform"), [("android", "android"), ("ios", "apple")])
+async def test_app_compiles_to_hermes_bytecode_and_autolinking_finds_the_module(
+    tmp_path, platform, linked_platform
+):
+    await export_app(tmp_path, platform)
+    (bundle_path,) = (tmp_path / "app").rglob("*.hbc")
+    assert b"getNoBackupDirectory" in bundle_path.read_bytes()
+    modules = await run_program(
+        "npx", "expo-modules-autolinking", "resolve", "--platform", linked_platform, "--json"
+    )
+    assert b"SplitRankModule" in modules
+
+
+async def test_second_sync_in_hermes_is_a_datagram():
+    output = await run_program(
+        "node", SDK_DIRECTORY / "hermes/run.mjs", "../react-native/test/hermes-datagrams.ts"
+    )
+    assert json.loads(output) == {"httpRequestCount": 1, "socketCount": 1, "listenerCount": 0}
+
+
+@pytest.mark.parametrize("has_native_module", [False, True])
+async def test_phone_replaces_a_corrupt_file_uploads_and_restarts_offline(tmp_path, has_native_module):
+    variables = {"PHONE_DIRECTORY": tmp_path}
+    if has_native_module:
+        if shutil.which("kotlinc") is None:
+            pytest.skip("kotlinc is not on PATH")
+        variables["BRIDGE_JAR"] = tmp_path / "bridge.jar"
+        sources = [*TEST_DIRECTORY.parent.rglob("UdpSockets.kt"), TEST_DIRECTORY / "SocketBridge.kt"]
+        await run_program("kotlinc", *sources, "-include-runtime", "-d", variables["BRIDGE_JAR"])
+    await run_program(
+        *[
+            SDK_DIRECTORY / "node_modules/.bin/esbuild",
+            TEST_DIRECTORY / "phone.mjs",
+            "--bundle",
+            "--platform=node",
+        ],
+        *["--external:node-sqlite3-wasm", f"--outfile={tmp_path / 'phone.cjs'}"],
+        *[f"--alias:{name}={TEST_DIRECTORY / 'expo-in-node.mjs'}" for name in REPLACED_PACKAGES],
+    )
+    for name in ("cache", "no-backup"):
+        (tmp_path / name).mkdir()
+    records_path = tmp_path / ("no-backup" if has_native_module else "cache") / "splitrank-records-1.db"
+    records_path.write_bytes(b"corrupt" * 1000)
+    async with (
+        serve_images() as host,
+        run_cluster(
+            tmp_path / "cluster",
+            create_pictured_items(host, 40),
+            settings={"gateway": {"hedge_delay_ms": 2000}},
+        ) as (cluster, operator),
+    ):
+        arguments = [tmp_path / "phone.cjs", operator.issue_token("phone"), *cluster.gateway_urls]
+        result = json.loads(await run_program("node", *arguments, **variables))
+        assert await count_uploads(operator) == 1
+    assert records_path.read_bytes().startswith(b"SQLite")
+    assert result["sessionStates"] == [True, True, False]
+    assert (result["answeredSocketCount"] >= 2) == has_native_module
+    assert len(result["photos"]) == 8
+    for url, data_url in result["photos"]:
+        content = base64.b64decode(data_url.removeprefix("data:image/jpeg;base64,"))
+        assert content == draw_photo(url.removeprefix(host.url))
+
+
+async def test_shopper_uses_the_app_in_a_browser(tmp_path):
+    async def get_file(request):
+        return web.FileResponse(tmp_path / "app" / (request.path[1:] or "index.html"))
+
+    async def scroll_to(tile_count):
+        await page.mouse.move(200, 400)
+        async with asyncio.timeout(TIMEOUT_MS / 1000):
+            while await tiles.count() < tile_count:
+                await page.mouse.wheel(0, 200)
+                await asyncio.sleep(0.1)
+
+    settings = {"gateway": {"sync_interval_seconds": 2}}
+    async with (
+        launch_chromium() as browser,
+        serve_images(web.get("/{path:.*}", get_file)) as host,
+        run_cluster(tmp_path / "cluster", items := create_pictured_items(host, 200), settings=settings) as (
+            cluster,
+            operator,
+        ),
+    ):
+        identity = {
+            "EXPO_PUBLIC_GATEWAY": cluster.gateway_urls[0],
+            "EXPO_PUBLIC_TOKEN": operator.issue_token("web"),
+        }
+        await asyncio.gather(
+            export_app(tmp_path, "web", **identity), publish_previews(operator, limits=LOOPBACK_LIMITS)
+        )
+        page = await browser.new_page(viewport={"width": 400, "height": 800})
+        errors, held_routes = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        expect.set_options(timeout=TIMEOUT_MS)
+        tiles = page.get_by_role("button").filter(has_text="Product")
+
+        # A displayed tile has its preview, and then its photo.
+        await page.route("**/photos/*", lambda route: held_routes.append(route))
+        host.paths.clear()
+        await page.goto(host.url)
+        await expect(tiles.first.locator("img[src^='data:image/webp']")).to_be_visible()
+        await page.unroute("**/photos/*")
+        await expect(tiles.first.locator("img[src^='data:image/jpeg']")).to_be_visible()
+        await expect(tiles.nth(5)).to_be_visible()
+        assert await tiles.count() <= 10
+
+        # A price changes in its tile, and a removed item disappears.
+        titles = [text.splitlines()[0] for text in await tiles.all_inner_texts()]
+        first, second = (items[int(title.split()[1])] for title in titles[:2])
+        await operator.apply_catalog_changes([replace(first, price="7.50")], [second.item_id])
+        await expect(tiles.first).to_contain_text(f"{first.title}7.50")
+        await expect(tiles.nth(1)).to_contain_text(f"{titles[2]}10.00")
+
+        # Scrolling requests no photo, and a product page does not end the session.
+        await wait_until(lambda: len({path for path in host.paths if "/photos/" in path}) >= len(items) - 1)
+        await page.wait_for_function("performance.now() > 15_000")  # A session under 10 s creates no upload.
+        host.paths.clear()
+        await scroll_to(20)
+        await tiles.nth(15).click()
+        await asyncio.sleep(5)
+        assert await count_uploads(operator) == 0
+        await page.get_by_role("button", name="Back").click()
+        assert host.paths == []
+
+        await page.evaluate(HIDE_PAGE)
+        assert await wait_until(lambda: count_uploads(operator)) == 1
+
+        # Without a gateway, a new start has tiles with photos.
+        await cluster.nodes[0].kill()
+        await page.reload()
+        await expect(tiles.first).to_be_visible()
+        await scroll_to(12)
+        await expect(tiles.nth(11).locator("img[src^='data:image/jpeg']")).to_be_attached()
+        assert not any("/photos/" in path for path in host.paths)
+        assert errors == []
