@@ -3,7 +3,7 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo test test-lowest test-procedures test-quick test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
+.PHONY: install demo example-app test test-lowest test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
 
 install: .venv/installed
 
@@ -22,8 +22,22 @@ test-quick: .venv/installed-dev etcd
 test-seeds: .venv/installed
 	.venv/bin/splitrank simulate-seeds 1 200 $(ARGS)
 
-test-typescript:
-	cd sdk/typescript && npm ci --no-audit --no-fund && npm test
+test-typescript: sdk/typescript/node_modules/.package-lock.json
+	cd sdk/typescript && npm test
+
+sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
+	cd sdk/typescript && npm ci --no-audit --no-fund
+
+# With install-links in the example's .npmrc, npm packs both packages and installs the archives.
+example-app: sdk/typescript/node_modules/.package-lock.json
+	cd sdk/typescript && npm run prepack
+	cd examples/expo && npm ci --no-audit --no-fund
+
+test-react-native: .venv/installed-dev example-app
+	cd sdk/typescript && npx tsc -p ../../examples/expo && \
+		npx prettier --config package.json --check ../react-native ../../examples/expo/*.tsx
+	EXPO_DIRECTORY=examples/expo .venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal \
+		tests/react_native $(ARGS)
 
 lint: .venv/installed-dev
 	.venv/bin/ruff check .
