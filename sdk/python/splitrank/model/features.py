@@ -26,6 +26,7 @@ from splitrank.model.history import (
     MAX_ANCHOR_COUNT,
     Anchor,
     EventArray,
+    EventKind,
     History,
     find_anchors,
     find_views,
@@ -200,16 +201,17 @@ class HistorySummary:
         self._queries[_SKIP_COUNT_ROW] = vectors[interest_count - 1]  # No feature needs that row's own sum.
         self._interest_numbers = np.array([-1, *sorted(fields[ITEM_NUMBER, :interest_count].tolist())])
 
-        self._sum_relatives(history.anchors, library)
-
         # A dwell could displace a stronger anchor of its category, and so lower that category.
         views = find_anchors(interests, find_views(interests))
+        shares = _list_anchor_shares(views)
+        kinds = interests["kind"]
+        dwells = [each for each in history.anchors if kinds.item(each.event_index) == EventKind.DWELL]
+        self._sum_relatives(views + dwells, shares + [each.strength**2 for each in dwells], library)
         # By field: the latest interest, and then the views.
         self._compared_fields = fields.take([interest_count - 1, *[view.event_index for view in views]], 1)
         strength = interests["strength"].item(-1) if interest_count else 0
         scales = [strength] * len(_LATEST_TERM_NAMES)
         if views:
-            shares = _list_anchor_shares(views)
             scales += [*shares * len(_ANCHOR_TERM_NAMES), 1, 1]
             self._sum_views(np.array(shares, np.float32))
         self._has_views = bool(views)
@@ -228,10 +230,10 @@ class HistorySummary:
         )
         self._attribute_sums = sums.astype(np.float32).reshape(-1, 256)
 
-    def _sum_relatives(self, anchors: list[Anchor], library: LibraryIndex) -> None:
+    def _sum_relatives(self, anchors: list[Anchor], shares: list[float], library: LibraryIndex) -> None:
         """An item's sum is the difference of the running sums at the two ends of its sorted numbers."""
         numbers, weights = [_NO_NUMBER], [_NO_WEIGHT]
-        for anchor, share in zip(anchors, _list_anchor_shares(anchors), strict=True):
+        for anchor, share in zip(anchors, shares, strict=True):
             relatives = library.find_relatives(anchor.item_number, anchor.identifier_code)
             numbers.append(relatives.item_numbers)
             weights.append(share * relatives.weights)

@@ -171,6 +171,16 @@ export const findViews = (interests: BehaviourEvent[]) => findAnchors(interests.
 export const computeAnchorShare = ({ strength }: BehaviourEvent, age: number) =>
   ANCHOR_SCALE * ANCHOR_DECAY ** age * strength;
 
+/** Return the items whose related items count, with their shares. A dwell ages no other anchor. */
+export const listRelatingAnchors = (interests: BehaviourEvent[], views: BehaviourEvent[]) =>
+  views
+    .map((view, age) => ({ item: view.item, share: computeAnchorShare(view, age) }))
+    .concat(
+      findAnchors(interests)
+        .filter(({ kind }) => kind === "dwell")
+        .map(({ item, strength }) => ({ item, share: strength ** 2 })),
+    );
+
 function getCloseness(offset: number): number {
   const distance = offset < 0 ? -offset : offset;
   return distance < CLOSE_DISTANCE ? CLOSENESS[distance] / MAX_CLOSENESS : 0;
@@ -243,15 +253,14 @@ function setDirectFeatures(
   setItemFeatures(features, candidates, history);
   if (interests.length === 0) return;
   setLatestFeatures(features, candidates, interests[interests.length - 1]);
-  findAnchors(interests).forEach((anchor, age) => {
-    const { relatedness } = findRelatives(pool, anchor.item);
+  const views = findViews(interests);
+  listRelatingAnchors(interests, views).forEach(({ item, share }) => {
+    const { relatedness } = findRelatives(pool, item);
     if (relatedness.size === 0) return;
-    const share = computeAnchorShare(anchor, age);
     candidates.rows.forEach((row, index) => {
       features[42][index] += share * (relatedness.get(candidates.columns.itemNumber[row]) ?? 0);
     });
   });
-  const views = findViews(interests);
   const shares = views.map(computeAnchorShare);
   views.forEach(({ item }, age) => addViewFeatures(features, candidates, item, shares[age]));
   addKernel(features[40], candidates, views, shares, "popularity", POPULARITY_RADIUS);

@@ -3,7 +3,7 @@
  * one loop reads each candidate once. See journal/event-latency.md.
  */
 
-import { type BehaviourEvent, type History, findAnchors, listEvents } from "./history.js";
+import { type BehaviourEvent, type History, listEvents } from "./history.js";
 import { UNRANKED_POPULARITY, VECTOR_DIMENSION, getLevel } from "../protocol/items.js";
 import {
   CATEGORY_BIAS_SCALE,
@@ -22,6 +22,7 @@ import {
   computeVectorScale,
   createDotProduct,
   findViews,
+  listRelatingAnchors,
   listRepeatedSkips,
   sumVectors,
 } from "./features.js";
@@ -83,13 +84,13 @@ export class Scorer {
     const prices = new KernelSum();
     const popularities = new KernelSum();
     interests.forEach(({ item }) => itemScores.set(item.itemNumber, 2 * weights[3]));
-    findAnchors(interests).forEach((anchor, age) => {
-      const score = weights[42] * computeAnchorShare(anchor, age);
-      findRelatives(pool, anchor.item).relatedness.forEach((weight, number) =>
+    this.views = findViews(interests);
+    listRelatingAnchors(interests, this.views).forEach(({ item, share }) => {
+      const score = weights[42] * share;
+      findRelatives(pool, item).relatedness.forEach((weight, number) =>
         itemScores.set(number, (itemScores.get(number) ?? 0) + weight * score),
       );
     });
-    this.views = findViews(interests);
     this.views.forEach((view, age) => {
       const share = computeAnchorShare(view, age);
       popularities.addKernel(view.item.popularity, POPULARITY_RADIUS, weights[40] * share);
