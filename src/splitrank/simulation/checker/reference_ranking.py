@@ -143,11 +143,14 @@ def compute_scores(
             history.interests[np.isin(history.interests["kind"], (EventKind.TAP, EventKind.VIEW))],
             pool,
         ),
-        "anchor_related": _compute_anchor_features(items, history.interests, pool)["anchor_related"],
         **_compute_newest_interest_features(items, history.interests),
         **_compute_attention_features(items, history.interests, "_"),
         **_compute_attention_features(items, history.skips, "_skipped_"),
     }
+    for anchor in list_anchors(history.interests):
+        if anchor["kind"] == EventKind.DWELL:
+            kernel = _compute_related_kernel(items, anchor["item"], pool)
+            features["anchor_related"] += float(anchor["strength"]) ** 2 * kernel
     for rate in ("latest", "recent", "lasting"):
         features[f"{rate}_department"] = features[f"{rate}_department"] - features[f"{rate}_category"]
     for name in ("revisit", "recent_category", "lasting_category"):
