@@ -37,3 +37,10 @@ a nearly equal title. Adding the two scores gave 27.9, and kept 32.3 with all vi
 A device can use only pairs within its library, so titles are compared there, whatever the catalog's size. A frequent word counts within
 groups of at most 128 titles, sorted by category, which makes the time linear. The library's size now always allows for 8 related slots a row,
 since they follow from the plan.
+
+## Titles that say little
+
+In the product, random titles on "handles" lowered 22.8 to 19.6, and so did titles that only repeat the brand and the category. A threshold on the
+share of stored pairs that titles predict caught the first (0.004) and not the second (0.15, against 0.21 on "few"). Titles now count by what they
+predict beyond the 16 most popular items of the same category and brand. That is nothing for both, and 0.75 to 0.86 of their weight on `online_retail`.
+Their weight was also lowered by a third, which costs 0.9 on "few", gains 0.6 with all views, and limits the harm elsewhere.

@@ -12,7 +12,7 @@ from random import SystemRandom
 from benchmarks.feed.sessions import Experiment
 from benchmarks.feed.shop import Shop
 from splitrank.evaluation.federation import Federation
-from splitrank.model.weights import Weights, create_initial_weights
+from splitrank.model.weights import Weights, create_starting_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.simulation.workload import CatalogConfig
 
@@ -68,7 +68,7 @@ def open_shop(arguments: argparse.Namespace, seed: int) -> Shop:
 def main() -> None:
     arguments = create_parser(__doc__).parse_args()
     for seed in arguments.seeds:
-        shop, initial = open_shop(arguments, seed), create_initial_weights()
+        shop, initial = open_shop(arguments, seed), create_starting_weights()
         cases = {"new installation": (initial, initial), "initial model": (initial, initial)}
         if arguments.versions:
             learned = train_weights(shop, arguments.versions)

@@ -38,7 +38,7 @@ from splitrank.evaluation.sequences import Span
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, ExampleBatch, build_examples
 from splitrank.model.rank_quality import rank_targets
 from splitrank.model.training import score_batch
-from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_initial_weights
+from splitrank.model.weights import LOWER_BOUNDS, UPPER_BOUNDS, create_starting_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.simulation.workload import CatalogConfig
 
@@ -117,7 +117,7 @@ def list_attacks(source, honest, descent):
         "no attack": None,
         "5% invert their own deltas": lambda mean, _: -mean / source.sample.fraction,
         "5% invert the mean delta": lambda mean, _: scale_to_clip_norm(-mean),
-        "5% undo what was learned": lambda *_: scale_to_clip_norm(create_initial_weights() - honest),
+        "5% undo what was learned": lambda *_: scale_to_clip_norm(create_starting_weights() - honest),
         "5% take the steepest loss": lambda *_: scale_to_clip_norm(descent),
     }
 
@@ -165,7 +165,7 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     source = open_log(arguments) if arguments.events else open_simulation(arguments.seed)
-    initial_quality = source.measure_quality([create_initial_weights()])
+    initial_quality = source.measure_quality([create_starting_weights()])
 
     @cache
     def measure_training(rule, late_cohorts, attack):

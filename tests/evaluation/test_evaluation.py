@@ -166,8 +166,8 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     (tmp_path / "catalog.csv").write_text("item_id,category\n" + "".join(rows))
     rows = (
         f"{session_id},{first_item + offset}\n"
-        for session_id, first_item in enumerate(generator.integers(396, size=500))
-        for offset in (0, 2, 3)
+        for session_id, first_item in enumerate(generator.integers(384, size=500))
+        for offset in (0, 7, 14)
     )
     (tmp_path / "events.csv").write_text("session_id,item_id\n" + "".join(rows))
     result = run_evaluate(
@@ -237,7 +237,7 @@ def test_projection_agrees_with_the_randomizer_on_impressions_that_only_categori
         for each in (["--user-history"], ["--uploads", 4800])
     )
     assert (real["is_projection"], projected["is_projection"]) == (False, True)
-    assert real["tap_auc"]["initial_weights"] + 0.04 < real["tap_auc"]["federated"]
+    assert real["tap_auc"]["initial_weights"] + 0.01 < real["tap_auc"]["federated"]
     assert projected["tap_auc"] == pytest.approx(real["tap_auc"], abs=0.05)
     assert real["hit_rate_at_10"]["returning_user"] > 0.5
 

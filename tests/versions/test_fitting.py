@@ -17,4 +17,4 @@ async def test_import_of_views_publishes_fitted_weights_only_if_they_rank_better
         assert (await operator.import_views(rows)).fitted_version == 2
         assert (await operator.import_views(rows)).fitted_version is None
         weights = decode_manifest_weights(await require_manifest(operator.stores.control, 2))
-    assert weights[FEATURE_INDEXES["following_4"]] > 0.2 and (weights >= LOWER_BOUNDS).all()
+    assert weights[FEATURE_INDEXES["following_32"]] > 0.2 and (weights >= LOWER_BOUNDS).all()

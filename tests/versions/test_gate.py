@@ -27,7 +27,7 @@ from splitrank.catalog.segments import assign_revision
 from splitrank.catalog.view import CatalogView
 from splitrank.membership.heartbeats import update_controls
 from splitrank.model.shapes import decode_manifest_weights
-from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_initial_weights, round_weights
+from splitrank.model.weights import FEATURE_INDEXES, WEIGHT_COUNT, create_starting_weights, round_weights
 from splitrank.protocol.messages import UploadKind
 from splitrank.protocol.receipts import LogPosition
 from splitrank.protocol.refusals import RefusalCode
@@ -40,7 +40,7 @@ from splitrank.versions.releases import publish_feature_space, roll_back
 from splitrank.versions.validation_records import save_validation_set
 from splitrank.versions.validation_set import Validator
 
-PRIORS = create_initial_weights()
+FIRST_WEIGHTS = create_starting_weights()
 SKIP_INDEX = FEATURE_INDEXES["recent_skipped_brand"]
 
 
@@ -75,31 +75,31 @@ def test_held_out_sequences_are_whole_and_have_two_items(seed, row_count):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_repeated_attempts_never_lower_the_held_out_value_or_move_unobserved_weights(seed):
-    validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, PRIORS)
+    validator, generator, gate = create_validator(), np.random.default_rng(seed), open_gate(1, FIRST_WEIGHTS)
     for version in range(2, 22):
         attempt = gate.weights + generator.normal(0, 0.02, WEIGHT_COUNT).astype(np.float32)
         parent, gate = gate, advance_gate(gate, version, attempt, (), validator, ends_round=False)
         assert validator.measure_gain(gate.weights, parent.weights).mean >= 0
-    assert gate.validation.accepted_by == "views" and gate.weights[SKIP_INDEX] == PRIORS[SKIP_INDEX]
+    assert gate.validation.accepted_by == "views" and gate.weights[SKIP_INDEX] == FIRST_WEIGHTS[SKIP_INDEX]
 
 
 @pytest.mark.parametrize("report_count", [100, 10_000, 4_000_000])
 def test_liars_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count):
-    generator, gate = np.random.default_rng(0), open_gate(1, PRIORS)
+    generator, gate = np.random.default_rng(0), open_gate(1, FIRST_WEIGHTS)
     for _ in range(365):
         win_count = int(generator.binomial(report_count, 0.95 * 0.495 + 0.05))
-        gate = finish_round(gate, PRIORS / 2, None, report_count, win_count)
-    assert np.array_equal(gate.weights, PRIORS)
+        gate = finish_round(gate, FIRST_WEIGHTS / 2, None, report_count, win_count)
+    assert np.array_equal(gate.weights, FIRST_WEIGHTS)
 
 
 @pytest.mark.parametrize(
     ("win_counts", "is_accepted"), [([577], False), ([578], True), ([565, 565], True), ([500, 570], False)]
 )
 def test_trial_accepts_the_compared_candidate_and_not_the_newest_weights(win_counts, is_accepted):
-    gate = finish_round(open_gate(1, PRIORS), 2 * PRIORS)
+    gate = finish_round(open_gate(1, FIRST_WEIGHTS), 2 * FIRST_WEIGHTS)
     for win_count in win_counts:
-        gate = finish_round(gate, 3 * PRIORS, None, 1000, win_count)
-    assert np.array_equal(gate.weights, 2 * PRIORS if is_accepted else PRIORS)
+        gate = finish_round(gate, 3 * FIRST_WEIGHTS, None, 1000, win_count)
+    assert np.array_equal(gate.weights, 2 * FIRST_WEIGHTS if is_accepted else FIRST_WEIGHTS)
 
 
 @pytest.mark.parametrize(
@@ -107,9 +107,11 @@ def test_trial_accepts_the_compared_candidate_and_not_the_newest_weights(win_cou
     [("views", 5000, False), ("views", 500, True), ("orders", 5000, True)],
 )
 def test_comparisons_overrule_only_orders_and_few_views(source, sequence_count, is_overruled):
-    validator, candidate = create_validator(source, sequence_count), PRIORS - NEXT_ITEM_DELTA
+    validator, candidate = create_validator(source, sequence_count), FIRST_WEIGHTS - NEXT_ITEM_DELTA
     candidate[SKIP_INDEX] = -1
-    gate = finish_round(finish_round(open_gate(1, PRIORS), candidate, validator), PRIORS, validator, 100, 100)
+    gate = finish_round(
+        finish_round(open_gate(1, FIRST_WEIGHTS), candidate, validator), FIRST_WEIGHTS, validator, 100, 100
+    )
     assert gate.weights[SKIP_INDEX] == -1 and np.array_equal(gate.weights, candidate) == is_overruled
 
 
@@ -125,7 +127,7 @@ async def audit_versions(harness, latest):
 
 async def test_colluding_devices_do_not_change_the_served_weights(start_harness):
     harness = await start_harness()
-    assert (await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)).model.weights == PRIORS.tobytes()
+    assert (await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)).model.weights == FIRST_WEIGHTS.tobytes()
 
 
 async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(start_harness):
@@ -136,7 +138,7 @@ async def test_held_out_views_decide_through_a_rollback_and_a_new_feature_space(
     assert (
         accepted.model.weights
         == round_weights(decode_manifest_weights(accepted)).tobytes()
-        != PRIORS.tobytes()
+        != FIRST_WEIGHTS.tobytes()
     )
     rejected = await fold_uploads(harness, 2, -NEXT_ITEM_DELTA)
     assert rejected.model.weights == accepted.model.weights and rejected.training.validation.gain < 0
@@ -171,7 +173,10 @@ async def test_restore_keeps_both_sets_of_weights_and_the_validation_set(start_h
     await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
     latest = await harness.publish()
     restored = await require_manifest(harness.stores.control, latest.parent_version)
-    assert (restored.model.weights, restored.training.weights) == (PRIORS.tobytes(), trained.training.weights)
+    assert (restored.model.weights, restored.training.weights) == (
+        FIRST_WEIGHTS.tobytes(),
+        trained.training.weights,
+    )
     assert latest.training.validation.validated_version == latest.model.version
     for manifest in (restored, latest):
         assert (await audit_version(harness.stores, manifest.model.version)).mismatches == []
@@ -202,7 +207,7 @@ async def test_each_device_of_the_cohort_has_one_vote_in_a_trial_that_outlasts_a
         await harness.submit(create_upload(later.version, device_id=device_ids[0])), LogPosition
     )
     moved = (await publish_feature_space(harness.config, harness.stores, b"second space tag")).model
-    assert moved.weights == PRIORS.tobytes()
+    assert moved.weights == FIRST_WEIGHTS.tobytes()
     latest = await publish_next_round(harness)
     assert decode_manifest_weights(latest).astype("<f2").tobytes() == moved.candidate_weights
     await audit_versions(harness, latest)
@@ -219,7 +224,7 @@ async def test_votes_while_training_is_paused_validate_nothing(start_harness):
     await publish_next_round(harness)
     await update_controls(harness.stores.control, is_training_enabled=True)
     latest = await publish_next_round(harness)
-    assert latest.model.weights == PRIORS.tobytes() and latest.model.candidate_weights
+    assert latest.model.weights == FIRST_WEIGHTS.tobytes() and latest.model.candidate_weights
     await audit_versions(harness, latest)
 
 
@@ -229,7 +234,7 @@ async def test_deltas_of_the_validated_weights_keep_training_near_those(start_ha
         harness = await start_harness(kind.name)
         for version in range(1, 31):
             latest = await fold_uploads(harness, version, NEXT_ITEM_DELTA, kind=kind)
-        distances.append((decode_training_weights(latest) - PRIORS) @ NEXT_ITEM_DELTA)
+        distances.append((decode_training_weights(latest) - FIRST_WEIGHTS) @ NEXT_ITEM_DELTA)
     assert 2 < distances[0] < 3.75 < 5 < distances[1]
 
 

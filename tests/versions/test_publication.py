@@ -24,7 +24,7 @@ from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
 from splitrank.model.shapes import ShapeError
 from splitrank.model.update_rule import DeltaSum, fold_deltas
-from splitrank.model.weights import WEIGHT_COUNT, create_initial_weights, decode_weights
+from splitrank.model.weights import WEIGHT_COUNT, create_starting_weights, decode_weights
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
@@ -77,7 +77,7 @@ async def test_fold_applies_the_update_rule_to_each_base_version(start_harness):
         )
         for base, uploads in deltas.items()
     ]
-    expected = fold_deltas(2 * create_initial_weights(), b"", delta_sums, manifest.update_rule)
+    expected = fold_deltas(2 * create_starting_weights(), b"", delta_sums, manifest.update_rule)
     assert manifest.training.weights == expected.weights.tobytes() != parent.weights == manifest.model.weights
     assert manifest.tallies == (BaseTally(1, 20, 0, 0), BaseTally(2, 40, 3, 2))
     assert (manifest.model.reference_version, manifest.model.reference_weights) == (
@@ -148,7 +148,7 @@ async def test_publishers_flush_a_buffer_that_holds_only_a_stale_upload(start_ha
     follower = VersionFollower(harness.stores)
     for coroutine in (follower.run(), *(run_publisher(harness.config, harness.stores) for _ in range(3))):
         harness.start_task(coroutine)
-    assert (await follower.wait_for_version(3)).model.weights == create_initial_weights().tobytes()
+    assert (await follower.wait_for_version(3)).model.weights == create_starting_weights().tobytes()
     assert follower.get_outcome(position) == Outcome(OutcomeStatus.STALE, 3)
 
 
@@ -184,7 +184,7 @@ async def test_rollback_restores_content_and_keeps_outcomes_and_excludes_late_de
     config, stores = harness.config, harness.stores
     counted = await harness.submit(create_upload(1))
     good = await harness.publish()
-    defective = await publish_weights(config, stores, -create_initial_weights())
+    defective = await publish_weights(config, stores, -create_starting_weights())
     assert defective.min_base_version == 1
     late = await harness.submit(create_upload(3))
     assert (await publish_feature_space(config, stores, b"other space tag.")).min_base_version == 4

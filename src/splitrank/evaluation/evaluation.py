@@ -30,7 +30,7 @@ from splitrank.model.arrays import IndexArray
 from splitrank.model.examples import MAX_RETRIEVAL_LIST_COUNT, MAX_SESSION_EVENT_COUNT
 from splitrank.model.history import EventKind, History
 from splitrank.model.training import score_batch, train_session
-from splitrank.model.weights import FEATURE_INDEXES, Weights, create_initial_weights
+from splitrank.model.weights import FEATURE_INDEXES, Weights, create_starting_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.versions import PrivacyParameters
 from splitrank.versions.fitting import fit_weights
@@ -57,7 +57,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     hit_rate_at_10: dict[str, float]  # By ranker, like the next two.
     ndcg_at_10: dict[str, float]
     target_on_device_fraction: dict[str, float]
-    initial_weights: dict[str, float]  # `returning_device` with the priors, neither fitted nor trained.
+    initial_weights: dict[str, float]  # `returning_device` before any fit or training.
     training_weights: dict[str, float]  # `returning_device` without the gate.
     validated_by: str  # "views", "orders" or "comparisons". Empty if the gate accepted no training.
     shuffled_identifiers: dict[str, float]  # `returning_device` without the signal in the shop's numbering.
@@ -209,7 +209,7 @@ class Evaluator:
         targets = dataset.sample_targets(max_target_count, self.seed)
         shuffled_metrics = self.evaluate_returning_device(shuffle_identifiers(dataset, self.seed), targets)
         server = self.create_server(dataset)
-        fleet, weights = Fleet(server), create_initial_weights()
+        fleet, weights = Fleet(server), create_starting_weights()
         (initial_ranks,), _ = self.rank_targets(fleet, targets, [weights])
         tap_auc = self.score_impressions(dataset, fleet, max_target_count, "initial_weights", weights)
         federation, gates = self.train_model(dataset, server)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, DeltaSum, create_update_rule, fold_deltas
-from splitrank.model.weights import Weights, create_initial_weights
+from splitrank.model.weights import Weights, create_starting_weights
 from splitrank.privacy.randomizer import (
     clip_delta,
     compute_delta_scale,
@@ -27,7 +27,7 @@ class Federation:
         self.privacy = privacy
         self.rule = create_update_rule(buffer_size)
         self.random = random
-        self.weights_by_version = {1: create_initial_weights()}
+        self.weights_by_version = {1: create_starting_weights()}
         self.upload_counts = {1: 0}  # By version: the uploads folded into it and its ancestors.
         self._optimizer_state = INITIAL_OPTIMIZER_STATE
         self._buffer: defaultdict[int, list[tuple[bytes, bytes]]] = defaultdict(list)

@@ -30,7 +30,7 @@ from splitrank.model.history import (
     create_event,
     join_events,
 )
-from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_initial_weights, encode_weights
+from splitrank.model.weights import FEATURE_SCHEMA, Weights, create_starting_weights, encode_weights
 from splitrank.privacy.randomizer import DEFAULT_PRIVACY
 from splitrank.protocol.digests import compute_digest, compute_item_key
 from splitrank.protocol.items import ItemArray, create_external_item
@@ -75,7 +75,7 @@ class Server:
         )
         self.catalog = LocalCatalog(items, orders=orders, views=view_log, slot_count=slot_count)
         self.item_numbers = self.get_records()["item_number"].copy()
-        self._model = self._create_model(1, create_initial_weights())
+        self._model = self._create_model(1, create_starting_weights())
 
     def get_records(self) -> ItemArray:
         return self.catalog.get_records(item.item_id for item in self.items)

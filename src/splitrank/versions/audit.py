@@ -14,7 +14,7 @@ from splitrank.aggregation.version_records import RecordCache, VersionError
 from splitrank.config.aggregation import AggregationConfig
 from splitrank.model.shapes import convert_weights, decode_manifest_weights, get_layout
 from splitrank.model.update_rule import INITIAL_OPTIMIZER_STATE, FoldResult
-from splitrank.model.weights import carry_over_weights, encode_weights
+from splitrank.model.weights import carry_over_weights, create_starting_weights, encode_weights
 from splitrank.protocol.digests import compute_digest
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.interface import Store
@@ -59,7 +59,8 @@ async def _recompute_weights(
         case VersionKind.FOLD | VersionKind.RESTORE:
             return await fold_totals(totals, parent, manifest.update_rule, records)
         case VersionKind.INITIAL:
-            weights = layout.priors
+            is_earlier_release = isinstance(manifest.training_state, bytes)
+            weights = layout.priors if is_earlier_release else create_starting_weights()
         case VersionKind.FEATURE_SPACE:
             weights = carry_over_weights(decode_training_weights(parent), layout.specs)
         case VersionKind.ROLLBACK | VersionKind.SHAPE:

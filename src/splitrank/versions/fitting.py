@@ -5,7 +5,13 @@ from msgspec.structs import replace
 
 from splitrank.model.examples import ExampleBatch, Examples, build_examples
 from splitrank.model.training import compute_derivatives, compute_log_likelihood
-from splitrank.model.weights import FEATURE_COUNT, LOWER_BOUNDS, UPPER_BOUNDS, Weights, create_initial_weights
+from splitrank.model.weights import (
+    FEATURE_COUNT,
+    LOWER_BOUNDS,
+    UPPER_BOUNDS,
+    Weights,
+    create_starting_weights,
+)
 from splitrank.versions.validation_set import ValidationSet, Validator
 
 _MIN_BUYER_COUNT = 1000  # Orders differ from taps, and a fit to a few of them ranks worse than the priors.
@@ -32,7 +38,7 @@ def _maximize_posterior(validation_set: ValidationSet) -> Weights:
     """Maximize the posterior of the feature weights within their bounds. The category biases stay 0."""
     from scipy.optimize import lsq_linear  # Every command and node imports this module, and few fit.
 
-    examples, priors = _sample_examples(validation_set), create_initial_weights()
+    examples, priors = _sample_examples(validation_set), create_starting_weights()
 
     def compute_posterior(weights: Weights) -> float:
         penalty = _PRIOR_PRECISION / 2 * float(np.square(weights - priors).sum())

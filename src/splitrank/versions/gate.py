@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from splitrank.model.weights import Weights, create_initial_weights, round_weights
+from splitrank.model.weights import Weights, create_starting_weights, round_weights
 from splitrank.protocol.versions import BaseTally, Validation
 from splitrank.versions.validation_set import Gain, Validator
 
@@ -77,14 +77,14 @@ def advance_gate(
 
     if validator and (validator.is_decisive or validation.accepted_by != "comparisons"):
         # Every change raises the value on one fixed set, so tolerated losses cannot add up. Small steps
-        # could still follow the set's noise, so each must also be harmless against the priors.
+        # could still follow the set's noise, so each must also be harmless against version 1.
         proposal = np.where(validator.is_observed, training_weights, weights)
         gain = validator.measure_gain(proposal, weights)
         validation = replace(validation, gain=gain.mean, standard_error=gain.standard_error)
         if (
             gain.mean > 0
             and _is_harmless(gain)
-            and _is_harmless(validator.measure_gain(proposal, create_initial_weights()))
+            and _is_harmless(validator.measure_gain(proposal, create_starting_weights()))
         ):
             weights, validation = (
                 proposal,

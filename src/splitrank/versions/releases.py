@@ -17,8 +17,8 @@ from splitrank.model.shapes import (
     DEFAULT_SHAPE,
     convert_weights,
     decode_manifest_weights,
-    get_layout,
 )
+from splitrank.model.weights import create_starting_weights
 from splitrank.protocol.versions import Manifest, VersionKind
 from splitrank.store.stores import Stores
 from splitrank.versions.folding import fold_logs
@@ -42,7 +42,7 @@ async def publish_initial_version(
     read_space_condition: SpaceConditionReader | None = None,
 ) -> Manifest:
     """Publish version 1 if there is none, and return the latest version."""
-    settings, weights = config.aggregation, get_layout(DEFAULT_SHAPE).priors
+    settings, weights = config.aggregation, create_starting_weights()
     manifest = create_manifest(settings, None, VersionKind.INITIAL, feature_space, weights)
     draft = Draft(manifest, (0,) * settings.shard_count)
     if published := await commit_version(settings, stores.control, draft, None, read_space_condition):

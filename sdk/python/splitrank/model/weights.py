@@ -77,10 +77,26 @@ WEIGHT_SPECS = (*FEATURE_SPECS, *(WeightSpec(f"category_bias_{i}") for i in rang
 WEIGHT_COUNT = len(WEIGHT_SPECS)
 LOWER_BOUNDS = np.array([max(spec.lower_bound, -MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
 UPPER_BOUNDS = np.array([min(spec.upper_bound, MAX_WEIGHT_MAGNITUDE) for spec in WEIGHT_SPECS])
+# Where version 1 differs from the priors, which stored folds depend on. See journal/taps-and-views.md.
+_STARTING_VALUES = {
+    "popularity": 0.25,
+    "following_4": 0.125,
+    "latest_brand": 0.125,
+    "recent_brand": 0.1875,
+    "anchor_identifier": 0.375,
+    "anchor_category_brand": 0.25,
+    "anchor_popularity": 0.375,
+    "anchor_price_range": 0.375,
+    "anchor_related": 0.375,
+}
 
 
 def create_initial_weights(specs: Sequence[WeightSpec] = WEIGHT_SPECS) -> Weights:
     return np.array([spec.prior for spec in specs], np.float32)
+
+
+def create_starting_weights() -> Weights:
+    return np.array([_STARTING_VALUES.get(spec.name, spec.prior) for spec in WEIGHT_SPECS], np.float32)
 
 
 def carry_over_weights(weights: Weights, specs: Sequence[WeightSpec] = WEIGHT_SPECS) -> Weights:
