@@ -16,11 +16,14 @@ _LINEAR_COUNT = 171
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
+# By index, where an `initial` version differs from the priors.
+_FIRST_VERSION_WEIGHTS = {0: 0.25, 4: 0.125, 17: 0.125, 18: 0.1875, 37: 0.25}
+_FIRST_VERSION_WEIGHTS |= dict.fromkeys((35, 40, 41, 42), 0.375)
 _MODEL_PAGE = Path(__file__).parents[2] / "docs" / "contributor/model.md"
 
 
 def _read_feature_table():
-    """Return version 1's weights and their lower and upper bounds, as the manual states them."""
+    """Return the priors and the weights' lower and upper bounds, as the manual states them."""
     prior, bounds = (
         np.zeros(_LINEAR_COUNT),
         {">=": np.full(_LINEAR_COUNT, -64.0), "<=": np.full(_LINEAR_COUNT, 64.0)},
@@ -91,7 +94,8 @@ def compute_weights(manifest, manifests, deltas):
     """Return the training weights and optimizer state that `manifest` must have if it counted `deltas`."""
     dimensions = manifest.model.dimensions
     if manifest.kind == "initial":
-        return compute_initial_weights(dimensions), b""
+        weights = [_FIRST_VERSION_WEIGHTS.get(*each) for each in _get_priors(dimensions).items()]
+        return np.array(weights, "<f4").tobytes(), b""
     if manifest.kind == "rollback":
         return manifests[manifest.source_version].model.weights, b""
     parent = manifests[manifest.parent_version]
