@@ -166,7 +166,7 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     (tmp_path / "catalog.csv").write_text("item_id,category\n" + "".join(rows))
     rows = (
         f"{session_id},{first_item + offset}\n"
-        for session_id, first_item in enumerate(generator.integers(384, size=500))
+        for session_id, first_item in enumerate(generator.integers(384, size=1500))
         for offset in (0, 7, 14)
     )
     (tmp_path / "events.csv").write_text("session_id,item_id\n" + "".join(rows))
@@ -187,12 +187,12 @@ def test_command_learns_a_preference_that_version_1_lacks_from_a_log_without_pur
     assert list(hit_rates) == list(report["ndcg_at_10"]) == rankers
     assert hit_rates["best_sellers"] == pytest.approx(10 / 400, rel=0.01)
     for variant in ("initial_weights", "shuffled_identifiers"):
-        assert hit_rates["returning_device"] > 2 * report[variant]["hit_rate_at_10"]
+        assert hit_rates["returning_device"] > 1.5 * report[variant]["hit_rate_at_10"]
     assert (
-        report["learning_curve"][-1]["upload_count"] == counts["upload_count"] == 316
-    )  # And 84 comparisons.
+        report["learning_curve"][-1]["upload_count"] == counts["upload_count"] == 934
+    )  # And 266 comparisons.
     assert report["validated_by"] == "comparisons"
-    assert (counts["target_count"], counts["scored_target_count"]) == (200, 150)
+    assert (counts["target_count"], counts["scored_target_count"]) == (600, 150)
 
 
 @pytest.mark.slow

@@ -24,7 +24,12 @@ from splitrank.aggregation.status import get_shard_statuses
 from splitrank.aggregation.version_records import LATEST_KEY, VersionError, VersionRecord, read_latest_record
 from splitrank.model.shapes import ShapeError
 from splitrank.model.update_rule import DeltaSum, fold_deltas
-from splitrank.model.weights import WEIGHT_COUNT, create_starting_weights, decode_weights
+from splitrank.model.weights import (
+    WEIGHT_COUNT,
+    create_initial_weights,
+    create_starting_weights,
+    decode_weights,
+)
 from splitrank.privacy.randomizer import compute_delta_scale, sum_payloads
 from splitrank.protocol.framing import ProtocolError
 from splitrank.protocol.messages import Outcome, OutcomeStatus
@@ -77,7 +82,7 @@ async def test_fold_applies_the_update_rule_to_each_base_version(start_harness):
         )
         for base, uploads in deltas.items()
     ]
-    expected = fold_deltas(2 * create_starting_weights(), b"", delta_sums, manifest.update_rule)
+    expected = fold_deltas(2 * create_initial_weights(), b"", delta_sums, manifest.update_rule)
     assert manifest.training.weights == expected.weights.tobytes() != parent.weights == manifest.model.weights
     assert manifest.tallies == (BaseTally(1, 20, 0, 0), BaseTally(2, 40, 3, 2))
     assert (manifest.model.reference_version, manifest.model.reference_weights) == (

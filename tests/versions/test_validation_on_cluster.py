@@ -76,7 +76,7 @@ async def test_devices_of_the_cohort_validate_weights_and_the_others_train(tmp_p
             with BackgroundRunner(device):
                 device.start_session()
                 await wait_until(lambda: device.request_sync() or device.model_version == model.version)
-                for item in ITEMS[100:106]:
+                for item in ITEMS[100:148:8]:
                     device.record_view(item.item_id)
                 device.end_session()
                 await wait_until(
