@@ -3,7 +3,7 @@ RELEASE_COMMIT_0.1.0 := c75f5ca
 RELEASE_COMMIT_0.2.0 := 8a5399e
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: install demo example-app test test-lowest test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go nginx schema
+.PHONY: install demo example-app test test-lowest test-procedures test-quick test-react-native test-seeds test-store test-typescript test-upgrade test-generator lint bench bench-setup etcd go kotlin nginx schema
 
 install: .venv/installed
 
@@ -33,7 +33,10 @@ example-app: sdk/typescript/node_modules/.package-lock.json
 	cd sdk/typescript && npm run prepack
 	cd examples/expo && npm ci --no-audit --no-fund
 
-test-react-native: .venv/installed-dev example-app
+# conda-forge's kotlinc needs CONDA_PREFIX, and brings Java. Without kotlinc, one test skips itself.
+test-react-native: export CONDA_PREFIX := $(CURDIR)/.tools/kotlinc/conda
+test-react-native: export PATH := $(PATH):$(CURDIR)/.tools/kotlinc/conda/bin
+test-react-native: .venv/installed-dev example-app kotlin
 	cd sdk/typescript && npx tsc -p ../../examples/expo && \
 		npx prettier --config package.json --check ../react-native ../../examples/expo/*.tsx
 	EXPO_DIRECTORY=examples/expo .venv/bin/pytest --numprocesses auto --maxprocesses 6 --dist worksteal \
@@ -65,6 +68,9 @@ test-generator: go
 go:
 	@go list crypto/sha3 >/dev/null 2>&1 || \
 		DEBIAN_SUITES=trixie scripts/install-program go 'go-nocgo>=1.24' golang-go golang-1.24-go golang-1.24-src
+
+kotlin:
+	-@scripts/install-program kotlinc kotlin
 
 nginx:
 	@scripts/install-program nginx nginx nginx libpcre2-8-0 libnginx-mod-stream

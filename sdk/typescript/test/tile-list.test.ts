@@ -128,3 +128,10 @@ test("an explanation names the event that favours a tile, and changes no order",
   }
   expect(orders[1]).toEqual(orders[0]);
 });
+
+test("the photos of a product page are readable, and stay out of the store", async () => {
+  const { cache, stored, requests } = await openPhotos(phone);
+  cache.loadPagePhotos(["https://i.test/related", "file:///not-http"]);
+  expect(await cache.readDataUrl("https://i.test/related")).toMatch(/^data:image\/png;base64,BwcH/);
+  expect([stored.size, requests.length]).toEqual([0, 1]);
+});
