@@ -213,5 +213,5 @@ The period matters because one sync in seven first waits 40 ms for the lost node
 - On the reference fleet, the pass at 48,000 had a p99 of 3.4 s before its window began, and the failure at that load one window of 31 s. In both rounds the
   virtual cores waited for their host for over 140 s in all. I did not establish that as the cause.
 
-[The results](../docs/results.md#devices-per-server-core) miss the factor of 3. A session costs about 0.6 of what it did in 0.1.0, and
+[The results](results-0.2.0.md#devices-per-server-core) miss the factor of 3. A session costs about 0.6 of what it did in 0.1.0, and
 what remains above the roofline is spread over the whole interpreter. With all connections kept, the open-file limit also forces up to seven workers onto one core.
