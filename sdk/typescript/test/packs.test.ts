@@ -1,0 +1,92 @@
+import { expect, test, vi } from "vitest";
+import { computeDigest } from "../src/protocol/framing.js";
+import { ItemTable, SyncRequest } from "../src/protocol/messages.js";
+import { decodeMessage, encodeMessage } from "../src/protocol/wire.js";
+import { createItems, createRange, createSlate } from "./gateway.js";
+import { Phone, phone, refuse, restartClock, runFor } from "./phone.js";
+
+const PACK = encodeMessage(ItemTable, createItems(createRange(256, 512)));
+const REFERENCE = { name: "pack", digest: computeDigest(PACK), size: PACK.length };
+
+/** Open a feed whose second block is in PACK, and return the log of its requests. */
+async function openFeed(
+  target: Phone,
+  answerDownload: (url: string, offset: number) => Response,
+  options = {},
+) {
+  const requests: { time: number; url: string; offset?: number; body?: Uint8Array }[] = [];
+  const { packUrl, ...deviceOptions } = { packUrl: "", ...options };
+  const fetch = async (url: any, { body, headers }: any) => {
+    const offset = Number(new Headers(headers).get("range")?.match(/\d+/) ?? 0);
+    requests.push({ time: performance.now(), url, ...(body ? { body } : { offset }) });
+    if (!body) return answerDownload(url, offset);
+    const { blockCount, downloadedPackCount } = decodeMessage(SyncRequest, body);
+    const newCount = Math.max(blockCount, 1) + downloadedPackCount;
+    const response = createSlate({
+      continuation: Uint8Array.of(1),
+      keptBlockCount: blockCount,
+      blockCount: newCount,
+      vectorBlockCount: newCount,
+      totalBlockCount: 2,
+      updates: blockCount ? [] : [createItems(createRange(0, 256))],
+      appliedPackCount: downloadedPackCount,
+      packs: newCount < 2 ? [REFERENCE] : [],
+      packUrl,
+    });
+    return new Response(response);
+  };
+  await target.restart(false, { fetch, ...deviceOptions });
+  target.device.startSession();
+  return requests;
+}
+
+/** The connection breaks after 1,000 bytes of the first response. */
+function interruptOnce(_: string, offset: number): Response {
+  if (offset) return new Response(PACK.slice(offset), { status: 206 });
+  const chunks = [PACK.slice(0, 1000)];
+  const pull = (controller: any) => (chunks.length ? controller.enqueue(chunks.pop()) : controller.error());
+  return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }));
+}
+
+test("an interrupted download resumes, whatever the shopper does, and the next sync applies it", async () => {
+  const logs = [];
+  for (const tileCount of [0, 30]) {
+    restartClock();
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    const target = new Phone();
+    logs.push(await openFeed(target, interruptOnce));
+    for (let step = 0; step < 8; step++) {
+      await runFor(0.5);
+      for (const tile of target.device.getNextTiles(tileCount)) target.device.recordTap(tile);
+    }
+    expect(target.device.libraryFraction).toBe(1);
+  }
+  expect(logs[0].map(({ offset }) => offset)).toEqual([undefined, 0, 1000, undefined]);
+  expect(logs[1]).toEqual(logs[0]);
+});
+
+test("a CDN that serves forged packs is replaced by the gateways", async () => {
+  const answerDownload = (url: string) =>
+    new Response(url.includes("cdn") ? PACK.map((byte) => byte ^ 1) : PACK);
+  const requests = await openFeed(phone, answerDownload, { packUrl: "https://cdn.test" });
+  await runFor(20);
+  expect(requests.map(({ url }) => url.includes("cdn"))).toEqual([false, true, true, false, false]);
+  expect(phone.device.libraryFraction).toBe(1);
+});
+
+test("a pack over the metered budget waits for another network", async () => {
+  await openFeed(phone, () => new Response(PACK), { meteredDailyPackBytes: PACK.length - 1 });
+  await runFor(100);
+  expect(phone.device.libraryFraction).toBe(0.5);
+  phone.device.setMetered(false);
+  await runFor(100);
+  expect(phone.device.libraryFraction).toBe(1);
+});
+
+test("a gateway that refuses the compact fields gets a plain request at once", async () => {
+  phone.answer = (url, body, signal) =>
+    decodeMessage(SyncRequest, body).maxPackBytes ? refuse(400, "malformed") : phone.serve(url, body, signal);
+  phone.device.startSession();
+  await runFor(0.1);
+  expect([phone.sent.length, phone.countEvents("install")]).toEqual([2, 1]);
+});
