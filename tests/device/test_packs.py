@@ -70,6 +70,14 @@ def test_faulty_cdn_is_replaced_by_the_gateways(catalog, cdn_answer):
     assert count_blocks(phone) == BLOCK_COUNT
 
 
+def test_oversized_download_is_aborted_and_spends_the_budget(catalog):
+    phone = CatalogPhone(catalog, metered_daily_pack_bytes=250_000)
+    phone.answer_download, phone.max_download_bytes = lambda request: (200, bytes(10**6)), 200_000
+    phone.open_feed()
+    phone.run_for(300)
+    assert len(phone.list_downloads()) == 1 and "exceeds its size" in phone.device.client.last_error
+
+
 def test_refused_download_is_not_repeated_before_the_next_sync(catalog):
     phone = CatalogPhone(catalog)
     phone.answer_download = lambda request: create_refusal(RefusalCode.OVERLOADED)

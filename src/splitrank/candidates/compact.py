@@ -274,14 +274,14 @@ class LibraryUpdate:
             return b"", None, 0
         packs = lister.get_packs(keys)
         if packs is None:
-            return b"", None, _PENDING_PACK_INTERVAL_MS
+            return b"", Continuation(pack_kind=kind), _PENDING_PACK_INTERVAL_MS  # It keeps its turn.
         fields, block_count = lister.url_field, 0
         for pack in packs:
             free_bytes -= len(pack.content)
             if free_bytes < 0 or not pack.is_usable:
                 break
             if len(fields) + len(pack.reference_field) > max_bytes:
-                return b"", None, _HIDDEN_INTERVAL_MS
+                return b"", Continuation(pack_kind=kind), _HIDDEN_INTERVAL_MS
             fields, block_count = fields + pack.reference_field, pack.block_count
         if not block_count:
             return b"", None, 0
@@ -313,7 +313,7 @@ class PackLister:
         packs, is_pending = [], False
         for key in keys:
             try:
-                packs.append(self.packs.get_pack(key))
+                packs.append(self.packs.get_pack(key, has_token=True))
             except (EncodingPendingError, RefusalError):
                 is_pending = True
         return None if is_pending else [pack for pack in packs if pack]

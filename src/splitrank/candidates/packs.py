@@ -46,7 +46,7 @@ _MAX_CACHED_BYTES = 64 << 20
 _MIN_TAIL_ROW_COUNT, _MAX_TAIL_ROW_COUNT, _ITEMS_PER_TAIL_ROW = 1 << 13, 1 << 15, 32
 _DETAIL_ROW_WEIGHT = 8
 _MAX_PENDING_COUNT = 64
-_MAX_TIME_FRACTION = 0.2
+_MAX_TIME_FRACTION = 0.1  # Of a core, for each queue of encodings.
 _NAME_PATTERN = re.compile(
     r"([123])-([0-9]{1,16})-((?:[0-9a-f]{2}){1,16})-([0-9]{1,16})-([0-9]{1,3})-((?:[2-7][0-9a-f]){0,16})"
 )
@@ -159,8 +159,8 @@ class PackStore:
     def __init__(self, budget: EncodingBudget) -> None:
         self.revision = 0  # Of the checkpoint whose packs are listed in responses.
         self._budget = budget
-        self._pack_budget = EncodingBudget(_MAX_TIME_FRACTION)
-        self._encoding_lock = asyncio.Lock()
+        # Requests without a token have their own queue, so that they cannot delay the packs of syncs.
+        self._queues = [(asyncio.Lock(), EncodingBudget(_MAX_TIME_FRACTION)) for _ in range(2)]
         self._catalog_id = b""
         self._checkpoints: dict[int, list[Segment]] = {}
         self._retained: dict[int, tuple[float, list[Segment]]] = {}  # With the time of expiry.
@@ -192,10 +192,10 @@ class PackStore:
     def read_pack(self, path: str) -> bytes | None:
         """Return the content for the path of a request, like `get_pack`."""
         name, _, digest = path.removeprefix(PACKS_PATH).partition("/")
-        pack = self.get_pack(key) if (key := parse_pack_name(name)) else None
+        pack = self.get_pack(key, has_token=False) if (key := parse_pack_name(name)) else None
         return pack.content if pack and pack.digest.hex() == digest else None
 
-    def get_pack(self, key: PackKey) -> Pack | None:
+    def get_pack(self, key: PackKey, *, has_token: bool) -> Pack | None:
         """Return None if this worker lacks its checkpoint. It may raise EncodingPendingError."""
         if pack := self._packs.pop(key, None):
             self._packs[key] = pack
@@ -209,21 +209,21 @@ class PackStore:
                 return None
             if not self._budget.executor:
                 return self._add_pack(key, _encode_pack(view, key))
-            if len(self._pending) >= _MAX_PENDING_COUNT:
+            if len(self._pending) >= _MAX_PENDING_COUNT << has_token:
                 raise RefusalError(RefusalCode.OVERLOADED, "too many packs are being encoded")
-            self._pending[key] = asyncio.create_task(self._encode_in_turn(view, key, self._pending))
+            self._pending[key] = asyncio.create_task(
+                self._encode_in_turn(view, key, self._pending, has_token)
+            )
         raise EncodingPendingError(self._pending[key])
 
     async def _encode_in_turn(
-        self, view: CatalogView, key: PackKey, pending: dict[PackKey, asyncio.Future[Any]]
+        self, view: CatalogView, key: PackKey, pending: dict[PackKey, asyncio.Future[Any]], has_token: bool
     ) -> None:
-        """Use at most _MAX_TIME_FRACTION of a core, whatever requests without a token ask for."""
+        lock, budget = self._queues[has_token]
         try:
-            async with self._encoding_lock:
-                await asyncio.sleep(self._pack_budget.get_wait_seconds())
-                pack = await asyncio.to_thread(
-                    self._pack_budget.run_encoding, partial(_encode_pack, view, key)
-                )
+            async with lock:
+                await asyncio.sleep(budget.get_wait_seconds())
+                pack = await asyncio.to_thread(budget.run_encoding, partial(_encode_pack, view, key))
             if pending is self._pending:
                 self._add_pack(key, pack)
         finally:

@@ -397,7 +397,7 @@ class ProtocolClient:
             path=reference.path,
             body=b"",
             gateways=gateways,
-            download=self.packs.start_download(),
+            download=self.packs.start_download(reference),
             attempt=attempt,
             due_time=attempt.due_time,
             failure_count=attempt.failure_count + attempt.index,

@@ -13,6 +13,7 @@ from splitrank.protocol.messages import MAX_PACK_BYTES, PackReference
 PACK_SPENDING_KEY = "pack_spending"
 MAX_CDN_FAILURE_COUNT = 2
 _UNMETERED_DAILY_BYTES = 100_000_000  # Only a faulty server reaches it.
+_MAX_ERROR_PAGE_BYTES = 8192
 _DAY_SECONDS = 86400
 
 
@@ -60,18 +61,21 @@ class PackDownloads:
         missing = self._list_missing()
         return missing[0] if missing and total_bytes <= self.get_max_pack_bytes() else None
 
-    def start_download(self) -> Download:
-        content, offset = self._partial_content, len(self._partial_content)
-        has_started = False
+    def start_download(self, reference: PackReference) -> Download:
+        """Its `on_chunk` raises ProtocolError for a body that is too long, which aborts the request."""
+        content, offset, byte_count = self._partial_content, len(self._partial_content), 0
 
         def add_chunk(status: int, chunk: bytes) -> None:
-            nonlocal has_started
-            if status == 200 and not has_started:  # A cache may ignore the range.
+            nonlocal byte_count
+            if status == 200 and not byte_count:  # A cache may ignore the range.
                 content.clear()
-            has_started = True
+            byte_count += len(chunk)
             self._spend_bytes(len(chunk))
             if status in (200, 206):
                 content.extend(chunk)
+            if len(content) > reference.size or byte_count > max(reference.size, _MAX_ERROR_PAGE_BYTES):
+                content.clear()
+                raise ProtocolError(f"the pack {reference.name} exceeds its size of {reference.size} bytes")
 
         return Download(offset, add_chunk)
 

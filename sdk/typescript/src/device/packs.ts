@@ -20,6 +20,7 @@ import { getUnixTime } from "./timing.js";
 const MAX_CDN_FAILURE_COUNT = 2;
 const CDN_RETRY_SECONDS = 2;
 const UNMETERED_DAILY_BYTES = 100_000_000; // Only a faulty server reaches it.
+const MAX_ERROR_PAGE_BYTES = 8192;
 const DAY_SECONDS = 86400;
 
 const PackSpending = defineRecord({ day: uint53, metered: uint53, unmetered: uint53 });
@@ -101,14 +102,18 @@ export class PackDownloader {
     const usesCdn = gateways.isUsable(packUrl) && this.cdnFailureCount++ < MAX_CDN_FAILURE_COUNT;
     const baseUrl = usesCdn ? packUrl : gateways.rotate(attempt.gatewayIndex)[0];
     const url = `${baseUrl.replace(/\/$/, "")}${PACKS_PATH}${name}/${formatHex(digest)}`;
-    let hasStarted = false;
+    const offset = countBytes(chunks);
+    let byteCount = 0;
     const onChunk = (status: number, chunk: Uint8Array) => {
-      if (status === 200 && !hasStarted) chunks.length = 0; // A cache may ignore the range.
-      hasStarted = true;
+      if (status === 200 && byteCount === 0) chunks.length = 0; // A cache may ignore the range.
+      byteCount += chunk.length;
       this.getSpending()[runner.isMetered ? "metered" : "unmetered"] += chunk.length;
       if (status === 200 || status === 206) chunks.push(chunk);
+      const isTooLong = byteCount > (status === 206 ? size - offset : Math.max(size, MAX_ERROR_PAGE_BYTES));
+      if (isTooLong) chunks.length = 0;
+      check(!isTooLong, `the pack ${name} exceeds its size of ${size} bytes`); // This aborts the request.
     };
-    const request = { url, body: NO_BYTES, download: { offset: countBytes(chunks), onChunk } };
+    const request = { url, body: NO_BYTES, download: { offset, onChunk } };
     return runner.runAttempt(attempt, request, async ({ status }) => {
       if (![200, 206, 416].includes(status)) {
         runner.emit({ type: "error", error: new Error(`status ${status} for a pack from ${baseUrl}`) });
