@@ -5,6 +5,7 @@ import zlib
 import numpy as np
 
 from fixtures.scripted_gateway import VirtualClock
+from sdk.conformance.compact import evaluate_compact_syncs
 from sdk.conformance.datagrams import evaluate_exchange
 from sdk.conformance.schedules import evaluate_schedule
 from splitrank.device.behaviour import Behaviour
@@ -228,6 +229,7 @@ EVALUATORS = {
     "upload_requests": evaluate_upload_request,
     "tiles": evaluate_tiles,
     "sync_sequences": evaluate_sync_sequence,
+    "compact_syncs": evaluate_compact_syncs,
     "campaigns": evaluate_campaigns,
     "models": evaluate_model,
     "codewords": evaluate_codeword,

@@ -16,6 +16,7 @@ from fixtures.scripted_gateway import (
     create_token,
     create_vectors,
 )
+from sdk.conformance.compact import create_compact_syncs
 from sdk.conformance.datagrams import create_exchanges
 from sdk.conformance.schedules import create_schedule
 from splitrank.catalog.display_encoder import encode_displays
@@ -294,6 +295,7 @@ def create_inputs():
         ],
         "tiles": [{"body": unusual_slate.hex(), "unix_time": START_TIME + each} for each in (0, 10, 20)],
         "sync_sequences": [{"responses": create_sync_sequence()}],
+        "compact_syncs": [{"responses": create_compact_syncs()}],
         "campaigns": [{"steps": create_campaign_steps(is_enabled)} for is_enabled in (False, True)],
         "models": [
             {

@@ -37,14 +37,15 @@ import { decodeSyncBody } from "../src/protocol/sync-body.js";
 import { runSteps } from "../src/device/timing.js";
 import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
+import { evaluateCompactSyncs } from "./compact-evaluator.js";
 import { evaluateExchange, evaluateSchedule } from "./network-evaluators.js";
 import { fromHex, toHex, toSnakeCase } from "./support.js";
 
 const renameKeys = (value: object) =>
   Object.fromEntries(Object.entries(value).map(([key, each]) => [toSnakeCase(key), each]));
 
-function installResponse(cache: Cache, body: string, packs: string[] = []): Cache {
-  const decoded = runSteps(decodeSyncBody(fromHex(body), packs.map(fromHex)));
+function installResponse(cache: Cache, body: string): Cache {
+  const decoded = runSteps(decodeSyncBody(fromHex(body)));
   return runSteps(applySyncResponse(cache, decoded, decoded.response.unixTime));
 }
 
@@ -151,6 +152,8 @@ export const evaluators: Record<string, (input: any) => object> = {
       tiles: items.map(({ tile }) => renameKeys(tile)),
     };
   },
+
+  compact_syncs: evaluateCompactSyncs,
 
   /** Each state goes through the stored form. */
   sync_sequences({ responses }) {
