@@ -101,15 +101,6 @@ def test_response_survives_unknown_fields_values_and_frames():
     assert decode_sync_body(create_frame(content) + create_frame(b"later")) == (response, [], [])
 
 
-@pytest.mark.parametrize(
-    ("url", "expected"),
-    [("https://a.example/feed", "https://a.example:9/feed"), ("http://[::1]:7400", "http://[::1]:9")],
-)
-def test_gateway_port_replaces_that_of_the_url(url, expected):
-    address = GatewayAddress(url, first_slate_port=9)
-    assert (address.first_slate_url, address.background_url) == (expected, url)
-
-
 @given(st.integers(0, 2**32), st.integers(1, 400))
 @pytest.mark.slow
 def test_table_round_trips(seed, row_count):

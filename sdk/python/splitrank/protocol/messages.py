@@ -1,9 +1,7 @@
 """The messages of the device API as typed records. splitrank.proto documents each field."""
 
 from enum import IntEnum
-from functools import lru_cache
 from typing import Annotated
-from urllib.parse import urlsplit
 
 import msgspec
 
@@ -71,27 +69,10 @@ class Outcome(Message, frozen=True):
     version: UInt32  # The version that counted the upload or found it stale; otherwise 0.
 
 
-@lru_cache(maxsize=1024)
-def _replace_port(url: str, port: int) -> str:
-    if not port:
-        return url
-    parts = urlsplit(url)
-    host = parts.netloc if parts.port is None else parts.netloc.rpartition(":")[0]
-    return parts._replace(netloc=f"{host}:{port}").geturl()
-
-
 class GatewayAddress(Message, frozen=True):
     url: str
     first_slate_port: Port = 0
     background_port: Port = 0
-
-    @property
-    def first_slate_url(self) -> str:
-        return _replace_port(self.url, self.first_slate_port)
-
-    @property
-    def background_url(self) -> str:
-        return _replace_port(self.url, self.background_port)
 
 
 class RetryParameters(Message, frozen=True, kw_only=True):
