@@ -1,4 +1,4 @@
-"""The scheduler and its rivals in a model of a fleet. Run: python -m benchmarks.alternatives.retry_policies
+"""The scheduler and alternatives in a model of a fleet. Run: python -m benchmarks.alternatives.retry_policies
 
 It runs in virtual time. Each gateway is a token bucket that serves a kind of request only while it is fuller
 than that kind's reserve. An HTTPS request costs five syncs, and a dropped one 2% of its cost.

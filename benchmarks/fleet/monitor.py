@@ -1,6 +1,6 @@
 """Print one JSON line a second: this machine's CPU use by process role, memory, connections and traffic.
 
-Run it on each server during a run on many machines: python benchmarks/scale/monitor.py > usage.jsonl
+Run it on each server during a run on many machines: python -m benchmarks.fleet.monitor > usage.jsonl
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Plot slate latency and throughput through a run, from its report. It needs matplotlib.
 
-python benchmarks/scale/plot.py report.json docs/images/scale-run.svg
+python benchmarks/scale/plot.py report.json scale-run.svg
 """
 
 import json

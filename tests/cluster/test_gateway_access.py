@@ -171,7 +171,7 @@ async def test_replacement_of_the_authority_invalidates_earlier_client_certifica
                 cluster.start(index)
                 await cluster.wait_until_healthy()
 
-        def distrust_old_authority(files):
+        def remove_old_authority(files):
             files.ca_certificate.write_bytes(load_authority(files).certificate.public_bytes(Encoding.PEM))
 
         for files in all_files:
@@ -181,7 +181,7 @@ async def test_replacement_of_the_authority_invalidates_earlier_client_certifica
         cluster._report_client = ReportClient(cluster.configs[0])
         await restart_in_turn(lambda _: None)
         await restart_in_turn(lambda files: files.node_certificate.unlink())
-        await restart_in_turn(distrust_old_authority)
+        await restart_in_turn(remove_old_authority)
         for config, files in zip(cluster.configs, all_files, strict=True):
             port = config.address.get_etcd_client_port(0)
             assert await is_certificate_accepted(files, files.ca_certificate, port)

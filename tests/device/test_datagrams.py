@@ -141,7 +141,7 @@ def test_only_a_new_authentic_part_is_progress():
     phone.device.request_sync()
     attempt = phone.device.client.poll_request().datagram
     part = phone.datagram_server.answer_datagram(attempt.create_datagram())[0]
-    assert list(map(attempt.receive_datagram, (part, part, b"junk"))) == [True, False, False]
+    assert list(map(attempt.receive_datagram, (part, part, b"invalid"))) == [True, False, False]
 
 
 async def test_unanswered_ticket_is_not_sent_from_another_network():

@@ -237,7 +237,7 @@ async def test_one_token_cannot_pull_unlimited_bytes(gateway):
 
 
 async def test_refused_uploads_with_valid_tokens_count_as_authenticated(gateway):
-    """Only connections without a token are served last, so a carrier's NAT is not punished for shedding."""
+    """Only connections without a token are served last, so a carrier's NAT keeps its priority."""
     worker = GatewayWorker(gateway.cluster.config, gateway.operator.stores)
     worker.load_monitor.shed_level = ShedLevel.UPLOADS
     for token, expected in [(gateway.issue_token(), (b"503", True)), (bytes(126), (b"401", False))]:

@@ -44,7 +44,7 @@ class EventPrinter(Observer):
 
 
 class NonComparingRandom(Random):
-    """With a model of 0.1.0, a draw below 0.1 selects a comparison. The server now refuses unasked ones."""
+    """With a model of 0.1.0, a draw below 0.1 selects a comparison. The server refuses unrequested ones."""
 
     def random(self):
         return 0.1 + 0.9 * super().random()

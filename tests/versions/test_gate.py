@@ -84,7 +84,7 @@ def test_repeated_attempts_never_lower_the_held_out_value_or_move_unobserved_wei
 
 
 @pytest.mark.parametrize("report_count", [100, 10_000, 4_000_000])
-def test_liars_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count):
+def test_attackers_do_not_get_a_slightly_worse_candidate_accepted_in_a_year(report_count):
     generator, gate = np.random.default_rng(0), open_gate(1, FIRST_WEIGHTS)
     for _ in range(365):
         win_count = int(generator.binomial(report_count, 0.95 * 0.495 + 0.05))

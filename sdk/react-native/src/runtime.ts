@@ -10,7 +10,7 @@ import {
 import { AppState } from "react-native";
 import { platform } from "./platform";
 
-const MIN_SESSION_MS = 10_000; // A glance at the app must not spend half of the day's privacy budget.
+const MIN_SESSION_MS = 10_000; // A very short session must not spend half of the day's privacy budget.
 
 export interface Platform {
   deviceOptions: Pick<DeviceOptions, "storage" | "datagrams" | "getRandomValues">;

@@ -1,4 +1,4 @@
-"""The access records, in the store and in each store node's copy of them. See journal/access-control.md.
+"""The access records, in the store and in each store node's copy of them.
 
 The copy outlives the node's data directory, and serves while the store is down. Two states of a record are
 merged entry by entry, so neither a restore nor an outdated copy undoes a change.

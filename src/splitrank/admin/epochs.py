@@ -1,4 +1,4 @@
-"""The start of a new epoch, after a restore or a recovery that may have lost writes. See journal/recovery.md.
+"""The start of a new epoch, after a restore or a recovery that may have lost writes.
 
 An epoch is numbered above every lost version. Version numbers, catalog revisions and receipts all derive from
 it, so none is reused.

@@ -1,4 +1,4 @@
-"""What a gateway node may do to the store. It has no access to etcd. See journal/access-control.md."""
+"""What a gateway node may do to the store. It has no access to etcd."""
 
 from typing import Annotated
 

@@ -16,7 +16,7 @@ class AggregationConfig(Section, frozen=True):
     max_pending_uploads_per_device: PositiveInt = 4  # Acknowledged and not yet folded; so also per version.
     # Within `staleness_limit_seconds`: a day's 2 uploads, and 2 queued offline the day before.
     max_daily_uploads_per_device: PositiveInt = 4
-    # In a shorter round, fewer honest devices report, so liars that report at once have a larger share.
+    # In a shorter round, fewer honest devices report, so attackers that report at once have a larger share.
     comparison_round_seconds: PositiveFloat = 86400.0
     # Wall time between appends to one shard under load.
     commit_interval_seconds: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.15

@@ -47,9 +47,9 @@ class Cohorts:
 
 
 def replay_gate(
-    federation: Federation, cohorts: Cohorts, validator: Validator | None, liar_fraction: float = 0.0
+    federation: Federation, cohorts: Cohorts, validator: Validator | None, attacker_fraction: float = 0.0
 ) -> dict[int, Gate]:
-    """Return the gate of each version. A liar always reports a win of the candidate."""
+    """Return the gate of each version. An attacker always reports a win of the candidate."""
     gates, random = {1: open_gate(1, federation.weights_by_version[1])}, federation.random
     round_ends = np.linspace(1, federation.version, ROUND_COUNT + 1).round().astype(int).tolist()
     for trial_index, (start, end) in enumerate(pairwise(round_ends), -1):
@@ -59,7 +59,7 @@ def replay_gate(
                 for examples in cohorts.build_examples(trial_index):
                     difference = compare_rankings(parent.candidate, parent.weights, examples)
                     (is_win,) = randomize_comparison(difference, federation.privacy, random)
-                    wins.append(is_win or random.random() < liar_fraction)
+                    wins.append(is_win or random.random() < attacker_fraction)
             tallies = [BaseTally(version - 1, 0, len(wins), sum(wins))]
             weights = federation.weights_by_version[version]
             gates[version] = advance_gate(

@@ -107,5 +107,5 @@ async def fold_logs(
         apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round and not is_paused
     )
     if is_paused and manifest.model.candidate_weights:
-        manifest = cancel_trial(manifest)  # Only liars would report.
+        manifest = cancel_trial(manifest)  # Only attackers would report.
     return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))

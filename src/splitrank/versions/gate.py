@@ -16,7 +16,7 @@ from splitrank.model.weights import Weights, create_starting_weights, round_weig
 from splitrank.protocol.versions import BaseTally, Validation
 from splitrank.versions.validation_set import Gain, Validator
 
-LIAR_FRACTION = 0.06  # 5%, and a reserve for honest comparisons that arrive after their round.
+ATTACKER_FRACTION = 0.06  # 5%, and a reserve for honest comparisons that arrive after their round.
 _Z_SCORE = 3.0
 _MAX_LOSS = 0.002
 _MAX_TRIAL_REPORT_COUNT = 10_000
@@ -65,8 +65,8 @@ def advance_gate(
 
     if ends_round:
         validation = replace(validation, round_version=version)
-        # A liar turns an even vote into a win, so the liars add at most their number to the lead.
-        lead = 2 * validation.win_count - (1 + LIAR_FRACTION) * validation.report_count
+        # An attacker turns an even vote into a win, so the attackers add at most their number to the lead.
+        lead = 2 * validation.win_count - (1 + ATTACKER_FRACTION) * validation.report_count
         if candidate is not None and lead > _Z_SCORE * math.sqrt(validation.report_count):
             weights, validation = (
                 candidate,

@@ -57,7 +57,7 @@ CASES_WITHOUT_QUORUM = {
         [WAIT] * 3,
         [WAIT] * 3,
     ),
-    "first start, one member has other founders": (
+    "first start, one member has other initial members": (
         [EMPTY, EMPTY, MemberReport(bootstrap_token=",B,C")],
         [WAIT, WAIT, STOP],
         [WAIT, WAIT, STOP],

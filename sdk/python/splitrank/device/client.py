@@ -37,7 +37,7 @@ from splitrank.protocol.messages import (
     UploadResponse,
 )
 from splitrank.protocol.refusals import PERMANENT_UPLOAD_REFUSALS, RefusalCode
-from splitrank.protocol.sync_body import decode_sync_body, skim_sync_body
+from splitrank.protocol.sync_body import decode_sync_body, decode_sync_head
 from splitrank.protocol.token_format import get_device_id, parse_token
 from splitrank.protocol.wire import decode_response, encode_message
 
@@ -90,8 +90,8 @@ class ProtocolClient:
         self.clock = options.clock
         self.has_consent = has_consent
         self.last_error = ""  # Why the latest failed request failed; for diagnostics.
-        self.on_change: Callable[[], None] = _ignore
-        self.on_install: Callable[[Cache], None] = _ignore
+        self.on_change: Callable[[], None] = _ignore_call
+        self.on_install: Callable[[Cache], None] = _ignore_call
         self.run_training: Callable[[Callable[[Trainer], None], Trainer], None] = operator.call
         self.supports_datagrams = False  # Set by a runner whose transport sends `Request.datagram`.
         self.tickets = TicketStore(options.clock, read_record(records, TICKETS_KEY, TicketsRecord))
@@ -273,9 +273,9 @@ class ProtocolClient:
             elif response.status != HTTPStatus.OK:
                 self._handle_refusal(sent, response)
             elif request.path == SYNC_PATH:
-                self._install(sent, response)
+                self._install_response(sent, response)
             else:
-                self._acknowledge(sent, response)
+                self._handle_acknowledgment(sent, response)
         except ProtocolError as error:
             self._log_error(f"invalid response from {response.gateway.url}: {error}")
             self.scheduler.record_failure(sent.attempt)
@@ -423,10 +423,10 @@ class ProtocolClient:
         else:  # The gateway lacks the pack or is busy. A later response lists packs again.
             self._list_packs(())
 
-    def _install(self, sent: _SentRequest, response: Response) -> None:
+    def _install_response(self, sent: _SentRequest, response: Response) -> None:
         arrival_time = self.clock.get_monotonic_time()
         options = self._options
-        body = (decode_sync_body if options.keeps_items else skim_sync_body)(
+        body = (decode_sync_body if options.keeps_items else decode_sync_head)(
             response.body, sent.downloaded_packs
         )
         message = body.response
@@ -468,7 +468,7 @@ class ProtocolClient:
         self.on_install(self.cache)
         self._observer.on_install(self.cache)
 
-    def _acknowledge(self, sent: _SentRequest, response: Response) -> None:
+    def _handle_acknowledgment(self, sent: _SentRequest, response: Response) -> None:
         upload_id, acknowledgment = sent.upload_id, decode_response(response.body, UploadResponse)
         if acknowledgment.upload_id != upload_id or len(acknowledgment.receipt) > _MAX_RECEIPT_BYTES:
             raise ProtocolError("the acknowledgment is for another upload, or its receipt is too long")
@@ -530,5 +530,5 @@ def validate_consent(has_consent: object) -> None:
         raise TypeError(f"has_consent must be True or False, got {has_consent!r}")
 
 
-def _ignore(*arguments: object) -> None:
+def _ignore_call(*arguments: object) -> None:
     """The default callback."""

@@ -163,8 +163,8 @@ class ImagePlanner:
 
     def _find_preview_file(self, is_metered: bool) -> PreviewFile | None:
         file = self._previews.get_next_file(self._candidates.cache.state.rules.preview_index_url)
-        is_affordable = file and file.max_bytes <= self._get_free_bytes(is_metered, PREVIEW_BUDGET_SHARE)
-        return file if is_affordable and not self._are_previews_postponed else None
+        is_within_budget = file and file.max_bytes <= self._get_free_bytes(is_metered, PREVIEW_BUDGET_SHARE)
+        return file if is_within_budget and not self._are_previews_postponed else None
 
     def _add_spending(self, is_metered: bool, byte_count: int) -> None:
         self.spending = ImageSpending(

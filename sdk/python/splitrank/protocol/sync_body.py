@@ -124,7 +124,7 @@ def _split_body(body: bytes) -> tuple[SyncResponse, list[bytes]]:
     return response, contents
 
 
-def skim_sync_body(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
+def decode_sync_head(body: bytes, packs: Sequence[bytes] = ()) -> SyncBody:
     """Verify every checksum of `body`, but decode no table and none of `packs`."""
     return SyncBody(_split_body(body)[0], (), ())
 

@@ -161,14 +161,16 @@ def decide_without_quorum(
     return _NO_USABLE_MEMBER
 
 
-def list_founders(reports: Mapping[str, MemberReport | None], removed_names: Collection[str]) -> list[str]:
+def list_initial_members(
+    reports: Mapping[str, MemberReport | None], removed_names: Collection[str]
+) -> list[str]:
     """Return the initial members of a new group."""
     return [name for name, report in reports.items() if report and name not in removed_names]
 
 
 def get_bootstrap_token(reports: Mapping[str, MemberReport | None], removed_names: Collection[str]) -> str:
     group_token = next(report.group_token for report in reports.values() if report)
-    return ",".join([group_token, *list_founders(reports, removed_names)])
+    return ",".join([group_token, *list_initial_members(reports, removed_names)])
 
 
 def _decide_bootstrap(
@@ -192,13 +194,13 @@ def _decide_bootstrap(
             return Decision(Action.WAIT, f"{cause}; start every node")
         if not accept_data_loss:
             return _wait_for_override(f"{cause}; start every node")
-    # Members with different lists of founders could form two groups.
+    # Members with different lists of initial members could form two groups.
     token = get_bootstrap_token(reports, removed_names)
     outdated_names = [key for key, report in answers.items() if report.bootstrap_token not in ("", token)]
     if name in outdated_names:
-        return Decision(Action.STOP, "the founders of the new group have changed")
+        return Decision(Action.STOP, "the initial members of the new group have changed")
     if outdated_names:
-        return Decision(Action.WAIT, f"{outdated_names[0]} is creating the group with other founders")
+        return Decision(Action.WAIT, f"{outdated_names[0]} is creating the group with other initial members")
     return Decision(Action.BOOTSTRAP, "no member has ever had a leader")
 
 

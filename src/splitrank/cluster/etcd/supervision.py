@@ -17,7 +17,7 @@ from splitrank.cluster.etcd.decision_table import (
     decide_without_quorum,
     get_bootstrap_token,
     get_quorum_size,
-    list_founders,
+    list_initial_members,
 )
 from splitrank.cluster.etcd.evictions import EVICTION_INTERVAL_SECONDS, MemberEvictor
 from splitrank.cluster.etcd.group import EtcdGroup
@@ -181,7 +181,7 @@ class MemberSupervisor:
         self._set_state(f"{action}: {reason}")
         if action is Action.BOOTSTRAP:
             self._bootstrap_token = get_bootstrap_token(reports, removed_names)
-            peer_urls = {founder: peer_urls[founder] for founder in list_founders(reports, removed_names)}
+            peer_urls = {each: peer_urls[each] for each in list_initial_members(reports, removed_names)}
         if action in (Action.BOOTSTRAP, Action.REBUILD):
             for member in members:
                 if member.name == name:

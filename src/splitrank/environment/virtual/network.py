@@ -54,7 +54,7 @@ class Network:
         return self.hosts[address]
 
     def can_deliver(self, source: Host, destination: Host) -> bool:
-        """Decide the fate of one packet."""
+        """Return whether one packet arrives. Each call draws its random loss anew."""
         return source is destination or (
             source.is_connected
             and destination.is_connected
@@ -97,13 +97,13 @@ class Socket(asyncio.BaseTransport):
     def close(self, error: OSError | None = None) -> None:
         if not self.is_closing():
             del self.owner.sockets[self]
-            self._release()
+            self._release_socket()
             self.call_owner(self.protocol.connection_lost, error)
 
     def abort(self) -> None:
         self.close()
 
-    def _release(self) -> None:
+    def _release_socket(self) -> None:
         raise NotImplementedError
 
 
@@ -140,7 +140,7 @@ class StreamSocket(Socket):
             self._has_ended = True
             self._send(_Control.END)
 
-    _release = write_eof
+    _release_socket = write_eof
 
     def get_write_buffer_size(self) -> int:
         return 0
@@ -157,17 +157,17 @@ class StreamSocket(Socket):
         if not self.unsent:
             network = self.owner.network
             network.kernel.call_later(
-                network.draw_delay(self.owner.host, self.peer.owner.host), self._deliver
+                network.draw_delay(self.owner.host, self.peer.owner.host), self._deliver_data
             )
         self.unsent.append(payload)
 
-    def _deliver(self, retransmission_seconds: float = _RETRANSMISSION_SECONDS) -> None:
+    def _deliver_data(self, retransmission_seconds: float = _RETRANSMISSION_SECONDS) -> None:
         network, peer = self.owner.network, self.peer
         if not self.unsent or (self.is_closing() and peer.is_closing()):
             return
         if not network.can_deliver(self.owner.host, peer.owner.host):
             next_seconds = min(2 * retransmission_seconds, _MAX_RETRANSMISSION_SECONDS)
-            network.kernel.call_later(retransmission_seconds, self._deliver, next_seconds)
+            network.kernel.call_later(retransmission_seconds, self._deliver_data, next_seconds)
             return
         receiver = self if peer.is_closing() else peer
         receiver._unread.extend(self.unsent if receiver is peer else [_Control.RESET])
@@ -201,7 +201,7 @@ class Listener(Socket):
         client.peer, server.peer = server, client
         self.call_owner(server.start_protocol, self.create_protocol)
 
-    def _release(self) -> None:
+    def _release_socket(self) -> None:
         self.owner.network.listeners[self._address].remove(self)
 
     async def wait_closed(self) -> None:
@@ -225,9 +225,9 @@ class DatagramSocket(Socket):
             delays.append(network.random.random())
         for delay in delays:
             if network.can_deliver(source, destination):
-                network.kernel.call_later(delay, self._deliver, bytes(payload), address)
+                network.kernel.call_later(delay, self._deliver_data, bytes(payload), address)
 
-    def _deliver(self, payload: bytes, address: Address) -> None:
+    def _deliver_data(self, payload: bytes, address: Address) -> None:
         if receivers := self.owner.network.datagram_sockets.get(address):
             receiver = receivers[self._address[1] % len(receivers)]
             receiver.call_owner(receiver._read, payload, self._address)
@@ -236,5 +236,5 @@ class DatagramSocket(Socket):
         if not self.is_closing():
             self.protocol.datagram_received(payload, source_address)
 
-    def _release(self) -> None:
+    def _release_socket(self) -> None:
         self.owner.network.datagram_sockets[self._address].remove(self)

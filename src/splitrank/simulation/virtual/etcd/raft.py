@@ -45,12 +45,12 @@ class RaftMember:
             await asyncio.sleep(_TICK_SECONDS)
             self._idle_tick_count += 1
             if self.is_leader:
-                if self._has_quorum(list(filter(self._replicate, list(self.members))).__contains__):
+                if self._has_quorum(list(filter(self._replicate_log, list(self.members))).__contains__):
                     self._idle_tick_count = 0
                 elif self._idle_tick_count > _ELECTION_TICK_COUNT:
                     self.leader_id = 0
             elif self._idle_tick_count > _ELECTION_TICK_COUNT * self._random.uniform(1, 2):
-                self._campaign()
+                self._start_election()
 
     def find_peer(self, url: str) -> "RaftMember | None":
         """Return the running member at `url`, if a packet reaches it now."""
@@ -62,7 +62,7 @@ class RaftMember:
         assert isinstance(peer, RaftMember)
         return peer if network.can_deliver(self.process.host, peer.process.host) else None
 
-    def _call(self, member_id: int, handle: Callable[["RaftMember"], ResultT]) -> ResultT | None:
+    def _call_member(self, member_id: int, handle: Callable[["RaftMember"], ResultT]) -> ResultT | None:
         """Return None without an answer, or if the peer has a later term."""
         if member_id == self.member_id:
             return handle(self)
@@ -92,9 +92,9 @@ class RaftMember:
         return 2 * sum(bool(agrees(member_id)) for member_id in voter_ids) > len(voter_ids)
 
     def _ask_quorum(self, handle: Callable[["RaftMember"], bool]) -> bool:
-        return self._has_quorum(lambda member_id: self._call(member_id, handle))
+        return self._has_quorum(lambda member_id: self._call_member(member_id, handle))
 
-    def _campaign(self, *, is_transfer: bool = False) -> None:
+    def _start_election(self, *, is_transfer: bool = False) -> None:
         def would_vote(peer: RaftMember) -> bool:
             has_lease = peer.leader_id and peer._idle_tick_count <= _ELECTION_TICK_COUNT
             return (is_transfer or not has_lease) and self.log.position >= peer.log.position
@@ -118,8 +118,8 @@ class RaftMember:
             self.propose_entry()
 
     def transfer_leadership(self, member_id: int) -> bool:
-        if self.is_leader and member_id != self.member_id and self._replicate(member_id):
-            self._call(member_id, lambda peer: peer._campaign(is_transfer=True))
+        if self.is_leader and member_id != self.member_id and self._replicate_log(member_id):
+            self._call_member(member_id, lambda peer: peer._start_election(is_transfer=True))
         return not self.is_leader
 
     def propose_entry(self, method: str = "", request: bytes = b"", proposal_id: int = 0) -> None:
@@ -133,13 +133,13 @@ class RaftMember:
                 log.replace_suffix(len(log.entries), [LogEntry(log.state.term, method, request, proposal_id)])
                 leader._schedule_replication()
 
-        self._call(self.leader_id, append_entry)
+        self._call_member(self.leader_id, append_entry)
 
     def is_caught_up(self, member_id: int) -> bool:
         def compare_indexes(leader: RaftMember) -> bool:
             return leader._match_indexes.get(member_id, 0) >= 0.9 * len(leader.log.entries)
 
-        return bool(self._call(self.leader_id, compare_indexes))
+        return bool(self._call_member(self.leader_id, compare_indexes))
 
     def _has_current_commit(self) -> bool:
         return self.applied_index > 0 and self.log.entries[self.applied_index - 1].term == self.log.state.term
@@ -151,19 +151,22 @@ class RaftMember:
             is_confirmed = leader._has_current_commit() and leader._ask_quorum(lambda _: True)
             return leader.applied_index if is_confirmed and leader.is_leader else None
 
-        return self._call(self.leader_id, confirm_leadership)
+        return self._call_member(self.leader_id, confirm_leadership)
 
     def _schedule_replication(self) -> None:
         for member_id in self.members:
             if member_id not in self._scheduled_ids:
                 self._scheduled_ids.add(member_id)
                 max_delay = _MAX_WRITE_SECONDS + 4 * self.process.network.mean_delay_seconds
-                self.process.call_later(max_delay * self._random.random(), self._replicate, member_id)
+                self.process.call_later(max_delay * self._random.random(), self._replicate_log, member_id)
 
-    def _replicate(self, member_id: int) -> bool:
+    def _replicate_log(self, member_id: int) -> bool:
         """Return whether the member now has the leader's whole log."""
         self._scheduled_ids.discard(member_id)
-        if not (self.is_leader and self._call(member_id, lambda peer: peer is self or peer._follow(self))):
+        if not (
+            self.is_leader
+            and self._call_member(member_id, lambda peer: peer is self or peer._follow_leader(self))
+        ):
             return False
         indexes, entries = self._match_indexes, self.log.entries
         indexes[self.member_id] = indexes[member_id] = len(entries)
@@ -175,7 +178,7 @@ class RaftMember:
                 break
         return True
 
-    def _follow(self, leader: "RaftMember") -> bool:
+    def _follow_leader(self, leader: "RaftMember") -> bool:
         entries, leader_entries = self.log.entries, leader.log.entries
         if leader.log.state.term < self.log.state.term:
             return False

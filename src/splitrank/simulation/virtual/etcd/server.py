@@ -98,7 +98,7 @@ class EtcdServer:
         raft.commit_entries(self._log.state.commit)
         if flags.get("force-new-cluster"):
             self._remove_other_members()
-        self._process.add_signal_handler(signal.SIGTERM, self._terminate)
+        self._process.add_signal_handler(signal.SIGTERM, self._handle_sigterm)
         self._process.create_task(self._listen_once_ready())
         return await raft.run(_get_port(flags["listen-peer-urls"]) or self._process.process_id)
 
@@ -112,7 +112,7 @@ class EtcdServer:
         port = _get_port(url) or f"{self._working_directory}/{url.removeprefix('unix://')}"
         Listener(self._process, port, lambda: _ClientConnection(self))
 
-    def _terminate(self) -> None:
+    def _handle_sigterm(self) -> None:
         any(map(self._raft.transfer_leadership, list(self._raft.members)))
         self._process.exit(0)
 
@@ -122,10 +122,10 @@ class EtcdServer:
             return self._open_calls.discard(call)
         self._open_calls.add(call)
         if request.metadata and not raft.leader_id:
-            return self._respond(call, "etcdserver: no leader")
+            return self._send_response(call, "etcdserver: no leader")
         is_learner = raft.member_id not in raft.members or raft.members[raft.member_id].isLearner
         if is_learner and request.method != "Status":
-            return self._respond(call, "etcdserver: rpc not supported for learner")
+            return self._send_response(call, "etcdserver: rpc not supported for learner")
         match request.method:
             case "Status":
                 status = rpc.StatusResponse(
@@ -138,20 +138,20 @@ class EtcdServer:
                     dbSizeInUse=keyspace.used_bytes,
                     isLearner=is_learner,
                 )
-                self._respond(call, status)
+                self._send_response(call, status)
             case "Watch":
                 self._watchers.setdefault(key := message.create_request.key, []).append(call)
                 if keyspace.get_version(key).revision >= message.create_request.start_revision:
                     self._notify_watchers(key)
             case "MoveLeader":
                 has_moved = raft.is_leader and raft.transfer_leadership(message.targetID)
-                self._respond(call, rpc.MoveLeaderResponse() if has_moved else "etcdserver: not leader")
+                self._send_response(call, rpc.MoveLeaderResponse() if has_moved else "etcdserver: not leader")
             case "MemberPromote" if not raft.is_caught_up(message.ID):
-                self._respond(
+                self._send_response(
                     call, "etcdserver: can only promote a learner member which is in sync with leader"
                 )
             case "MemberList" | "HashKV" | "Defragment" | "Alarm" | "LeaseKeepAlive":
-                self._respond(call, self._execute(request.method, message))
+                self._send_response(call, self._execute_request(request.method, message))
             case _ if _is_read_only(request):
                 self._read_linearizably(call, request, None)
             case _:
@@ -159,7 +159,7 @@ class EtcdServer:
                 self._process.scheduler.extend_trace(encoded := message.SerializeToString())
                 raft.propose_entry(request.method, encoded, proposal_id)
                 self._process.call_later(
-                    _REQUEST_TIMEOUT_SECONDS, self._respond, call, "etcdserver: request timed out"
+                    _REQUEST_TIMEOUT_SECONDS, self._send_response, call, "etcdserver: request timed out"
                 )
         return None
 
@@ -168,12 +168,12 @@ class EtcdServer:
     ) -> None:
         index = index or self._raft.fetch_read_index()
         if index and self._raft.applied_index >= index:
-            self._respond(call, self._execute(request.method, request.message))
+            self._send_response(call, self._execute_request(request.method, request.message))
         elif call in self._open_calls and not call[0].is_closing():
             next_delay = min(2 * delay, 2 * _RETRY_SECONDS)
             self._process.call_later(delay, self._read_linearizably, call, request, index, next_delay)
 
-    def _respond(self, call: _Call, response: Any) -> None:
+    def _send_response(self, call: _Call, response: Any) -> None:
         if call in self._open_calls:
             self._open_calls.remove(call)
             if not isinstance(response, str):
@@ -185,17 +185,19 @@ class EtcdServer:
 
     def _notify_watchers(self, key: bytes) -> None:
         for call in self._watchers.pop(key, ()):
-            self._respond(call, rpc.WatchResponse(events=[{}]))
+            self._send_response(call, rpc.WatchResponse(events=[{}]))
 
     def _apply_entry(self, entry: LogEntry) -> None:
         call = self._proposals.pop(entry.proposal_id, None)
         if entry.method:
             request_type = getattr(rpc, f"{_REQUEST_TYPE_NAMES.get(entry.method, entry.method)}Request")
-            response = self._execute(entry.method, request_type.FromString(entry.request), entry.proposal_id)
+            response = self._execute_request(
+                entry.method, request_type.FromString(entry.request), entry.proposal_id
+            )
             if call:
-                self._respond(call, response)
+                self._send_response(call, response)
 
-    def _execute(self, method: str, request: Any, proposal_id: int = 0) -> Any:
+    def _execute_request(self, method: str, request: Any, proposal_id: int = 0) -> Any:
         """Return the response or the error. A new member or lease takes `proposal_id` as its identifier."""
         try:
             if method.startswith("Member"):
