@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
 const (
@@ -65,7 +64,7 @@ type device struct {
 	firstDueTimes                     [3]float64 // Of the unanswered request of each type; 0 if there is none.
 	returnTime                        float64    // Of a device with UDP, until all its prices are current; otherwise 0.
 	lastSyncTime, endTime             float64
-	timer                             *time.Timer
+	wakeTime                          float64 // Of the earliest timer that is still to fire.
 	isClosed                          bool
 }
 
@@ -99,10 +98,9 @@ func (d *device) update(change func()) {
 	}
 	if dueTime == infinity {
 		d.close()
-	} else if d.timer == nil {
-		d.timer = d.fleet.callAt(dueTime, func() { d.update(func() {}) })
-	} else {
-		d.timer.Reset(toDuration(dueTime - d.now))
+	} else if dueTime < d.wakeTime || d.wakeTime <= d.now {
+		d.wakeTime = dueTime
+		d.fleet.callAt(dueTime, func() { d.update(func() {}) })
 	}
 }
 
@@ -133,9 +131,6 @@ func (d *device) close() {
 	}
 	if d.returnTime > 0 && d.lastSyncTime == 0 {
 		d.fleet.addLatency("current_prices", d.returnTime, infinity)
-	}
-	if d.timer != nil {
-		d.timer.Stop()
 	}
 	d.fleet.devices.Delete(d)
 }

@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"crypto/cipher"
-	"crypto/x509"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -31,8 +30,8 @@ type savedState struct {
 type fleet struct {
 	plan
 	*recorder
+	timers                        timerWheel
 	tokenCipher                   cipher.AEAD
-	authorities                   *x509.CertPool
 	sockets                       []*sharedSocket
 	gatewaysByURL, devices        sync.Map
 	configuredGateways            []*gateway
@@ -48,10 +47,9 @@ type fleet struct {
 
 func newFleet(p plan) *fleet {
 	f := &fleet{
-		plan: p, recorder: newRecorder(p), tokenCipher: newCipher(p.TokenKey), authorities: x509.NewCertPool(),
+		plan: p, recorder: newRecorder(p), tokenCipher: newCipher(p.TokenKey), timers: timerWheel{callbacks: map[int64][]func(){}},
 		emptyCursor: decodeCursor(p.FirstSync), fullCursor: decodeCursor(p.FullLibrarySync),
 	}
-	f.authorities.AppendCertsFromPEM(p.AuthorityCertificate)
 	for _, each := range p.GatewayURLs {
 		f.configuredGateways = append(f.configuredGateways, f.getGateway(each))
 	}
@@ -71,16 +69,13 @@ func newFleet(p plan) *fleet {
 	return f
 }
 
-func (f *fleet) callAt(dueTime float64, callback func()) *time.Timer {
-	return time.AfterFunc(toDuration(dueTime-f.getTime()), callback)
-}
-
 func (f *fleet) sleepUntil(dueTime float64) { time.Sleep(toDuration(dueTime - f.getTime())) }
 
 func (f *fleet) run() {
 	for range f.DeviceCount {
 		f.resumeSession()
 	}
+	go f.runTimers()
 	for _, each := range f.Surges {
 		go f.runSurge(each)
 	}

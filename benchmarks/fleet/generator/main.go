@@ -18,17 +18,17 @@ type surge struct {
 
 type plan struct {
 	// Population
-	GatewayURLs                    []string
-	AuthorityCertificate, TokenKey []byte
-	TokenKeyID                     byte
-	ItemKeys                       []byte
-	FirstSync, FullLibrarySync     []byte
-	Revisions                      []uint64
-	RevisionsPerSync               uint64
-	SyncIntervalSeconds            float64
-	Tickets                        []byte
-	TicketsQuery                   string
-	TicketUnixTime                 float64
+	GatewayURLs                []string
+	TokenKey                   []byte
+	TokenKeyID                 byte
+	ItemKeys                   []byte
+	FirstSync, FullLibrarySync []byte
+	Revisions                  []uint64
+	RevisionsPerSync           uint64
+	SyncIntervalSeconds        float64
+	Tickets                    []byte
+	TicketsQuery               string
+	TicketUnixTime             float64
 
 	// LoadPlan
 	DeviceCount                                     int
