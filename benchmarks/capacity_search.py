@@ -28,7 +28,7 @@ _INITIAL_HTTPS_COUNT = 43_000
 _STEP_FACTOR = 1.12
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
-_ROUND_SECONDS = 300
+_ROUND_SECONDS = 280
 _MIN_CONCURRENT_CORE_COUNT = 24
 _MIN_CORES_PER_TRIAL = 8
 
@@ -114,14 +114,15 @@ def _divide_cores(searches: Sequence[CapacitySearch]) -> bool:
 async def search_capacities(
     directory: Path,
     item_count: int,
-    release_python: Path,
+    release_python: Path | None,
     transports: Sequence[str],
     deadline: float,
     node_count: int = 4,
 ) -> list[CapacitySearch]:
     """Return this release's search for each of `transports`, and then that of 0.2.0."""
     searches = [CapacitySearch(directory, item_count, node_count, transport) for transport in transports]
-    searches.append(CapacitySearch(directory, item_count, node_count, "https", release_python))
+    if release_python:
+        searches.append(CapacitySearch(directory, item_count, node_count, "https", release_python))
     await asyncio.gather(*(search.benchmark.prepare_cluster() for search in searches))
     while time.monotonic() + _ROUND_SECONDS < deadline and (
         pending := [each for each in searches if each.next_count]

@@ -1,10 +1,12 @@
 """Measures SplitRank and its peers alternately, and writes benchmarks/results/latest.json.
 
-Usage: make bench [ARGS="--items 1000000 --seconds 10 --rounds 3"]
+Usage: make bench [ARGS="--directory PATH --stages prepare rates capacity capacity"]
 
-Every rate is per server CPU second, over plaintext keep-alive connections. A ratio is SplitRank's median
-rate divided by the peer's. The well-served devices per core are then compared with those of release 0.2.0,
-on the reference fleet, for the rest of `--minutes`. A run with the same `--directory` continues that search.
+Each stage takes under 15 minutes on 32 cores. A run with the same `--directory` keeps the earlier results.
+
+prepare   Counts the bytes on the wire, and prepares the clusters of `capacity`.
+rates     Slates and uploads per server CPU second. A ratio is SplitRank's median rate divided by the peer's.
+capacity  Continues the search for the most well-served devices per core, beside that of release 0.2.0.
 """
 
 import argparse
@@ -13,6 +15,7 @@ import contextlib
 import json
 import os
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -23,10 +26,17 @@ import msgspec
 import numpy as np
 
 from benchmarks.capacity_search import find_bounds, search_capacities
+from benchmarks.fleet.population import record_population
 from benchmarks.peers.nginx import configure_static_nginx
 from benchmarks.serving.cluster import PEER_PYTHON, REPOSITORY, create_items, describe_machine, run_cluster
 from benchmarks.serving.saturation import get_free_port, run_server
-from benchmarks.slates import WARMUP_SECONDS, create_sync_load, measure_node, parse_arguments
+from benchmarks.slates import (
+    WARMUP_SECONDS,
+    create_sync_load,
+    measure_datagrams,
+    measure_node,
+    parse_arguments,
+)
 from benchmarks.uploads import measure_flower_updates, measure_splitrank_uploads
 from splitrank.catalog.encoder import encode_catalog
 from splitrank.protocol.digests import compute_item_key
@@ -34,8 +44,11 @@ from splitrank.protocol.digests import compute_item_key
 _RESULTS_PATH = REPOSITORY / "benchmarks" / "results" / "latest.json"
 _FLOWER_PYTHON = REPOSITORY / ".venv-peers" / "flower" / "bin" / "python"
 _RELEASE_PYTHON = REPOSITORY / "build" / "release-0.2.0" / "venv" / "bin" / "python"
+_STAGE_SECONDS = 890
+_TRANSPORTS = ("reference", "fallback")
 _RATIOS = {
     "slates_vs_fastapi_faiss": ("splitrank_slates", "fastapi_faiss_slates"),
+    "datagram_slates_vs_fastapi_faiss": ("splitrank_datagram_slates", "fastapi_faiss_slates"),
     "slates_vs_nginx": ("splitrank_slates", "nginx_slates"),
     "uploads_vs_flower": ("splitrank_uploads", "flower_uploads"),
 }
@@ -48,7 +61,7 @@ class Measurements(msgspec.Struct):
 
     def add_rate(self, name: str, rate: float) -> None:
         self.rates.setdefault(name, []).append(round(rate))
-        print(f"{name:22} {rate:10,.0f} per server CPU second", file=sys.stderr)
+        print(f"{name:26} {rate:10,.0f} per server CPU second", file=sys.stderr)
 
 
 def write_peer_catalog(path: Path, item_count: int) -> None:
@@ -85,7 +98,10 @@ async def measure_slates(directory: Path, arguments: argparse.Namespace, measure
                 [await stack.enter_async_context(run_server(command, port, core))],
             )
             await load.measure(*peers[name], WARMUP_SECONDS)
+        population = await record_population(cluster.config, create_items(arguments.items))
         for _ in range(arguments.rounds):
+            rate = await measure_datagrams(cluster, population, arguments.seconds)
+            measurements.add_rate("splitrank_datagram_slates", rate)
             for name in ("splitrank_slates", *peers):
                 result = await (
                     load.measure(*peers[name], arguments.seconds)
@@ -96,62 +112,69 @@ async def measure_slates(directory: Path, arguments: argparse.Namespace, measure
                 measurements.response_bytes[name] = result.bytes_per_response
 
 
-async def measure_rates(directory: Path, arguments: argparse.Namespace) -> Measurements:
-    directory.mkdir(parents=True, exist_ok=True)
-    path, seconds = (
-        directory / f"rates-{arguments.items}-{arguments.seconds}-{arguments.rounds}.json",
-        arguments.seconds,
-    )
-    if path.exists():
-        print(f"continuing the run that wrote {path}", file=sys.stderr)
-        return msgspec.json.decode(path.read_bytes(), type=Measurements)
-    measurements = Measurements(round(os.getloadavg()[0], 1))
+async def measure_rates(directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
+    measurements, seconds = Measurements(round(os.getloadavg()[0], 1)), arguments.seconds
     await measure_slates(directory, arguments, measurements)
     for _ in range(arguments.rounds):
         measurements.add_rate("splitrank_uploads", await measure_splitrank_uploads(directory, seconds))
         measurements.add_rate("flower_uploads", await measure_flower_updates(_FLOWER_PYTHON, seconds))
-    path.write_bytes(msgspec.json.encode(measurements))
-    return measurements
-
-
-async def measure_capacities(directory: Path, item_count: int, deadline: float) -> dict[str, Any]:
-    searches = await search_capacities(directory, item_count, _RELEASE_PYTHON, ["reference"], deadline)
+    medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
     return {
-        "devices_per_core": {search.name: find_bounds(search.trials)[0] for search in searches},
+        "ratios": {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()},
+        "rates_per_server_cpu_second": measurements.rates,
+        "response_bytes": measurements.response_bytes,
+        "seconds_per_round": seconds,
+        "initial_load_average": measurements.initial_load_average,
+    }
+
+
+async def measure_capacities(directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
+    deadline = time.monotonic() + _STAGE_SECONDS
+    searches = await search_capacities(directory, arguments.items, arguments.release, _TRANSPORTS, deadline)
+    counts = {search.name: find_bounds(search.trials)[0] for search in searches}
+    names = {
+        "devices_per_core_vs_release": "reference",
+        "devices_per_core_without_udp_vs_release": "fallback",
+    }
+    return {
+        "ratios": {
+            name: round(counts[key] / counts["release"], 3)
+            for name, key in names.items()
+            if counts.get("release")
+        },
+        "devices_per_core": counts,
         "trials": {search.name: search.list_results() for search in searches},
     }
 
 
+async def prepare_and_count_bytes(directory: Path, arguments: argparse.Namespace) -> dict[str, Any]:
+    command = [sys.executable, "-m", "benchmarks.download_bytes", "--items", str(arguments.items)]
+    output, _ = await asyncio.gather(
+        asyncio.to_thread(subprocess.check_output, command, cwd=REPOSITORY),
+        search_capacities(directory, arguments.items, arguments.release, _TRANSPORTS, deadline=0),
+    )
+    return {name: value for name, value in json.loads(output).items() if name.endswith("per_scroll_minute")}
+
+
 async def main() -> None:
+    stages = {"prepare": prepare_and_count_bytes, "rates": measure_rates, "capacity": measure_capacities}
     parser = argparse.ArgumentParser(add_help=False)
-    parser.add_argument("--minutes", type=float, default=42, help="the time limit")
+    parser.add_argument("--stages", choices=stages, nargs="+", default=[*stages, "capacity"])
+    parser.add_argument("--release", type=Path, default=_RELEASE_PYTHON, help="the interpreter of 0.2.0")
     arguments = parse_arguments(__doc__, parser)
-    deadline = time.monotonic() + 60 * arguments.minutes
+    if not arguments.release.exists():
+        print(f"{arguments.release} is missing; `make bench-setup` needs the Git history", file=sys.stderr)
+        arguments.release = None
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = arguments.directory or Path(temporary_name)
-        measurements = await measure_rates(directory, arguments)
-        medians = {name: statistics.median(rates) for name, rates in measurements.rates.items()}
-        ratios = {name: round(medians[ours] / medians[peer], 3) for name, (ours, peer) in _RATIOS.items()}
-        capacities = {}
-        if _RELEASE_PYTHON.exists():
-            capacities = await measure_capacities(directory, arguments.items, deadline)
-            current_count, release_count = capacities["devices_per_core"].values()
-            ratios["devices_per_core_vs_release"] = (
-                round(current_count / release_count, 3) if release_count else None
-            )
-        else:
-            print(f"{_RELEASE_PYTHON} is missing; `make bench-setup` needs the Git history", file=sys.stderr)
-    results = {
-        "ratios": ratios,
-        **capacities,
-        "rates_per_server_cpu_second": measurements.rates,
-        "response_bytes": measurements.response_bytes,
-        "item_count": arguments.items,
-        "seconds_per_round": arguments.seconds,
-        "machine": describe_machine(),
-        "initial_load_average": measurements.initial_load_average,
-    }
-    _RESULTS_PATH.parent.mkdir(exist_ok=True)
+        directory.mkdir(parents=True, exist_ok=True)
+        path = directory / f"results-{arguments.items}.json"
+        results = json.loads(path.read_text()) if path.exists() else {"ratios": {}}
+        results |= {"item_count": arguments.items, "machine": describe_machine()}
+        for name in arguments.stages:
+            figures = await stages[name](directory, arguments)
+            results |= figures | {"ratios": results["ratios"] | figures.get("ratios", {})}
+            path.write_text(json.dumps(results))
     _RESULTS_PATH.write_text(json.dumps(results, indent=2) + "\n")
     print(json.dumps(results))
 

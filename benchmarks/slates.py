@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import statistics
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,7 +15,11 @@ from random import Random
 
 from msgspec.structs import replace
 
-from benchmarks.serving.cluster import get_supervisors, run_cluster
+from benchmarks.fleet.load import LoadPlan, run_load
+from benchmarks.fleet.local import measure_utilizations
+from benchmarks.fleet.population import Population, record_population
+from benchmarks.fleet.scenarios import MAX_SLATE_P99_MS
+from benchmarks.serving.cluster import create_items, get_supervisors, run_cluster
 from benchmarks.serving.history import record_history
 from benchmarks.serving.saturation import SaturationLoad, SaturationResult, fetch_responses
 from benchmarks.serving.verification import WrongAnswerError, draw_token, verify_sync_response
@@ -26,6 +31,7 @@ from splitrank.runtime.resources import get_available_cores
 from splitrank.runtime.secrets import load_token_keys
 
 DEVICE_COUNT = 200_000
+_DATAGRAM_DEVICE_COUNT = 400_000
 WARMUP_SECONDS = 3  # Faults in the index.
 
 
@@ -81,6 +87,21 @@ async def measure_node(cluster: LocalCluster, load: SaturationLoad, seconds: int
     return result
 
 
+async def measure_datagrams(cluster: LocalCluster, population: Population, seconds: int) -> float:
+    """Return the periodic syncs per CPU second when they arrive as encrypted datagrams, in an open loop."""
+    plan = LoadPlan(device_count=_DATAGRAM_DEVICE_COUNT, udp_fraction=1.0, mean_session_seconds=1e9)
+    start_time, measured = time.time() + WARMUP_SECONDS, range(WARMUP_SECONDS, WARMUP_SECONDS + seconds)
+    cores = sorted(set(get_available_cores()) - set(cluster.nodes[0].cores))
+    with tempfile.TemporaryDirectory() as directory:
+        async with run_load(plan, population, start_time, Path(directory), cores=cores) as result:
+            await asyncio.sleep(start_time + measured.start - time.time())
+            (utilizations,) = await measure_utilizations(cluster.nodes, seconds)
+            await asyncio.sleep(1)
+    if result.wrong_answers or result.get_latency_ms("sync", measured, 0.9) > MAX_SLATE_P99_MS:
+        raise WrongAnswerError(f"the node shed load or gave wrong answers: {result.wrong_answers}")
+    return result.get_rate("slate", measured) / sum(utilizations.values())
+
+
 async def main() -> None:
     arguments = parse_arguments(__doc__)
     with tempfile.TemporaryDirectory() as temporary_name:
@@ -91,6 +112,9 @@ async def main() -> None:
             load = await create_sync_load(cluster, directory, arguments.items, arguments.client_cores)
             await measure_node(cluster, load, WARMUP_SECONDS)
             results = [await measure_node(cluster, load, arguments.seconds) for _ in range(arguments.rounds)]
+            population = await record_population(cluster.config, create_items(arguments.items))
+            datagram_rate = await measure_datagrams(cluster, population, arguments.seconds)
+    print(f"{datagram_rate:.0f} slates per CPU second in datagrams. Over plaintext HTTP:")
     print(*results, sep="\n")
     print(f"{statistics.median(each.requests_per_cpu_second for each in results)} slates per CPU second")
 

@@ -27,6 +27,7 @@ from splitrank.simulation.checker.summary import PartSummary, decode_compressed,
 from splitrank.simulation.checker.verdict import evaluate_run
 
 _PUBLICATION_SECONDS = 10
+_REENCODING_LEAD_SECONDS = 40  # A million items take longer, so the release falls in the measured interval.
 _PART_FORMAT = 1
 
 
@@ -65,7 +66,9 @@ async def operate_cluster(arguments: argparse.Namespace) -> None:
     scenario, commands = msgspec.convert(vars(arguments), Scenario), OperatorCommands(arguments.config)
     changes = asyncio.create_task(CatalogChanger(commands.config, arguments.items).run())
     if scenario.name == "capacity":
-        await asyncio.sleep(arguments.start_time + scenario.event_time - time.time())
+        await asyncio.sleep(
+            arguments.start_time + scenario.event_time - _REENCODING_LEAD_SECONDS - time.time()
+        )
         await commands.run("catalog", "reencode")
     end_time = arguments.start_time + scenario.create_plan().end_seconds + COMPLETION_SECONDS
     await asyncio.sleep(end_time + 1 - time.time())

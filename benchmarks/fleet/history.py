@@ -58,10 +58,7 @@ def check_history(path: Path, settings: RunSettings, manifests: list[Manifest]) 
                     checker.record(Train(each.device, times[0], *fields))
             elif each.is_success:
                 try:
-                    response = verify_sync_response(decode_request(each.request, SyncRequest), each.response)
-                    if response.continuation:  # The checker does not read compact responses yet.
-                        checker.summary.findings.add_checked(Check.S4)
-                        continue
+                    verify_sync_response(decode_request(each.request, SyncRequest), each.response)
                 except (WrongAnswerError, ProtocolError) as error:
                     checker.summary.findings.add_violation(Check.S4, f"device {each.device}: {error}")
             content = each.path, each.request, *times, each.get_status(), each.response

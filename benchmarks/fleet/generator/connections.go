@@ -62,10 +62,13 @@ func (f *fleet) connect(ctx context.Context, g *gateway) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := tls.Client(countingConnection{socket, f}, g.tlsConfig)
-	if err := stream.HandshakeContext(ctx); err != nil {
-		socket.Close()
-		return nil, err
+	var stream net.Conn = countingConnection{socket, f}
+	if g.tlsConfig != nil {
+		stream = tls.Client(stream, g.tlsConfig)
+		if err := stream.(*tls.Conn).HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
 	}
 	f.addCount("handshake", 1)
 	f.waitRoundTrips(2)

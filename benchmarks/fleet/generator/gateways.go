@@ -22,6 +22,9 @@ func (f *fleet) getGateway(gatewayURL string) *gateway {
 		address := netip.MustParseAddrPort(must(net.ResolveUDPAddr("udp4", parsed.Host)).String())
 		// Verifying the chain would cost the generator a quarter more for each handshake, and the gateway nothing.
 		config := &tls.Config{ServerName: parsed.Hostname(), InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}
+		if parsed.Scheme == "http" {
+			config = nil
+		}
 		known, _ = f.gatewaysByURL.LoadOrStore(gatewayURL, &gateway{parsed.Host, address, config})
 	}
 	return known.(*gateway)
