@@ -7,7 +7,8 @@ from splitrank.config.gateway import GatewayConfig
     ("settings", "open_file_limit", "expected_count"),
     [
         ({}, 1 << 20, 4),
-        ({}, 20_000, 5),
+        ({}, 20_000, 4),
+        ({}, 14_000, 5),
         ({}, 1024, 12),
         ({"load_balancer_url": "https://feed.example.com"}, 1024, 4),
         ({"worker_count": 5}, 1024, 5),

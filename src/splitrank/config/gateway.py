@@ -9,8 +9,9 @@ from splitrank.config.section import PositiveFloat, PositiveInt, Section
 from splitrank.protocol.framing import UInt32
 from splitrank.protocol.messages import Port, RetryParameters
 
-# Three workers a core need 30% more CPU time than one. See journal/scale-run.md.
-_CONNECTIONS_PER_CORE = 25_000
+# Most devices hold no connection. Three workers a core need 30% more CPU time than one.
+# See journal/scale-run.md.
+_CONNECTIONS_PER_CORE = 16_000
 _MAX_WORKERS_PER_CORE = 3
 _DEVICE_IDLE_TIMEOUT_SECONDS = 150.0
 _PROXY_IDLE_TIMEOUT_SECONDS = (

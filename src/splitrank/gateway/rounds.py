@@ -7,6 +7,7 @@ from splitrank.gateway.admission import LoadMonitor
 
 _COALESCING_UTILIZATION = 0.3
 _COALESCING_HOST_COUNT = 16
+_UTILIZATION_PER_PERIOD = 0.18
 
 
 class RoundScheduler:
@@ -21,15 +22,17 @@ class RoundScheduler:
         serve_round: Callable[[], bool],
         load_monitor: LoadMonitor,
         period_seconds: float,
+        max_period_count: int = 1,
     ) -> None:
-        """`serve_round` returns whether work remains."""
+        """`serve_round` returns whether work remains. The busiest worker waits `max_period_count` periods."""
         self.recent_sources: set[object] = set()  # The transport adds each new client's address.
         self.is_coalescing = self.has_work = False
         self._next_round: asyncio.Handle | None = None
         self._descriptor = descriptor
         self._serve_round = serve_round
         self._load_monitor = load_monitor
-        self._period_seconds = period_seconds
+        self._min_period_seconds = self._period_seconds = period_seconds
+        self._max_period_count = max_period_count
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(descriptor, self._run_round)
 
@@ -45,6 +48,8 @@ class RoundScheduler:
             and self._load_monitor.utilization >= min_utilization
         )
         self.recent_sources.clear()
+        period_count = int(self._load_monitor.utilization / _UTILIZATION_PER_PERIOD)
+        self._period_seconds = self._min_period_seconds * min(max(period_count, 1), self._max_period_count)
         if self.is_coalescing:
             self._loop.remove_reader(self._descriptor)
             self.request_round()

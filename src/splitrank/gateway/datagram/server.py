@@ -17,6 +17,7 @@ from splitrank.protocol.datagrams import RequestKind
 
 _RECEIVES_PER_ROUND = 4096
 _REQUESTS_PER_ROUND = 192
+_MAX_PERIOD_COUNT = 3  # An exchange waits for one round, where a new connection waits for three.
 _MAX_DELAYED_COUNT = 256  # While more delayed syncs wait, the kernel drops further ones.
 _LATE_SECONDS = 0.03  # A device repeats a sync at another gateway after 40 ms more than its round trip.
 _EXPIRY_SECONDS = 0.5
@@ -90,7 +91,7 @@ class DatagramServer:
         self._backlog_start_time = math.inf
         self._load_monitor = load_monitor
         self._rounds = RoundScheduler(
-            udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds
+            udp_socket.fileno(), self._serve_round, load_monitor, coalescing_seconds, _MAX_PERIOD_COUNT
         )
 
     async def run(self) -> None:
