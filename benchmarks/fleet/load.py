@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from benchmarks.fleet.population import Population
@@ -20,6 +21,7 @@ GENERATOR_PATH = REPOSITORY / "build" / "fleet-generator"
 COMPLETION_SECONDS = 5  # The load continues for this long after the measured interval, for its last answers.
 _CONNECTIONS_PER_PROCESS = 14_000  # With room for retries and packs below an open-file limit of 20,000.
 _DEVICES_PER_PROCESS = 150_000
+_LIVE_BYTES_PER_PROCESS = 10**9
 _SURGE_RATE_PER_PROCESS = 6000
 
 
@@ -62,6 +64,13 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True, rename="pascal"):
         return self.device_count * tcp_fraction * (1 - self.reconnect_fraction * (not self.uses_web_sockets))
 
 
+def _get_runtime_settings(process_count: int, cores: Sequence[int]) -> dict[str, str]:
+    """Collections delay requests, so they get their own thread, and are as rare as memory allows."""
+    memory_bytes = 0.7 * psutil.virtual_memory().total * (len(cores) / os.cpu_count() or 1)
+    growth_percent = 100 * (memory_bytes / process_count / _LIVE_BYTES_PER_PROCESS - 1)
+    return {"GOMAXPROCS": "4", "GOGC": str(int(min(max(growth_percent, 150), 1000)))}
+
+
 @contextlib.asynccontextmanager
 async def run_load(
     plan: LoadPlan,
@@ -88,11 +97,7 @@ async def run_load(
                 *pin_command([GENERATOR_PATH], cores),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                env={
-                    "GOMAXPROCS": "4",
-                    "GOGC": "200",
-                    **os.environ,
-                },  # With 4, the collector has its own thread.
+                env=_get_runtime_settings(process_count, cores) | dict(os.environ),
             )
             processes.append(process)
             own_fields = {

@@ -159,7 +159,7 @@ func (e *datagramExchange) receive(datagram []byte) {
 			return
 		}
 		header := datagram[:partHeaderSize]
-		part, err := e.responseCipher.Open(nil, header[partHeaderSize-nonceSize:], datagram[partHeaderSize:], header)
+		part, err := e.responseCipher.Open(datagram[partHeaderSize:partHeaderSize], header[partHeaderSize-nonceSize:], datagram[partHeaderSize:], header)
 		responseID, index, count := littleEndian.Uint32(header[10:]), int(header[14]), int(header[15])
 		if err != nil || index >= count || count > len(e.parts) {
 			d.fleet.addWrongAnswer("a part is not authentic, or its index or count is invalid")
