@@ -138,6 +138,8 @@ def main() -> None:
         os.nice(config.gateway.niceness)  # Before any thread starts: on Linux, each has its own value.
     # Thousands of uploads await their append, and the default threshold of 700 would rescan them repeatedly.
     gc.set_threshold(50_000)
+    # While a thread encodes, the event loop waits this long for the GIL after each system call.
+    sys.setswitchinterval(0.0003)
     slot = get_process_slot(config, role, int(os.environ[ROLE_INDEX_VARIABLE]))
     sys.exit(uvloop.run(run_process(slot, config, config_path)))
 
