@@ -72,18 +72,13 @@ async def _collect_outcomes(recorder, token):
             await asyncio.sleep(1)
 
 
-async def _wait_for_required_events(history):
+async def _wait_for_required_events(history, operators):
     """Keep the traffic going until each planted violation has a record to change."""
     deadline = time.time() + 2 * RECOVERY_TIMEOUT_SECONDS
-    while {*list_missing_events(history)} - {"vector overlays"} and time.time() < deadline:
-        await asyncio.sleep(1)
-
-
-async def _reencode_libraries(operators, library_clients):
-    """On starved cores, a re-encoding can lose every race with the folds until the uploads stop."""
-    await asyncio.gather(*(client.fill_library() for client in library_clients))
-    while (await operators.run_command("reencode")).exit_status:
-        await asyncio.sleep(1)
+    while (missing_events := list_missing_events(history)) and time.time() < deadline:
+        if "vector overlays" in missing_events:
+            await operators.perform_action("reencode")
+        await asyncio.sleep(3)
 
 
 async def _wait_for_gateways(recorder, token):
@@ -161,14 +156,12 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                             tasks.create_task(operators.run_operator(is_stopping))
                         await nemesis.run(random.sample(faults, len(faults)))
                         if not history.stalls:
-                            await _wait_for_required_events(history)
+                            await _wait_for_required_events(history, operators)
                         is_stopping.set()
                         history.drain_time = time.time()
                         drain_timeout.reschedule(
                             asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS
                         )
-                    if "vector overlays" in list_missing_events(history):
-                        await _reencode_libraries(operators, library_clients)
                     await _read_final_state(recorder, token, library_clients)
             except TimeoutError:
                 history.stalls.append("uploads were still unanswered or pending at the end of the drain")

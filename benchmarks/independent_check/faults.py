@@ -20,11 +20,9 @@ from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
-from splitrank.store.interface import StoreUnavailableError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
-_SUSPENSION_TIMEOUT_SECONDS = 45
 _VERSION_FLOOR = 1_800_000_000  # Any value at or above the highest version is documented as harmless.
 
 
@@ -67,6 +65,7 @@ class Nemesis:
         for role in roles:
             faults[f"kill {role}"] = partial(self._signal_processes, role, signal.SIGKILL)
             faults[f"pause {role}"] = partial(self._signal_processes, role, signal.SIGSTOP)
+        faults["hang processes until their supervisor kills them"] = partial(self._hang_processes, roles)
         for disk in ("empty", "old") if self._minority_count else ():
             faults[f"{disk} disk"] = partial(self._replace_disks, disk)
             faults[f"{disk} disk beside lagging nodes"] = partial(self._replace_disks_beside_lag, disk, 2)
@@ -79,7 +78,7 @@ class Nemesis:
             faults["change store nodes: replace one"] = self._replace_store_node
             faults["change store nodes: add and remove one"] = self._add_and_remove_store_node
         if self._minority_count > 1:
-            faults["old disk beside a silent node"] = self._replace_disk_beside_silence
+            faults["old disks beside a silent node"] = self._replace_disk_beside_silence
         return faults
 
     async def run(self, names):
@@ -137,10 +136,13 @@ class Nemesis:
             node.send_signal(signal.SIGCONT)
 
     def _signal_role(self, node, role, signal_number):
+        processes = []
         for process in node.list_processes():
             with contextlib.suppress(psutil.NoSuchProcess):
                 if role == process.name() or role in process.cmdline():
                     process.send_signal(signal_number)
+                    processes.append(process)
+        return processes
 
     async def _signal_processes(self, role, signal_number):
         nodes = self._choose_nodes()
@@ -154,6 +156,17 @@ class Nemesis:
         if (role, signal_number) == ("supervisor", signal.SIGKILL):
             await self._kill(nodes)
             await self._start(nodes)
+
+    async def _hang_processes(self, roles):
+        """No process is resumed, so the cluster recovers only if each is replaced."""
+        processes = [
+            process
+            for role in roles
+            if role != "supervisor"
+            for process in self._signal_role(*self._choose_nodes(1), role, signal.SIGSTOP)
+        ]
+        while any(process.is_running() for process in processes):
+            await asyncio.sleep(0.5)
 
     async def _copy_disks(self):
         """Keep the first and the latest crash-consistent copy of each node's disk."""
@@ -193,16 +206,16 @@ class Nemesis:
         await self._start(intact)
 
     async def _replace_disk_beside_silence(self):
-        """Four of five nodes must resume by themselves, and only one of them holds the latest writes."""
-        silent, damaged, intact, *lagging = self._choose_nodes(len(self._cluster.store_nodes))
+        """Two old disks and two lagging nodes lack writes that only the silent fifth node holds."""
+        silent, *others = self._choose_nodes(len(self._cluster.store_nodes))
+        damaged, lagging = others[:2], others[2:]
         await self._kill(lagging)
         await asyncio.sleep(2)
         await _wait_for_next(self._recorder.acknowledged)
-        await self._kill([silent, damaged, intact])
-        await self._damage_disks([damaged], "old")
-        await self._start([damaged, intact, *lagging])
-        with contextlib.suppress(TimeoutError):  # They wait if the old disk lists other members.
-            await asyncio.wait_for(_wait_for_next(self._recorder.acknowledged), 3 * ABSENCE_SECONDS)
+        await self._kill([silent, *damaged])
+        await self._damage_disks(damaged, "old")
+        await self._start(others)
+        await asyncio.sleep(3 * ABSENCE_SECONDS)
         await silent.start()
 
     async def _overlap_faults(self, disk):
@@ -247,26 +260,17 @@ class Nemesis:
             async with open_operator(self._cluster.config):  # Waits for a leader.
                 arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
             async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
-                with contextlib.suppress(TimeoutError):  # The suspended process may hold SQLite's lock.
-                    await asyncio.wait_for(Command(nodes[-1], *arguments).run(), _SUSPENSION_TIMEOUT_SECONDS)
+                await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)
         self._copies.clear()
 
     async def _suspend_commands(self, name):
         """Two re-encodings drop the feature space that the commands read. A node then restarts."""
         async with self._operators.suspend_commands("rollback", name):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_SUSPENSION_TIMEOUT_SECONDS):
-                    for _ in range(2):
-                        await self._operators.perform_action("reencode")
-                    await self._operators.perform_action("publish")
+            for action in ("reencode", "reencode", "publish"):
+                while not await self._operators.perform_action(action):  # A concurrent release may fail it.
+                    await asyncio.sleep(1)
         await self._kill_nodes(1)
-
-    async def _remove_node(self, node):
-        """The store may still be starting. The fault's timeout bounds the retries."""
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                return await self._cluster.remove_node(node)
 
     async def _change_gateway_nodes(self):
         """One is killed or drained, and the other stays through the later faults."""
@@ -275,7 +279,7 @@ class Nemesis:
         await self._sleep_randomly()
         if self._random.random() < 0.5:
             await nodes[0].kill()
-        await self._remove_node(nodes[0])
+        await self._cluster.remove_node(nodes[0])
 
     async def _add_store_node(self, operator_node, *arguments):
         """The command is suspended and repeated, and every node is killed while the new one joins."""
@@ -296,7 +300,7 @@ class Nemesis:
     async def _replace_store_node(self):
         replaced, other = self._choose_nodes(2)
         await self._add_store_node(other, "replace-node", replaced.config.name)
-        await self._remove_node(replaced)
+        await self._cluster.remove_node(replaced)
 
     async def _add_and_remove_store_node(self):
         """One of the remaining nodes returns with a disk from before both changes."""
@@ -308,4 +312,4 @@ class Nemesis:
             await self._kill(nodes := self._cluster.store_nodes)
             await self._damage_disks([damaged], "old")
             await self._start(nodes)
-            await self._remove_node(removed)
+            await self._cluster.remove_node(removed)

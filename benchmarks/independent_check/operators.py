@@ -23,7 +23,6 @@ from splitrank.errors import SplitRankError
 ITEM_COUNT = 4000
 WRITER_COUNT = 2  # Each changes its own items, since concurrent requests can share a revision.
 _REMOVAL_STRIDE = 5  # Only every fifth item is ever removed, and only the others get partial changes.
-_MAX_SUSPENSION_SECONDS = 120
 _SALE_END = 4_000_000_000
 
 
@@ -70,8 +69,7 @@ class Command:
             if suspension_delay is not None and psutil.pid_exists(process.pid):
                 self.was_interrupted = not (await asyncio.wait([first_byte], timeout=0.1))[0]
                 self.is_suspended.set()
-                with contextlib.suppress(TimeoutError):  # In a SQLite transaction, it blocks every writer.
-                    await asyncio.wait_for(self.may_resume.wait(), _MAX_SUSPENSION_SECONDS)
+                await self.may_resume.wait()
                 with contextlib.suppress(ProcessLookupError):
                     process.send_signal(signal.SIGCONT)
             output = await first_byte
@@ -261,7 +259,6 @@ class Operators:
 
     @contextlib.asynccontextmanager
     async def suspend_commands(self, *names):
-        commands = []
         async with contextlib.AsyncExitStack() as stack:
             for name in names:
                 if name not in self._active_seconds:
@@ -273,14 +270,12 @@ class Operators:
                     await stack.enter_async_context(
                         self.suspend_command(command, self._active_seconds[name] / divisor, record_result)
                     )
-                    commands.append(command)
                     if command.was_interrupted:
                         break
             yield
-            for command in commands:  # Together, since one may hold a lock of SQLite that another awaits.
-                command.may_resume.set()
 
     async def perform_action(self, name):
+        """Return the published manifest, or None if there is none."""
         with contextlib.suppress(SplitRankError):
             async with open_operator(self._choose_node().config, timeout=1) as operator:
                 if name == "orders":
@@ -289,7 +284,7 @@ class Operators:
                         (f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)
                     ]
                     await operator.import_orders(orders)
-                    return
+                    return None
                 if name == "publish":
                     manifest = await operator.publish()
                 elif name == "rollback":
@@ -298,6 +293,7 @@ class Operators:
                 else:
                     manifest = await operator.reencode_catalog()
                 self._history.releases.append((manifest.model.version, str(manifest.kind)))
+                return manifest
 
     async def _erase_devices(self, operator, names):
         """Search the store a little later, since a paused aggregator could write the identifiers back."""
@@ -327,8 +323,6 @@ class Operators:
                 async with open_operator(self._choose_node().config) as operator:
                     await self._erase_devices(operator, names)
             await self._reinstate_devices(names)
-        if self._history.restore:  # It may have lost a reinstatement.
-            await self._reinstate_devices(client_names)
 
     async def _reinstate_devices(self, names):
         while True:
