@@ -1,14 +1,13 @@
 """The short form of `python -m benchmarks.independent_check`."""
 
 import asyncio
-import shutil
 from itertools import product
 
 import pytest
 
 from benchmarks.independent_check.__main__ import record_history, report_failures
+from benchmarks.independent_check.apps import SDK_NAMES
 from benchmarks.independent_check.hostile_server.__main__ import find_violations
-from benchmarks.independent_check.hostile_server.recording import COMMANDS
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
 
 pytestmark = pytest.mark.slow
@@ -22,8 +21,7 @@ async def test_promises_hold_under_faults_and_every_planted_violation_is_detecte
 
 
 async def test_hostile_server_learns_nothing_and_exceeds_no_limit():
-    sdk_names = [name for name, command in COMMANDS.items() if shutil.which(command[0])]
-    cases = list(product(sdk_names, ("privacy parameters", "tags and versions")))
+    cases = list(product(SDK_NAMES, ("privacy parameters", "tags and versions")))
     results = await asyncio.gather(
         *(find_violations(sdk_name, SCENARIOS[name], 1) for sdk_name, name in cases)
     )

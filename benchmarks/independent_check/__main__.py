@@ -1,6 +1,6 @@
 """Check the promises on a history recorded under faults. See journal/independent-check.md.
 
-python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1]
+python -m benchmarks.independent_check [--nodes 1 3 5] [--seed 1] [--release build/release-0.2.0/source]
 """
 
 import argparse
@@ -13,11 +13,20 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from itertools import cycle
+from itertools import cycle, product
 from pathlib import Path
 from random import Random
 
-from benchmarks.independent_check import library_checks, rule_checks, serving_checks, upload_checks, wire
+from benchmarks.independent_check import (
+    gate_checks,
+    library_checks,
+    rule_checks,
+    serving_checks,
+    transport_checks,
+    upload_checks,
+    wire,
+)
+from benchmarks.independent_check.apps import SDK_NAMES, run_app, start_app
 from benchmarks.independent_check.clients import (
     LibraryClient,
     Recorder,
@@ -26,7 +35,7 @@ from benchmarks.independent_check.clients import (
     run_client,
     run_version_reader,
 )
-from benchmarks.independent_check.devices import Phone
+from benchmarks.independent_check.devices import Phone, import_sdk
 from benchmarks.independent_check.evidence import Evidence
 from benchmarks.independent_check.faults import ABSENCE_SECONDS, RECOVERY_TIMEOUT_SECONDS, Nemesis
 from benchmarks.independent_check.history import REGIONS, TIME_SCALE, History
@@ -39,7 +48,7 @@ _LIBRARY_CLIENT_COUNT = 8
 _PROPAGATION_TIMEOUT_SECONDS = 20
 _CHECKS = [
     function
-    for module in (upload_checks, serving_checks, library_checks, rule_checks)
+    for module in (upload_checks, serving_checks, library_checks, rule_checks, gate_checks, transport_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]
@@ -112,7 +121,10 @@ async def _read_final_state(recorder, token, library_clients):
             break
 
 
-async def record_history(directory, node_count, seed, fault_pattern, client_count=160):
+async def record_history(directory, node_count, seed, fault_pattern, client_count=160, releases=()):
+    """`releases` are the source directories of earlier releases, whose SDKs some devices run."""
+    sources = [wire.REPOSITORY, *releases]
+    sdks = list(map(import_sdk, sources))
     history, random, is_stopping = History(), Random(seed), asyncio.Event()
     settings = _create_settings(node_count, 2 - seed % 2)  # Two workers send uploads through a forwarder.
     async with LocalCluster.create(
@@ -131,8 +143,8 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                 each: issue_token(f"library-{index}", region=each, recent_orders=["sku-3999"])
                 for each in REGIONS
             }
-            library_clients.append(LibraryClient(recorder, f"library-{index}", tokens, region))
-        nemesis = Nemesis(cluster, recorder, operators, directory, random)
+            library_clients.append(LibraryClient(recorder, f"library-{index}", tokens, region, index % 3 > 0))
+        nemesis = Nemesis(cluster, recorder, operators, directory, random, seed)
         faults = [name for name in nemesis.list_faults() if re.search(fault_pattern, name)]
         async with recorder.session:
             try:
@@ -145,9 +157,23 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                             token = wire.decode_token(issue_token(name))
                             tasks.create_task(run_client(recorder, name, token, tasks, is_stopping))
                         for index, region in zip(range(client_count // 13), cycle(REGIONS)):
-                            name = f"phone-{index}"
-                            phone = Phone(recorder, name, issue_token(name, region=region), region, tasks)
+                            name, sdk = f"phone-{index}", sdks[index // len(REGIONS) % len(sdks)]
+                            phone = Phone(
+                                recorder, name, issue_token(name, region=region), region, tasks, sdk
+                            )
                             tasks.create_task(phone.run(is_stopping))
+                        for index, (source, sdk_name) in enumerate(product(sources, SDK_NAMES)):
+                            name, region = f"{sdk_name}-app-{index}", REGIONS[index % len(REGIONS)]
+                            (directory / name).mkdir()
+                            options = [
+                                recorder.urls,
+                                issue_token(name, region=region),
+                                str(directory / name),
+                                False,
+                                8,
+                            ]
+                            app = start_app(sdk_name, options, source_directory=source)
+                            tasks.create_task(run_app(recorder, name, region, app, is_stopping))
                         for client in library_clients[:_LIBRARY_CLIENT_COUNT]:
                             tasks.create_task(client.run(is_stopping))
                         tasks.create_task(run_version_reader(recorder, is_stopping))
@@ -173,12 +199,20 @@ def report_failures(history):
     """Print each check's result. Return its first violations, or else the undetected planted ones."""
     evidence = Evidence(history)
     statuses = Counter(status for outcomes in evidence.outcomes.values() for status, _ in outcomes)
+    acceptances = Counter(
+        each.training_state.validation.accepted_by
+        for version, each in evidence.manifests.items()
+        if each.kind == "fold" and each.training_state.validation.validated_version == version
+    )
     print(f"  upload answers: {dict(Counter(each.code for each in history.uploads).most_common())}")
     print(
         f"  {len(evidence.receipts)} acknowledged uploads: {statuses[wire.COUNTED]} counted, "
         f"{statuses[wire.STALE]} stale, {statuses[wire.LOST]} lost; "
         f"{sum(each.upload_count for each in history.erasures)} erased\n"
         f"  versions: {dict(Counter(each.kind for each in evidence.manifests.values()))}\n"
+        f"  responses: {dict(history.response_counts)}; "
+        f"packs: {dict(Counter(result for _, result in history.pack_downloads))}\n"
+        f"  weights accepted by: {dict(acceptances)}\n"
         f"  suspended commands by exit status: {dict(Counter(history.suspensions))}\n"
         f"  {len(evidence.syncs)} syncs, {len(history.installs)} library states, "
         f"{len(history.catalog_writes)} catalog writes "
@@ -209,13 +243,18 @@ def main():
     parser.add_argument("--nodes", type=int, nargs="+", choices=(1, 3, 5), default=(1, 3, 5))
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", default="", help="inject only the faults whose name matches this pattern")
+    parser.add_argument(
+        "--release", type=Path, nargs="*", default=(), help="source of an earlier release's SDKs"
+    )
     arguments = parser.parse_args()
     logging.disable(logging.WARNING)
-    failure_count = 0
+    failure_count, releases = 0, [each.resolve() for each in arguments.release]
     for node_count in arguments.nodes:
         directory = Path(tempfile.mkdtemp(prefix="splitrank-check-"))
         print(f"{node_count} nodes, seed {arguments.seed}, in {directory}", flush=True)
-        history = asyncio.run(record_history(directory, node_count, arguments.seed, arguments.faults))
+        history = asyncio.run(
+            record_history(directory, node_count, arguments.seed, arguments.faults, releases=releases)
+        )
         if not (failures := report_failures(history)):
             shutil.rmtree(directory)
         else:

@@ -7,10 +7,10 @@ import time
 
 import aiohttp
 
-from benchmarks.independent_check import wire
+from benchmarks.independent_check import compact, wire
 from benchmarks.independent_check.history import REGIONS, Exchange, Install
+from benchmarks.independent_check.transports import TIMEOUT_SECONDS, Transports
 
-_TIMEOUT = aiohttp.ClientTimeout(5)
 _FINAL_CODES = {"ok", "stale", "expired", "conflict", "malformed", "unknown_version"}
 
 
@@ -20,8 +20,10 @@ class Recorder:
     def __init__(self, history, cluster, random):
         self.history, self._cluster, self.random = history, cluster, random
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, force_close=True), timeout=_TIMEOUT
+            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
         )
+        self._transports = Transports(self.session, history, random)
         self.unanswered = set()  # Uploads without a final answer.
         self.receipts = {}  # By token.
         self.highest_version = 0
@@ -32,14 +34,22 @@ class Recorder:
         return self._cluster.gateway_urls
 
     async def _send_request(self, path, body, url):
-        try:
-            async with self.session.request(
-                "POST" if body else "GET", (url or self.random.choice(self.urls)) + path, data=body
-            ) as response:
-                content = await response.read()
-        except (aiohttp.ClientError, OSError):
-            return "no_response", 0, b""
-        return "ok" if response.status == 200 else wire.decode_refusal_code(content), response.status, content
+        status, content = await self._transports.send_request(
+            url or self.random.choice(self.urls), path, body
+        )
+        code = {0: "no_response", 200: "ok"}.get(status) or wire.decode_refusal_code(content)
+        return code, status, content
+
+    async def download_pack(self, path):
+        """Return the content, or None. Its end comes from a second GET, as after an interruption."""
+        _, status, content = await self._send_request(path, None, None)
+        if status != 200:
+            return None
+        offset = self.random.randrange(len(content) or 1)
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            url, headers = self.random.choice(self.urls) + path, {"Range": f"bytes={offset}-"}
+            async with self.session.get(url, headers=headers) as response:
+                return content[:offset] + await response.read() if response.status == 206 else content
 
     def _observe_version(self, version):
         if version > self.highest_version:
@@ -51,7 +61,7 @@ class Recorder:
         start, response = time.time(), None
         code, status, body = await self._send_request(wire.SYNC_PATH, wire.encode_frame(request), url)
         if code == "ok":
-            response = wire.decode_message("SyncResponse", wire.split_frames(body)[0])
+            response = wire.decode_sync_response(body)
             self._observe_version(response.model_version)
         self.history.syncs.append(exchange := Exchange(client, start, time.time(), request, code, response))
         return exchange, status, body
@@ -95,6 +105,7 @@ def create_next_request(request, response):
         feature_space=wire.get_tag(request, response),
         rules_digest=rules.digest,
         rules_revision=rules.revision,
+        continuation=response.continuation,
         slate_counter=request.slate_counter + 1,
         **{name: getattr(response, name) for name in cursor_names},
     )
@@ -103,24 +114,56 @@ def create_next_request(request, response):
 class LibraryClient:
     """Keeps a library through long absences, changes of region and size limit, and lost blocks."""
 
-    def __init__(self, recorder, name, tokens_by_region, region):
+    def __init__(self, recorder, name, tokens_by_region, region, accepts_compact):
         self._recorder, self._name, self._tokens, self._region = recorder, name, tokens_by_region, region
         self._request, self._dictionary = create_first_request(b"", 255), b""
+        self._accepts_compact, self._detail_lag, self._listed_packs = accepts_compact, 0, ()
+
+    async def _download_packs(self):
+        contents = []
+        for pack in self._listed_packs[: self._recorder.random.choice([0, 1, None, None])]:
+            content = await self._recorder.download_pack(wire.get_pack_path(pack))
+            is_intact = content is not None and (len(content), wire.compute_digest(content)) == (
+                pack.size,
+                pack.digest,
+            )
+            result = "intact" if is_intact else "failed" if content is None else "corrupt"
+            self._recorder.history.pack_downloads.append((pack.name, result))
+            if not is_intact:
+                break
+            contents.append(content)
+        return contents
 
     async def _sync(self):
-        request = self._request._replace(token=wire.decode_token(self._tokens[self._region]))
+        """A compact client sometimes sends a plain request, as it would to an older gateway."""
+        request, packs = self._request._replace(token=wire.decode_token(self._tokens[self._region])), []
+        if self._accepts_compact and self._recorder.random.random() > 0.05:
+            packs = await self._download_packs()
+            request = request._replace(
+                accepts_compact=True,
+                downloaded_pack_count=len(packs),
+                max_pack_bytes=self._recorder.random.choice([sum(map(len, packs)), 4 << 20, 4 << 20]),
+            )
+        else:
+            request = request._replace(
+                continuation=b"", catalog_revision=request.catalog_revision - self._detail_lag
+            )
         exchange, _, body = await self._recorder.send_sync(self._name, request)
         if response := exchange.response:
             self._dictionary = self._dictionary if response.kept_block_count else response.display_dictionary
-            count = response.update_count
-            frames = wire.split_frames(body)[1 : 1 + count + len(response.group_scores)]
+            self._detail_lag, self._listed_packs = response.detail_lag, response.packs
+            frames = wire.split_frames(b"".join(packs[: response.applied_pack_count]))
+            count, tag = len(frames) + response.update_count, wire.get_tag(request, response)
+            frames += wire.split_frames(body)[1 : 1 + response.update_count + len(response.group_scores)]
             tables = [wire.decode_table(frame, self._dictionary) for frame in frames]
+            updates = tables[:count] + compact.decode_updates(response, self._dictionary, tag)
+            groups = [*tables[count:], *compact.decode_groups(response, self._dictionary, tag)]
             promoted = [
                 wire.decode_table(each, self._dictionary)
                 for each in wire.split_frames(response.promoted_updates)
             ]
             self._recorder.history.installs.append(
-                Install(self._name, self._region, request, response, tables[:count], tables[count:], promoted)
+                Install(self._name, self._region, request, response, updates, groups, promoted)
             )
             self._request = create_next_request(request, response)
         return response
@@ -145,7 +188,9 @@ class LibraryClient:
     async def fill_library(self):
         self._request = self._request._replace(max_block_count=255)
         while (
-            not (response := await self._sync()) or response.vector_block_count < response.total_block_count
+            not (response := await self._sync())
+            or response.vector_block_count < response.total_block_count
+            or response.detail_lag
         ):
             await asyncio.sleep(0.1)
 
@@ -153,7 +198,7 @@ class LibraryClient:
 async def run_client(recorder, name, token, tasks, is_stopping):
     """Upload, duplicate, conflict and retry much later. Most acknowledged uploads are never sent again."""
     random, uploads, versions = recorder.random, [], []
-    request = create_first_request(token)
+    request = create_first_request(token)._replace(accepts_compact=random.random() < 0.5)
     while not is_stopping.is_set():
         await asyncio.sleep(random.uniform(0, 1))
         if not versions or random.random() < 0.25:
@@ -165,8 +210,9 @@ async def run_client(recorder, name, token, tasks, is_stopping):
             versions.append(exchange.response.model_version)
             request = create_next_request(request, exchange.response)
         base_version = random.choice(versions) if random.random() < 0.2 else versions[-1]
-        kind = 1 if random.random() < 0.1 else random.choice((0, 2))
-        payload = bytes([random.randrange(2 if kind == 1 else 16)])
+        kind = 1 if random.random() < 0.25 else random.choice((0, 2))
+        win_probability = (0.5, 0.97)[base_version // 30 % 2]  # Some trials then accept their candidate.
+        payload = bytes([random.random() < win_probability if kind == 1 else random.randrange(16)])
         upload = wire.UploadRequest(token, os.urandom(16), base_version, kind, payload)
         attempts, draw = [upload], random.random()
         if draw < 0.1:

@@ -2,15 +2,28 @@
 
 import asyncio
 import contextlib
+import importlib
+import sys
 import time
+from unittest import mock
 
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.history import TIME_SCALE, Display, Training
-from splitrank.device.client import DeviceOptions
 from splitrank.device.clock import Clock
-from splitrank.device.device import Device
-from splitrank.device.exchange import Response
 from splitrank.device.storage import MemoryStorage
+
+
+def import_sdk(source_directory):
+    """Return the package `splitrank.device` of this checkout, or of an earlier release beside it."""
+    if source_directory == wire.REPOSITORY:
+        return importlib.import_module("splitrank.device")
+    current = {name: sys.modules.pop(name) for name in list(sys.modules) if name.split(".")[0] == "splitrank"}
+    with mock.patch.object(sys, "path", [f"{source_directory}/src", *sys.path]):
+        package = importlib.import_module("splitrank.device")
+    for name in [name for name in sys.modules if name.split(".")[0] == "splitrank"]:
+        del sys.modules[name]
+    sys.modules.update(current)
+    return package
 
 
 class KillError(Exception):
@@ -39,8 +52,8 @@ class _KillingStorage(MemoryStorage):
 
 
 class Phone:
-    def __init__(self, recorder, name, token, region, tasks):
-        self._region = region
+    def __init__(self, recorder, name, token, region, tasks, sdk):
+        self._region, self._sdk = region, sdk
         self._recorder, self._name, self._token, self._tasks = recorder, name, token, tasks
         self._history, self._random = recorder.history, recorder.random
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
@@ -52,12 +65,12 @@ class Phone:
         self._device = None
         while self._device is None:
             with contextlib.suppress(KillError):  # A start without consent commits an empty queue.
-                self._device = Device(
+                self._device = self._sdk.Device(
                     gateways=self._recorder.urls,
                     token=self._token,
                     storage=self._storage,
                     has_consent=self._has_consent,
-                    options=DeviceOptions(clock=self._clock),
+                    options=self._sdk.DeviceOptions(clock=self._clock),
                 )
         self._record_queue()
 
@@ -78,8 +91,11 @@ class Phone:
             if time.time() < self._offline_until:
                 client.handle_failure(request)
                 return
-            message = wire.decode_request(request.path, request.body)
-            if request.path == wire.SYNC_PATH:
+            message = request.body and wire.decode_request(request.path, request.body)
+            if request.path.startswith(wire.PACKS_PATH):
+                content, body = await self._recorder.download_pack(request.path), b""
+                request.download.on_chunk(status := 404 if content is None else 200, content or b"")
+            elif request.path == wire.SYNC_PATH:
                 exchange, status, body = await self._recorder.send_sync(self._name, message)
             else:
                 exchange, status, body = await self._recorder.send_upload(self._name, message)
@@ -88,7 +104,7 @@ class Phone:
             if not status or self._random.random() < 0.15:  # The response is lost.
                 client.handle_failure(request)
                 return
-            client.handle_response(request, Response(status, body, request.gateways[0]))
+            client.handle_response(request, self._sdk.exchange.Response(status, body, request.gateways[0]))
 
     def _convert_tile(self, tile):
         offset_seconds = self._device.client.cache.state.clock_offset_seconds
@@ -118,6 +134,7 @@ class Phone:
                         tiles[0].feature_space if tiles else b"",
                         self._region,
                         device.client.cache.state.catalog_revision,
+                        getattr(device.client.cache.state, "detail_lag", 0),  # Release 0.2.0 has none.
                         [self._convert_tile(tile) for tile in tiles],
                     )
                 )

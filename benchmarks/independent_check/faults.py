@@ -5,6 +5,7 @@ As docs/operator/guarantees.md requires, only a minority of the disks is damaged
 
 import asyncio
 import contextlib
+import json
 import shutil
 import signal
 import sys
@@ -39,12 +40,17 @@ async def _wait_for_next(event):
 
 
 class Nemesis:
-    def __init__(self, cluster, recorder, operators, directory, random):
+    def __init__(self, cluster, recorder, operators, directory, random, seed):
         self._cluster, self._recorder, self._directory = cluster, recorder, directory
         self._history, self._random = recorder.history, random
         self._operators = operators
         self._copies = defaultdict(list)
         self._reservations = []
+        self._epoch_fault = [  # A history has at most one new epoch.
+            {"recover from a lost majority": self._recover_store} if len(cluster.nodes) == 3 else {},
+            {},
+            {"restore a backup on new machines": partial(self._restore_backup, loses_access_records=True)},
+        ][seed % 3] or {"restore a backup": self._restore_backup}
 
     @property
     def _minority_count(self):
@@ -55,7 +61,7 @@ class Nemesis:
             "kill nodes": self._kill_nodes,
             "pause nodes": self._pause_nodes,
             "kill all nodes": partial(self._kill_nodes, len(self._cluster.store_nodes)),
-            "restore a backup": self._restore_backup,
+            **self._epoch_fault,
             "suspend an import": partial(self._suspend_commands, "import"),
             "suspend a re-encoding": partial(self._suspend_commands, "reencode"),
             "suspend publications": partial(self._suspend_commands, "publish"),
@@ -240,11 +246,67 @@ class Nemesis:
 
         await asyncio.gather(*map(disturb_node, self._cluster.store_nodes))
 
-    async def _restore_backup(self):
+    async def _run_until_success(self, *arguments):
+        while (output := await Command(self._cluster.store_nodes[0], *arguments).run()) is None:
+            await asyncio.sleep(1)
+        return output
+
+    async def _create_credential(self):
+        output = await self._run_until_success(
+            "credential", "create", "leaked", "--scope", "metrics", "--json"
+        )
+        return json.loads(output)["secret"]
+
+    async def _probe_credentials(self, revoked_secret, are_suspended):
+        """Suspension takes a moment to reach every node, but a revoked credential must never work."""
+        for _ in range(20):
+            await self._operators.record_forbidden_requests("leaked", revoked_secret)
+            await asyncio.sleep(0.25)
+        if are_suspended:
+            secret = (self._cluster.config.secrets_directory / "admin-credential").read_text().strip()
+            await self._operators.record_forbidden_requests("admin", secret)
+            await self._run_until_success("credential", "confirm", "admin")
+            await self._probe_credentials(revoked_secret, are_suspended=False)
+
+    async def _recover_store(self):
+        """The only survivor lags, so acknowledged uploads, versions and a revocation are lost."""
+        secret, (survivor, *lost_nodes) = await self._create_credential(), self._choose_nodes(3)
+        async with (
+            self._operators.slots,
+            self._operators.slots,
+            self._operators.suspend_commands("rollback", self._random.choice(["import", "reencode"])),
+        ):
+            start = time.time()
+            await asyncio.sleep(3)  # Lets the survivor receive every write from before `start`.
+            await survivor.kill()
+            end = time.time()
+            await _wait_for_next(self._recorder.acknowledged)
+            await Command(lost_nodes[0], "credential", "revoke", "leaked").run()
+            await self._kill(lost_nodes)
+            loss_time = time.time()
+            for node in lost_nodes:
+                self._cluster.nodes.remove(node)
+            await survivor.start()
+            await self._run_until_success("store", "recover", "--accept-data-loss")
+            for node in lost_nodes:
+                arguments = self._prepare_addition("replace-node", node.config.name)
+                await self._run_until_success(*arguments)
+                await self._start_added_node(arguments[-1])
+            while not ((latest := await self._recorder.read_manifest("latest")) and latest.epoch > 1):
+                await asyncio.sleep(0.5)
+            while not (first := await self._recorder.read_manifest(latest.epoch)):
+                await asyncio.sleep(0.5)
+            self._history.restore = Restore(start, end, first.parent_version, loss_time, latest.epoch)
+        await self._probe_credentials(secret, are_suspended=True)
+        self._copies.clear()
+
+    async def _restore_backup(self, loses_access_records=False):
+        secret = await self._create_credential()
         path, backup_start = self._directory / "backup", time.time()
         async with open_operator(self._cluster.config) as operator:
             summary = await create_backup(operator, path, lambda *_: None)
         backup_end = time.time()
+        await self._run_until_success("credential", "revoke", "leaked")
         await asyncio.sleep(4)
         async with (
             self._operators.slots,
@@ -256,12 +318,15 @@ class Nemesis:
                 backup_start, backup_end, summary.version, time.time(), _VERSION_FLOOR + 1
             )
             await self._damage_disks(nodes, "empty")
+            for node in nodes if loses_access_records else ():
+                shutil.rmtree(node.config.secrets_directory / "access")
             await self._start(nodes)
             async with open_operator(self._cluster.config):  # Waits for a leader.
                 arguments = ("store", "restore", path, "--version-floor", _VERSION_FLOOR)
             async with self._operators.suspend_command(Command(nodes[0], *arguments), 0.25):
                 await Command(nodes[-1], *arguments).run()
                 await asyncio.sleep(4)
+        await self._probe_credentials(secret, are_suspended=loses_access_records)
         self._copies.clear()
 
     async def _suspend_commands(self, name):
@@ -281,18 +346,30 @@ class Nemesis:
             await nodes[0].kill()
         await self._cluster.remove_node(nodes[0])
 
-    async def _add_store_node(self, operator_node, *arguments):
-        """The command is suspended and repeated, and every node is killed while the new one joins."""
+    def _prepare_addition(self, *arguments):
+        """Return the arguments of a command that adds a store node. The last is its output directory."""
         base_port, reservation = reserve_port_block()
         self._reservations.append(reservation)
-        output_directory = self._directory / f"added-{base_port}"
-        arguments = ("store", *arguments, f"127.0.0.1:{base_port}", "--output", output_directory)
+        return (
+            "store",
+            *arguments,
+            f"127.0.0.1:{base_port}",
+            "--output",
+            self._directory / f"added-{base_port}",
+        )
+
+    async def _start_added_node(self, output_directory):
+        [path] = output_directory.glob("*/node.toml")
+        self._cluster.nodes.insert(len(self._cluster.store_nodes), node := LocalNode(path))
+        await node.start()
+
+    async def _add_store_node(self, operator_node, *arguments):
+        """The command is suspended and repeated, and every node is killed while the new one joins."""
+        arguments = self._prepare_addition(*arguments)
         async with self._operators.suspend_command(Command(operator_node, *arguments), 0.03):
             while not await Command(operator_node, *arguments).run():
                 await asyncio.sleep(1)
-            [path] = output_directory.glob("*/node.toml")
-            self._cluster.nodes.insert(len(self._cluster.store_nodes), node := LocalNode(path))
-            await node.start()
+            await self._start_added_node(arguments[-1])
             await self._sleep_randomly()
             await self._kill(nodes := [each for each in self._cluster.store_nodes if each.is_running])
             await self._start(nodes)

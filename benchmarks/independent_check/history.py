@@ -1,6 +1,6 @@
 """What clients, devices and the operator sent and got back. Times are the harness's Unix seconds."""
 
-from collections import namedtuple
+from collections import Counter, namedtuple
 from dataclasses import dataclass, field
 
 TIME_SCALE = 7200
@@ -14,13 +14,15 @@ Exchange = namedtuple("Exchange", "client start end request code response")
 Install = namedtuple("Install", "client region request response updates groups promoted_updates")
 # `lineage` changes when the harness restores the device from a backup.
 Display = namedtuple(
-    "Display", "client lineage is_offline version is_reranked feature_space region revision items"
+    "Display", "client lineage is_offline version is_reranked feature_space region revision detail_lag items"
 )
 Training = namedtuple("Training", "client time upload_id base_version payload")
 Restore = namedtuple("Restore", "backup_start backup_end backup_version loss_time epoch")
 # `values` maps item identifiers to the fields that were set. `revision` is None if the result is unknown.
 CatalogWrite = namedtuple("CatalogWrite", "start end is_import revision values")
 SettingsWrite = namedtuple("SettingsWrite", "start is_confirmed frozen_version label")
+# Each of `parts` is a received datagram's size, count of parts, nonce and hash.
+DatagramExchange = namedtuple("DatagramExchange", "is_validated sent_sizes parts")
 Erasure = namedtuple("Erasure", "time clients upload_count remaining_identifiers")
 
 
@@ -30,6 +32,11 @@ class History:
     uploads: list = field(default_factory=list)
     manifest_reads: list = field(default_factory=list)
     installs: list = field(default_factory=list)
+    response_counts: Counter = field(default_factory=Counter)  # By transport.
+    datagram_exchanges: list = field(default_factory=list)
+    tickets: list = field(default_factory=list)
+    pack_downloads: list = field(default_factory=list)  # (name, "intact" or "corrupt" or "failed")
+    forbidden_requests: list = field(default_factory=list)  # (revoked or suspended credential, HTTP status)
     device_requests: list = field(default_factory=list)  # (client, path, body) from real devices.
     requests_without_consent: list = field(default_factory=list)  # (client, path)
     displays: list = field(default_factory=list)

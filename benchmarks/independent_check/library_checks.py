@@ -8,12 +8,13 @@ from itertools import product
 
 from benchmarks.independent_check import wire
 
+_DETAIL_NAMES = ("title", "category", "brand", "image")
 DEFAULT_VALUES = {
     "is_present": False,
     "available": True,
     "regions": (),
     "sale": ("", 0),
-    **dict.fromkeys(("title", "category", "brand", "image", "price", "german_price"), ""),
+    **dict.fromkeys((*_DETAIL_NAMES, "price", "german_price"), ""),
 }
 _MIN_RESTORED_REVISION = 1_000_000  # A restore raises the revision far above the number of changes in a run.
 
@@ -35,6 +36,7 @@ class CatalogModel:
             for key, writes in self._writes.items()
         }
         self._compare_item = cache(self._compare_item)
+        self._list_values = cache(self._list_values)
 
     @staticmethod
     def _list_writes(history, is_restored):
@@ -54,11 +56,12 @@ class CatalogModel:
                 is_confirmed &= write.end < history.restore.backup_start
             yield min(first, last), last, is_confirmed, write.values
 
-    def _list_values(self, key, revision):
+    def _list_values(self, key, revision, detail_revision):
         values = {}
         for name in DEFAULT_VALUES:
+            min_revision = detail_revision if name in _DETAIL_NAMES else revision
             writes = [each for each in self._writes[key] if each.first <= revision and name in each.values]
-            floor = max(each.first for each in writes if each.is_confirmed and each.last <= revision)
+            floor = max(each.first for each in writes if each.is_confirmed and each.last <= min_revision)
             values[name] = {each.values[name] for each in writes if each.last >= floor}
         return values
 
@@ -71,29 +74,38 @@ class CatalogModel:
             )
         }
 
-    def _compare_item(self, key, revision, region, display, offer):
-        values = self._list_values(key, revision)
+    def _compare_item(self, key, revisions, region, display, offer):
+        values = self._list_values(key, *revisions)
         offers = {
             (german_price, "", 0) if german_price and region == "DE" else (price, *sale)
             for price, sale, german_price in product(values["price"], values["sale"], values["german_price"])
         }
         if True not in self._list_availabilities(values, region):
             return "is not available"
-        if offer not in offers:
+        if offer not in {each[: len(offer)] for each in offers}:
             return f"has the offer {offer} instead of {offers}"
-        for name in ("title", "category", "brand", "image"):
+        for name in _DETAIL_NAMES:
             if getattr(display, name) not in values[name]:
                 return f"has the {name} {getattr(display, name)!r} instead of {values[name]}"
         return ""
 
-    def list_differences(self, items, region, revision):
-        """Yield an error for each of `items` that may not be shown as it is."""
+    def _locate_item(self, item, revision, detail_lag):
+        """Return the item's key, and the last revisions that may have changed its offer and its details."""
+        key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
+        boundaries = self._boundaries.get(key, [-1])
+        return key, tuple(boundaries[bisect_right(boundaries, revision - lag) - 1] for lag in (0, detail_lag))
+
+    def may_have_old_title(self, item, revision, detail_lag):
+        key, revisions = self._locate_item(item, revision, detail_lag)
+        return len(self._list_values(key, *revisions)["title"]) > 1
+
+    def list_differences(self, items, region, revision, detail_lag):
+        """Yield an error for each of `items` that may not be shown as it is. A sale's end may be None."""
         for item in items:
-            key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
-            boundaries = self._boundaries.get(key, [-1])
-            boundary = boundaries[bisect_right(boundaries, revision) - 1]
-            offer = item.price, item.sale_price, item.sale_period[1]
-            if error := self._compare_item(key, boundary, region, item.display, offer):
+            offer = (item.price, item.sale_price, item.sale_period[1])[: 3 - (item.sale_period[1] is None)]
+            if error := self._compare_item(
+                *self._locate_item(item, revision, detail_lag), region, item.display, offer
+            ):
                 yield f"{item.display.item_id} {error} in region {region!r} at revision {revision}"
 
     def list_available_ids(self, region, revision):
@@ -101,15 +113,34 @@ class CatalogModel:
             key[1]
             for key in self._writes
             if key[0] == (revision >= _MIN_RESTORED_REVISION)
-            and self._list_availabilities(self._list_values(key, revision), region) == {True}
+            and self._list_availabilities(self._list_values(key, revision, revision), region) == {True}
         }
+
+
+def _empty_slots(items, slots):
+    for slot, item in list(items.items()):
+        if slot in slots:
+            del items[slot]
+        elif slots.intersection(item.related_slots):
+            items[slot] = item._replace(
+                related_slots=tuple(each for each in item.related_slots if each not in slots)
+            )
 
 
 def _apply_updates(items, updates, slot_count):
     for table in updates:
+        if "is_emptied" in table.rows[0]:
+            _empty_slots(items, set(table.slots))
+            continue
         for slot, row in zip(table.slots, table.rows, strict=True):
             if "attributes" in row and slot < slot_count:
                 items[slot] = wire.Item(**row)
+            elif "display_edit" in row and slot in items:
+                kept_length, suffix, dictionary = row["display_edit"]
+                encoded = items[slot].encoded_display[:kept_length] + suffix
+                items[slot] = items[slot]._replace(
+                    encoded_display=encoded, display=wire.decode_display(encoded, dictionary)
+                )
             elif slot in items:
                 items[slot] = items[slot]._replace(**row)
 
@@ -129,7 +160,8 @@ def _replay_installs(history):
         if response.rules or not wire.may_keep_rules(request, response):
             promoted[install.client].clear()
         _apply_updates(promoted[install.client], install.promoted_updates, math.inf)
-        available = {slot: item for slot, item in library.items() if item.is_available}
+        slot_count = (response.block_count - response.hidden_block_count) * wire.BLOCK_SIZE
+        available = {slot: item for slot, item in library.items() if item.is_available and slot < slot_count}
         slate = [available[slot] for each in install.groups for slot in each.slots or () if slot in available]
         slate += [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
         slate += promoted[install.client].values()
@@ -141,12 +173,14 @@ def check_libraries(evidence):
     catalog = evidence.catalog
     for install, _, available, slate in _replay_installs(evidence.history):
         items, revision = [*available.values(), *slate], install.response.catalog_revision
-        for error in catalog.list_differences(items, install.region, revision):
+        for error in catalog.list_differences(items, install.region, revision, install.response.detail_lag):
             yield f"{install.client}: {error}"
         if len({item.display.item_id for item in slate}) < 300:
             yield f"{install.client} got a slate of {len(slate)} items at revision {revision}"
     for display in evidence.history.displays:
-        for error in catalog.list_differences(display.items, display.region, display.revision):
+        for error in catalog.list_differences(
+            display.items, display.region, display.revision, display.detail_lag
+        ):
             yield f"{display.client}: {error}"
 
 
@@ -156,8 +190,10 @@ def check_convergence(evidence):
     for install, _, available, _ in _replay_installs(evidence.history):
         response, block_digests = install.response, Counter()
         for slot, item in available.items():
-            block_digests[slot // wire.BLOCK_SIZE] += hash((slot, item[:3], item[4:]))  # Without the vector.
-        for index in range(response.block_count):
+            block_digests[slot // wire.BLOCK_SIZE] += hash(
+                (slot, item[:3], item[4:-1])
+            )  # Without the vector.
+        for index in range(0 if response.detail_lag else response.block_count - response.hidden_block_count):
             key = install.region, response.catalog_revision, index
             if digests.setdefault(key, block_digests[index]) != block_digests[index]:
                 yield f"{install.client} differs from another client in (region, revision, block) {key}"
@@ -183,8 +219,11 @@ def check_vectors(evidence):
             yield f"{install.client} lacks a vector within its vector_block_count"
         if not all(item.vector for item in slate):
             yield f"{install.client} lacks the vector of a slate item"
+        revision, lag = install.response.catalog_revision, install.response.detail_lag
         for item in (*available.values(), *slate):
-            if item.vector and vectors.setdefault((tag, item.display[:4]), item.vector) != item.vector:
+            if item.vector and lag and evidence.catalog.may_have_old_title(item, revision, lag):
+                tags[item.display[:4], item.vector].add(tag)  # The vector may be that of a newer title.
+            elif item.vector and vectors.setdefault((tag, item.display[:4]), item.vector) != item.vector:
                 yield f"{item.display.item_id} has two vectors under the tag {tag.hex()}"
     for (tag, description), vector in vectors.items():
         tags[description, vector].add(tag)

@@ -3,9 +3,17 @@
 import math
 from dataclasses import replace
 
-from benchmarks.independent_check import library_checks, rule_checks, serving_checks, upload_checks, wire
+from benchmarks.independent_check import (
+    gate_checks,
+    library_checks,
+    rule_checks,
+    serving_checks,
+    transport_checks,
+    upload_checks,
+    wire,
+)
 from benchmarks.independent_check.evidence import Evidence
-from benchmarks.independent_check.history import CatalogWrite, Erasure, SettingsWrite
+from benchmarks.independent_check.history import CatalogWrite, DatagramExchange, Erasure, SettingsWrite
 
 _MIN_OVERLAY_ROW_COUNT = 100  # One row may repeat a value, or be that of an unavailable item.
 
@@ -18,6 +26,10 @@ def _has_frozen_model(sync):
     return sync.response and sync.response.rules and sync.response.rules.frozen_model
 
 
+def _has_candidate(sync):
+    return sync.response and sync.response.model and sync.response.model.candidate_weights
+
+
 def list_missing_events(history):
     """Return the kinds of record that a planted violation needs, and that `history` lacks."""
     tables = [table for install in history.installs for table in install.updates]
@@ -27,6 +39,10 @@ def list_missing_events(history):
         "frozen weights": any(map(_has_frozen_model, history.syncs)),
         "trainings": history.trainings,
         "rankings": history.displays,
+        "candidates": any(map(_has_candidate, history.syncs)),
+        "applied packs": any(each.response.applied_pack_count for each in history.installs),
+        "compact offers": sum(bool(each.response.offers) for each in history.installs) >= 10,
+        **{f"{name} responses": history.response_counts[name] for name in ("datagram", "WebSocket")},
     }
     for column in ("price", "is_available", "vector"):
         row_count = sum(len(table.rows) for table in tables if _is_overlay(table, column))
@@ -74,7 +90,16 @@ def _list_library_mutations(history):
         installs = [*last_installs, last._replace(response=response, updates=[])]
         return replace(history, catalog_writes=history.catalog_writes + writes, installs=installs)
 
-    last = history.installs[-1]
+    def drop_compact_offers(install):
+        updates = [
+            each
+            for each in install.updates
+            if not (_is_overlay(each, "price") or _is_overlay(each, "is_available"))
+        ]
+        return install._replace(updates=updates) if install.response.continuation else install
+
+    compact_clients = {each.client for each in history.installs if each.request.accepts_compact}
+    *_, last = (each for each in history.installs if each.client not in compact_clients)
     last_installs = [each for each in history.installs if each.client == last.client]
     first = last_installs[0]
     held_ids = [row["display"].item_id for row in first.updates[0].rows[:20]]
@@ -88,6 +113,7 @@ def _list_library_mutations(history):
     yield check_libraries, "lost title change", add_write(held_ids, {"title": "Other"})
     yield check_libraries, "no price overlays", drop_overlays("price")
     yield check_libraries, "no availability overlays", drop_overlays("is_available")
+    yield check_libraries, "no compact offers", change_installs("", drop_compact_offers)
     yield check_libraries, "another region's offers", change_installs("region", lambda _: "DE")
     yield library_checks.check_convergence, "lost new item", add_write(["new"], {"is_present": True})
     yield (
@@ -177,7 +203,70 @@ def _list_mutations(history):
         change_outcome([wire.COUNTED, manifest.parent_version]),
     )
     yield upload_checks.check_weights, "another payload", change_content(other_payload)
-    yield upload_checks.check_weights, "one weight bit", change_manifest("response.model.weights", _flip_bit)
+    yield (
+        upload_checks.check_weights,
+        "one weight bit",
+        change_manifest("response.training_state.weights", _flip_bit),
+    )
+    check_validated_weights = gate_checks.check_validated_weights
+    yield check_validated_weights, "one validated bit", change_manifest("response.model.weights", _flip_bit)
+    yield (
+        check_validated_weights,
+        "other training weights",
+        change_manifest("response.model.training_weights", lambda _: bytes(342)),
+    )
+    for source in ("orders", "comparisons"):
+        validation = manifest.training_state.validation._replace(
+            validated_version=version, accepted_by=source, gain=0
+        )
+        accepting = _change_field(manifest, "training_state.validation", lambda _, new=validation: new)
+        accepting = _change_field(accepting, "model.weights", _flip_bit if source == "comparisons" else bytes)
+        yield (
+            check_validated_weights,
+            f"unjustified by {source}",
+            change_manifest("response", lambda _, new=accepting: new),
+        )
+    *_, cohort_sync = (
+        each
+        for each in history.syncs
+        if _has_candidate(each) and each.response.model_version in evidence.manifests
+    )
+    yield (
+        gate_checks.check_cohorts,
+        "withheld candidate",
+        add_records("syncs", _change_field(cohort_sync, "response.model.candidate_weights", lambda _: b"")),
+    )
+    comparison = upload._replace(kind=1, base_version=cohort_sync.response.model_version)
+    comparisons = [attempt._replace(request=comparison._replace(upload_id=each)) for each in (b"a", b"b")]
+    yield gate_checks.check_cohorts, "second comparison", add_records("uploads", *comparisons)
+    for name, exchange in {
+        "amplification": DatagramExchange(False, [300], [(901, 1, b"", 0)]),
+        "oversized datagram": DatagramExchange(True, [400], [(1201, 1, b"", 0)]),
+        "reused nonce": DatagramExchange(True, [400], [(100, 2, b"", 0), (100, 2, b"", 1)]),
+    }.items():
+        yield transport_checks.check_datagrams, name, add_records("datagram_exchanges", exchange)
+    yield transport_checks.check_datagrams, "reused ticket", add_records("tickets", history.tickets[0])
+    yield transport_checks.check_packs, "corrupt pack", add_records("pack_downloads", ("pack", "corrupt"))
+    for field, value in (
+        ("packs", [wire.PackReference(size=1)]),
+        ("applied_pack_count", 1),
+        ("continuation", b"1"),
+    ):
+        yield (
+            transport_checks.check_packs,
+            f"unrequested {field}",
+            change_sync(f"response.{field}", lambda _, new=value: new),
+        )
+    yield (
+        transport_checks.check_credentials,
+        "revived credential",
+        add_records("forbidden_requests", ("leaked", 200)),
+    )
+    yield (
+        serving_checks.check_device_requests,
+        "unlisted pack",
+        add_records("device_requests", ("phone-0", f"{wire.PACKS_PATH}sku-7/00", b"")),
+    )
     yield (
         upload_checks.check_weights,
         "tallied twice",

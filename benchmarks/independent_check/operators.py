@@ -139,6 +139,13 @@ class Operators:
             ) as response:
                 return await response.json() if response.status == 200 else None
 
+    async def record_forbidden_requests(self, name, secret):
+        for node in self._cluster.store_nodes:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                url, headers = f"{node.config.admin_url}/metrics", {"Authorization": f"Bearer {secret}"}
+                async with self._recorder.session.get(url, headers=headers) as response:
+                    self._history.forbidden_requests.append((name, response.status))
+
     async def _set_campaign(self):
         start, label = time.time(), f"Campaign {len(self._history.settings_writes)}"
         numbers = {
@@ -279,7 +286,7 @@ class Operators:
         with contextlib.suppress(SplitRankError):
             async with open_operator(self._choose_node().config, timeout=1) as operator:
                 if name == "orders":
-                    item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(600)]
+                    item_ids = [f"sku-{self._random.randrange(ITEM_COUNT)}" for _ in range(1600)]
                     orders = [
                         (f"{copy} {index // 4}", each) for copy in "ab" for index, each in enumerate(item_ids)
                     ]

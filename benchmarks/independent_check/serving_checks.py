@@ -1,6 +1,5 @@
 """The promises about versions, slates and devices. Each check yields its violations."""
 
-import hashlib
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -26,7 +25,7 @@ def check_versions(evidence):
         )
         if models_by_version.setdefault(model.version, content) != content or has_other_reference:
             yield f"version {model.version} has two contents"
-        if hashlib.shake_128(model.weights).digest(16) != model.weights_digest:
+        if wire.compute_digest(model.weights) != model.weights_digest:
             yield f"version {model.version} does not match its digest"
     for version in {*models_by_version, *dict(history.releases)} - manifests.keys():
         if not history.is_version_lost(version):
@@ -88,19 +87,33 @@ def _get_cursor(message):
         message.catalog_revision,
         message.block_count,
         message.vector_block_count,
+        message.continuation,
     )
+
+
+def _list_cursors(response):
+    """Return the cursors of a compact and of a plain request after `response`."""
+    plain = response._replace(
+        continuation=b"", catalog_revision=response.catalog_revision - response.detail_lag
+    )
+    return _get_cursor(response), _get_cursor(plain)
 
 
 def check_device_requests(evidence):
     """Each request byte is an earlier response's or a queued upload's, and no queued upload is dropped."""
     history = evidence.history
-    states = {(sync.client, *_get_cursor(sync.response)) for sync in evidence.syncs}
+    states = {(sync.client, *cursor) for sync in evidence.syncs for cursor in _list_cursors(sync.response)}
+    packs = {
+        (each.client, wire.get_pack_path(pack)) for each in evidence.syncs for pack in each.response.packs
+    }
     rules = {(each.client, *(each.response.rules or wire.FeedRules())[:2]) for each in evidence.syncs}
     slate_counts = Counter(sync.client for sync in evidence.syncs)
     receipts = {(each.client, each.response[1]) for each in history.uploads if each.response}
     trainings = {each.upload_id: each for each in history.trainings}
     for client, path, body in history.device_requests:
-        if (request := wire.decode_request(path, body)) is None:
+        if path.startswith(wire.PACKS_PATH):
+            is_explained = (client, path) in packs and not body
+        elif (request := wire.decode_request(path, body)) is None:
             is_explained = False
         elif path == wire.SYNC_PATH:
             state = (client, *_get_cursor(request))

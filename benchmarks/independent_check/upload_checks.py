@@ -1,6 +1,5 @@
 """The promises about uploads. Each check yields its violations."""
 
-import hashlib
 from collections import Counter, defaultdict
 from itertools import combinations
 
@@ -52,11 +51,6 @@ def check_retries(evidence):
             yield f"upload {key[1].hex()} was acknowledged with {count} contents"
 
 
-def _is_in_cohort(upload, model):
-    digest = hashlib.shake_128(model.cohort_seed + upload.token[2:18]).digest(4)
-    return int.from_bytes(digest, "little") < model.comparison_fraction * 2**32
-
-
 def check_refusals(evidence):
     """A permanent refusal is truthful, and nothing that was refused as invalid is acknowledged."""
     history = evidence.history
@@ -66,7 +60,7 @@ def check_refusals(evidence):
         base, name = evidence.manifests.get(upload.base_version), _describe_upload(upload)
         is_valid = upload.payload[0] < (2 if upload.kind == 1 else 16)
         if is_valid and upload.kind == 1:  # A restore may have lost the version that names the cohort.
-            is_valid = _is_in_cohort(upload, base.model) if base else upload in evidence.receipts
+            is_valid = wire.is_in_cohort(upload.token, base.model) if base else upload in evidence.receipts
         codes = {each.code: each.end for each in reversed(attempts)}  # The first time of each.
         if "ok" in codes and (not is_valid or codes.keys() & {"stale", "conflict", "malformed"}):
             yield f"{name} got the answers {sorted(codes)}"

@@ -1,6 +1,7 @@
 """The wire format, from docs/contributor/protocol.md and splitrank.proto. It imports no product code."""
 
 import base64
+import hashlib
 import json
 import re
 import struct
@@ -13,7 +14,7 @@ from pathlib import Path
 import msgspec
 from google.protobuf import descriptor_pb2, message_factory
 
-SYNC_PATH, UPLOADS_PATH, MODELS_PATH = "/v2/sync", "/v2/uploads", "/v1/models/"
+SYNC_PATH, UPLOADS_PATH, MODELS_PATH, PACKS_PATH = "/v2/sync", "/v2/uploads", "/v1/models/", "/v2/packs/"
 PENDING, COUNTED, STALE, LOST = range(4)
 BLOCK_SIZE = 256
 REPOSITORY = Path(__file__).parents[2]
@@ -58,12 +59,18 @@ Manifest = namedtuple(
     "training_state published_at",
 )
 TrainingState = namedtuple("TrainingState", "optimizer_state weights validation")
+Validation = namedtuple(
+    "Validation",
+    "validated_version round_version trial_version accepted_by set_name gain standard_error report_count "
+    "win_count",
+)
 # `rows` are dictionaries with the table's columns only, by the field names of Item.
 Table = namedtuple("Table", "feature_space slots scores rows")
 Item = namedtuple(
     "Item",
-    "attributes display priors vector is_available price currency sale_price sale_period related_slots",
-    defaults=((0, 0), b"", True, "", "", "", (0, 0), ()),
+    "attributes display priors vector is_available price currency sale_price sale_period related_slots "
+    "encoded_display",
+    defaults=((0, 0), b"", True, "", "", "", (0, 0), (), b""),
 )
 Display = namedtuple("Display", "item_id title category brand image url attributes", defaults=[""] * 6)
 
@@ -118,10 +125,32 @@ def decode_manifest(body):
     manifest = Manifest(*msgspec.msgpack.decode(split_frames(body)[0]))
     model = _RECORD_CLASSES["Model"](*manifest.model)
     privacy = _RECORD_CLASSES["PrivacyParameters"](*model.privacy)
+    *state, validation = manifest.training_state
     return manifest._replace(
         model=model._replace(privacy=privacy, dimensions=tuple(model.dimensions)),
-        training_state=TrainingState(*manifest.training_state),
+        training_state=TrainingState(*state, Validation(*validation)),
     )
+
+
+def decode_sync_response(body):
+    response = decode_message("SyncResponse", split_frames(body)[0])
+    if not response.half_weights:
+        return response
+    weights = b"".join(struct.pack("<f", *each) for each in struct.iter_unpack("<e", response.half_weights))
+    return response._replace(model=response.model._replace(weights=weights))
+
+
+def compute_digest(content):
+    return hashlib.shake_128(content).digest(16)
+
+
+def is_in_cohort(token, model):
+    digest = compute_digest(model.cohort_seed + get_device_id(token))
+    return int.from_bytes(digest[:4], "little") < model.comparison_fraction * 2**32
+
+
+def get_pack_path(pack):
+    return f"{PACKS_PATH}{pack.name}/{pack.digest.hex()}"
 
 
 def get_tag(request, response):
@@ -172,7 +201,7 @@ def _decode_coded_line(content, dictionary):
     return line
 
 
-def _decode_display(content, dictionary):
+def decode_display(content, dictionary):
     line = _decode_coded_line(content, dictionary) if content[0] >= 128 else content[1:].decode()
     line = line.replace("\x01", line.split("\t")[3])
     words = re.findall("[A-Za-z0-9]+", line.split("\t")[1].replace("'", ""))
@@ -210,8 +239,10 @@ def decode_table(message, dictionary):
     ):
         columns[name] = column and zlib.decompress(column, -15).decode("ascii").split("\n")[:-1]
     displays = _split_by_lengths(table.displays, decode_numbers(table.display_lengths, "<H") or ())
-    columns["display"] = [_decode_display(each, dictionary) for each in displays]
-    columns["vector"] = table.vectors and _split_by_lengths(table.vectors, [12] * count)
+    columns["display"] = [decode_display(each, dictionary) for each in displays]
+    columns["encoded_display"] = displays
+    vectors = zlib.decompress(table.deflated_vectors, -15) if table.deflated_vectors else table.vectors
+    columns["vector"] = vectors and _split_by_lengths(vectors, [12] * count)
     columns["is_available"] = [value == 1 for value in decode_numbers(table.availabilities, "B") or ()]
     columns["related_slots"] = table.related_slots and _decode_related_slots(table.related_slots, count)
     columns = {name: values for name, values in columns.items() if values}

@@ -5,8 +5,9 @@ import asyncio
 import re
 import sys
 
+from benchmarks.independent_check.apps import COMMANDS
 from benchmarks.independent_check.hostile_server import checks
-from benchmarks.independent_check.hostile_server.recording import COMMANDS, record_trace
+from benchmarks.independent_check.hostile_server.recording import record_trace
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
 
 _MIN_TIMED_PAIR_COUNT = 5

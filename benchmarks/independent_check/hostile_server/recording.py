@@ -3,20 +3,14 @@
 import asyncio
 import base64
 import contextlib
-import json
 import re
-import sys
 import tempfile
 import time
 from collections import namedtuple
-from pathlib import Path
 
 from benchmarks.independent_check import wire
+from benchmarks.independent_check.apps import start_app
 
-COMMANDS = {
-    "python": (sys.executable, Path(__file__).with_name("python_app.py")),
-    "typescript": ("node", Path(__file__).with_name("typescript_app.mjs")),
-}
 _TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
 _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
 _TIMEOUT_SECONDS = 90
@@ -53,7 +47,7 @@ async def _send_response(writer, status, body, is_complete=True):
 
 class _Server:
     def __init__(self):
-        self.syncs, self.uploads, self.process = asyncio.Queue(), [], None
+        self.syncs, self.uploads, self.call_app = asyncio.Queue(), [], None
 
     async def serve_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
@@ -64,10 +58,6 @@ class _Server:
                 else:
                     self.uploads.append(Request(head, body, time.monotonic(), None))
                     await _send_response(writer, 410, _STALE_REFUSAL)
-
-    async def call_app(self, *command):
-        self.process.stdin.write(json.dumps(command).encode() + b"\n")
-        return json.loads(await asyncio.wait_for(self.process.stdout.readline(), _TIMEOUT_SECONDS))
 
     async def wait_for_sync(self, min_time=0):
         """Skip the hedges of requests that were already answered."""
@@ -127,20 +117,8 @@ async def record_trace(sdk_name, scenario, is_active, barrier):
     async with await asyncio.start_server(server.serve_connection, "127.0.0.1") as listener:
         with tempfile.TemporaryDirectory() as directory:
             url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
-            server.process = await asyncio.create_subprocess_exec(
-                *(create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()),
-                *COMMANDS[sdk_name],
-                json.dumps([url, _TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                stderr=asyncio.subprocess.DEVNULL,
-            )
-            try:
-                return Trace(
-                    is_active,
-                    await server.run_rounds(scenario.create_steps(), is_active, barrier),
-                    server.uploads,
-                )
-            finally:
-                server.process.kill()
-                await asyncio.wait_for(server.process.wait(), _TIMEOUT_SECONDS)
+            options = [[url], _TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
+            prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
+            async with start_app(sdk_name, options, prefix) as server.call_app:
+                rounds = await server.run_rounds(scenario.create_steps(), is_active, barrier)
+                return Trace(is_active, rounds, server.uploads)

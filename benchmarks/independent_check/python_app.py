@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from operator import attrgetter
 from random import Random
 
 from splitrank.device import BackgroundRunner, Device, DeviceOptions, PrivacyLimits, SqliteStorage
@@ -39,16 +40,33 @@ def browse_feed(device, is_active):
     }
 
 
+def list_tiles(device):
+    """Return None without a slate, or if a response was installed meanwhile."""
+    state, tiles = device.client.cache.state, device.get_next_tiles(40)
+    if not tiles or device.client.cache.state is not state:
+        return None
+    rows = list(
+        map(
+            attrgetter("item_id", "title", "category", "brand", "image", "regular_price", "sale_price"), tiles
+        )
+    )
+    cursor = state.model_version, state.catalog_revision, getattr(state, "detail_lag", 0)
+    return *cursor, all(tile.is_reranked for tile in tiles), tiles[0].feature_space.hex(), rows
+
+
+_COMMANDS = {"browse_feed": browse_feed, "list_tiles": list_tiles}
+
+
 def main():
-    url, token, directory, has_consent, daily_epsilon = json.loads(sys.argv[1])
+    urls, token, directory, has_consent, daily_epsilon = json.loads(sys.argv[1])
     limits = PrivacyLimits(daily_epsilon=daily_epsilon)
     options = DeviceOptions(privacy_limits=limits, random_source=_ConstantJitter())
     storage = SqliteStorage(f"{directory}/feed.db")
-    device = Device(gateways=[url], token=token, storage=storage, has_consent=has_consent, options=options)
+    device = Device(gateways=urls, token=token, storage=storage, has_consent=has_consent, options=options)
     with BackgroundRunner(device, drain_timeout_seconds=0):
         for line in sys.stdin:
             name, *arguments = json.loads(line)
-            result = browse_feed(device, *arguments) if name == "browse_feed" else getattr(device, name)()
+            result = _COMMANDS[name](device, *arguments) if name in _COMMANDS else getattr(device, name)()
             print(json.dumps(result), flush=True)
 
 

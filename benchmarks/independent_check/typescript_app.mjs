@@ -3,8 +3,8 @@ import { renameSync, rmSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { deflateSync } from "node:zlib";
 
-const [url, token, directory, hasConsent, dailyEpsilon] = JSON.parse(process.argv[2]);
-const { Device } = await import("../../../src/splitrank/demo/storefront/static/splitrank.js");
+const [gateways, token, directory, hasConsent, dailyEpsilon] = JSON.parse(process.argv[2]);
+const { Device } = await import(`${process.argv[3]}/src/splitrank/demo/storefront/static/splitrank.js`);
 
 const storage = {
   load: async () => ({}),
@@ -41,11 +41,24 @@ function browseFeed(isActive) {
   };
 }
 
+function listTiles() {
+  const [tiles, { cursor }] = [device.getNextTiles(40), device.client.state.cache];
+  if (!tiles.length) return null;
+  const names = ["itemId", "title", "category", "brand", "image", "regularPrice", "salePrice"];
+  return [
+    ...[cursor.modelVersion, cursor.catalogRevision, cursor.detailLag ?? 0],
+    tiles.every((tile) => tile.isReranked),
+    tiles[0].featureSpace,
+    tiles.map((tile) => names.map((name) => tile[name])),
+  ];
+}
+
+const commands = { browseFeed, listTiles };
 Math.random = () => 0.5 + 2 ** -20 / 3; // Equal jitter on every device.
-const device = await Device.open({ gateways: [url], token, storage, hasConsent, privacyLimits: { dailyEpsilon } });
+const device = await Device.open({ gateways, token, storage, hasConsent, privacyLimits: { dailyEpsilon } });
 for await (const line of createInterface({ input: process.stdin })) {
   const [name, ...parameters] = JSON.parse(line);
   const method = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-  console.log(JSON.stringify(name === "browse_feed" ? browseFeed(...parameters) : (void device[method](), null)));
+  console.log(JSON.stringify(method in commands ? commands[method](...parameters) : (void device[method](), null)));
 }
 await device.close();
