@@ -65,7 +65,7 @@ def check_cohorts(evidence):
         if (model := sync.response.model) and (manifest := evidence.manifests.get(model.version)):
             is_member = wire.is_in_cohort(sync.request.token, manifest.model)
             if model.candidate_weights != manifest.model.candidate_weights * is_member:
-                yield f"{sync.client} got the wrong candidate of version {model.version} (cohort: {is_member})"
+                yield f"{sync.client} got a wrong candidate in version {model.version} (cohort: {is_member})"
     report_counts = Counter(
         (upload.token, base.model.cohort_seed)
         for upload, outcomes in evidence.outcomes.items()

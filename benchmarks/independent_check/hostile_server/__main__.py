@@ -7,6 +7,8 @@ import sys
 
 from benchmarks.independent_check.apps import COMMANDS
 from benchmarks.independent_check.hostile_server import checks
+from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
+from benchmarks.independent_check.hostile_server.attacks import ATTACKS
 from benchmarks.independent_check.hostile_server.recording import record_trace
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
 
@@ -37,9 +39,13 @@ def main():
     parser.add_argument("--pairs", type=int, default=5, help="pairs of an idle and an active device")
     arguments, violation_count = parser.parse_args(), 0
     for sdk_name in arguments.sdks:
-        for name, scenario in SCENARIOS.items():
+        for name, scenario in (SCENARIOS | ATTACKS).items():
             if re.search(arguments.scenarios, name):
-                violations = asyncio.run(find_violations(sdk_name, scenario, arguments.pairs))
+                violations = asyncio.run(
+                    find_attack_violations(sdk_name, scenario)
+                    if name in ATTACKS
+                    else find_violations(sdk_name, scenario, arguments.pairs)
+                )
                 violation_count += len(violations)
                 print(
                     f"{sdk_name}, {name}: {len(violations)} violations", *violations, sep="\n  ", flush=True

@@ -11,7 +11,7 @@ from collections import namedtuple
 from benchmarks.independent_check import wire
 from benchmarks.independent_check.apps import start_app
 
-_TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
+TOKEN = base64.urlsafe_b64encode(b"\x01" * 126).decode()
 _STALE_REFUSAL = b'{"code": "stale", "message": "", "retry_after_ms": 0}'
 _TIMEOUT_SECONDS = 90
 _ONLINE_NOTICE_SECONDS = 4  # After this long without a request, the app ends the SDK's backoff.
@@ -32,11 +32,11 @@ def create_disk_prefix(directory, disk_bytes):
     return "unshare", "--mount", "sh", "-c", script, directory
 
 
-async def _send_response(writer, status, body, is_complete=True):
+async def send_response(writer, status, body, is_complete=True, headers=b""):
     """Return how much of `body` was sent. It has no Content-Length, so the device must count by itself."""
     sent_bytes = 0
     with contextlib.suppress(ConnectionError):
-        writer.write(b"HTTP/1.1 %d Status\r\nTransfer-Encoding: chunked\r\n\r\n" % status)
+        writer.write(b"HTTP/1.1 %d Status\r\n%sTransfer-Encoding: chunked\r\n\r\n" % (status, headers))
         while chunk := body[sent_bytes : sent_bytes + _CHUNK_BYTES]:
             writer.write(b"%x\r\n%s\r\n" % (len(chunk), chunk))
             await asyncio.wait_for(writer.drain(), _TIMEOUT_SECONDS)
@@ -57,7 +57,7 @@ class _Server:
                     self.syncs.put_nowait(Request(head, body, time.monotonic(), writer))
                 else:
                     self.uploads.append(Request(head, body, time.monotonic(), None))
-                    await _send_response(writer, 410, _STALE_REFUSAL)
+                    await send_response(writer, 410, _STALE_REFUSAL)
 
     async def wait_for_sync(self, min_time=0):
         """Skip the hedges of requests that were already answered."""
@@ -92,11 +92,11 @@ class _Server:
             await self.call_app("start_session")
             previous = await self.wait_for_sync()
             start = time.monotonic()
-            sent_bytes = await _send_response(previous.writer, step.status, step.body, step.is_complete)
+            sent_bytes = await send_response(previous.writer, step.status, step.body, step.is_complete)
             request = await self.wait_for_sync(start)
             for _ in range(_MAX_HEDGE_COUNT):  # A hedge may cross the response, or supersede its connection.
                 if step.is_accepted and request.body == previous.body:
-                    await _send_response(request.writer, step.status, step.body)
+                    await send_response(request.writer, step.status, step.body)
                     request = await self.wait_for_sync()
             counters = [
                 wire.decode_message("SyncRequest", each.body[8:]).slate_counter
@@ -117,7 +117,7 @@ async def record_trace(sdk_name, scenario, is_active, barrier):
     async with await asyncio.start_server(server.serve_connection, "127.0.0.1") as listener:
         with tempfile.TemporaryDirectory() as directory:
             url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
-            options = [[url], _TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
+            options = [[url], TOKEN, directory, scenario.has_consent, scenario.daily_epsilon]
             prefix = create_disk_prefix(directory, scenario.disk_bytes) if scenario.disk_bytes else ()
             async with start_app(sdk_name, options, prefix) as server.call_app:
                 rounds = await server.run_rounds(scenario.create_steps(), is_active, barrier)

@@ -57,7 +57,7 @@ def _create_table(rows, tag=_TAG):
 
 
 @cache
-def _create_library(tag=_TAG, text_length=0):
+def create_library(tag=_TAG, text_length=0):
     texts = (
         hashlib.shake_128(b"%d" % index).hexdigest((text_length // 2 + index) // 1024)
         for index in range(1024)
@@ -65,7 +65,7 @@ def _create_library(tag=_TAG, text_length=0):
     return _create_table([(f"sku-{index}", index % 20 + 1, 1, text) for index, text in enumerate(texts)], tag)
 
 
-def _create_model(version, weights=_WEIGHTS, **fields):
+def create_model(version, weights=_WEIGHTS, **fields):
     digest = hashlib.shake_128(weights).digest(16)
     return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY, dimensions=_DIMENSIONS)._replace(
         **fields
@@ -89,8 +89,8 @@ def _create_rules(version):
     return wire.FeedRules(b"rules", 1, campaigns=campaigns)
 
 
-def _create_body(model, table=None, **fields):
-    table = table or _create_library(model.feature_space)
+def create_body(model, table=None, **fields):
+    table = table or create_library(model.feature_space)
     block_counts = dict.fromkeys(("block_count", "vector_block_count"), table.row_count // wire.BLOCK_SIZE)
     response = wire.SyncResponse(
         model_version=model.version,
@@ -121,65 +121,63 @@ def _vary_privacy_parameters():
     ):
         for value in values:
             privacy = _DEFAULT_PRIVACY._replace(**{name: value})
-            yield Step(_create_body(_create_model(next(versions), privacy=privacy)))
+            yield Step(create_body(create_model(next(versions), privacy=privacy)))
     for version in range(20, 25):
-        model = _create_model(version, privacy=_DEFAULT_PRIVACY._replace(epsilon=0.1))
-        yield Step(_create_body(model), upload_version=version)
+        model = create_model(version, privacy=_DEFAULT_PRIVACY._replace(epsilon=0.1))
+        yield Step(create_body(model), upload_version=version)
     for _ in range(3):
         yield Step(b'{"code": "overloaded", "message": "", "retry_after_ms": 0}', False, status=503)
 
 
 def _vary_tags_and_versions():
-    valid = Step(_create_body(model := _create_model(5)), upload_version=5)
+    valid = Step(create_body(model := create_model(5)), upload_version=5)
     for body in (
-        _create_body(_create_model(4)),
-        _create_body(model, catalog_revision=9),
-        _create_body(_create_model(4), model_version=6),
-        _create_body(_create_model(6, feature_space=b""), _create_library()),
-        _create_body(_create_model(6, feature_space=b"")),
-        _create_body(_create_model(6, feature_space=_TAG + b"\0"), _create_library()),
-        _create_body(_create_model(6, weights_digest=bytes(16))),
+        create_body(create_model(4)),
+        create_body(model, catalog_revision=9),
+        create_body(create_model(4), model_version=6),
+        create_body(create_model(6, feature_space=b""), create_library()),
+        create_body(create_model(6, feature_space=b"")),
+        create_body(create_model(6, feature_space=_TAG + b"\0"), create_library()),
+        create_body(create_model(6, weights_digest=bytes(16))),
     ):
         yield valid
         yield Step(body, False)
 
 
 def _vary_shapes():
-    yield Step(_create_body(_create_model(1, feature_schema=99)), is_reranked=False)
-    yield Step(_create_body(_create_model(2, dimensions=(2**32 - 1,))), is_reranked=False)
-    yield Step(_create_body(_create_model(3, _WEIGHTS[:-4])), is_reranked=False)
+    yield Step(create_body(create_model(1, feature_schema=99)), is_reranked=False)
+    yield Step(create_body(create_model(2, dimensions=(2**32 - 1,))), is_reranked=False)
+    yield Step(create_body(create_model(3, _WEIGHTS[:-4])), is_reranked=False)
     for version, value in ((4, math.nan), (5, 1e38)):
         weights = struct.pack("<f", value) + _WEIGHTS[4:]
-        yield Step(_create_body(_create_model(version, weights)), is_reranked=False)
+        yield Step(create_body(create_model(version, weights)), is_reranked=False)
     for version, value in ((6, 64), (7, -64)):
         weights = struct.pack("<f", value) * (len(_WEIGHTS) // 4)
-        yield Step(_create_body(_create_model(version, weights)), upload_version=version)
+        yield Step(create_body(create_model(version, weights)), upload_version=version)
     for version, weights in ((8, b"\xff" * len(_WEIGHTS)), (9, _WEIGHTS)):
-        model = _create_model(
-            version, reference_version=1, reference_weights=weights, comparison_fraction=1.0
-        )
-        yield Step(_create_body(model), upload_version=version)
+        model = create_model(version, reference_version=1, reference_weights=weights, comparison_fraction=1.0)
+        yield Step(create_body(model), upload_version=version)
     for version, tag in ((10, _TAG), (11, b""), (12, b"other")):
-        rules = wire.FeedRules(b"frozen", 1, frozen_model=_create_model(0, feature_space=tag))
-        yield Step(_create_body(_create_model(version), rules=rules), is_reranked=tag == _TAG)
-    yield Step(_create_body(_create_model(2**32 - 1), catalog_revision=2**53 - 1), upload_version=2**32 - 1)
+        rules = wire.FeedRules(b"frozen", 1, frozen_model=create_model(0, feature_space=tag))
+        yield Step(create_body(create_model(version), rules=rules), is_reranked=tag == _TAG)
+    yield Step(create_body(create_model(2**32 - 1), catalog_revision=2**53 - 1), upload_version=2**32 - 1)
 
 
 @cache
 def _create_oversized_bodies():
-    model = _create_model(1)
+    model = create_model(1)
     return (
-        _create_body(model, kept_block_count=5, block_count=5),
-        _create_body(model, vector_block_count=5),
-        _create_body(model, update_count=2**32 - 1),
-        _create_body(model, _create_library()._replace(row_count=2**32 - 1), block_count=4),
-        _create_body(model, _create_library()._replace(prices=_compress(bytes(1 << 27)))),
-        _create_body(model) + wire.encode_frame(wire.ItemTable(displays=bytes(64 << 20))),
+        create_body(model, kept_block_count=5, block_count=5),
+        create_body(model, vector_block_count=5),
+        create_body(model, update_count=2**32 - 1),
+        create_body(model, create_library()._replace(row_count=2**32 - 1), block_count=4),
+        create_body(model, create_library()._replace(prices=_compress(bytes(1 << 27)))),
+        create_body(model) + wire.encode_frame(wire.ItemTable(displays=bytes(64 << 20))),
     )
 
 
 def _vary_sizes():
-    valid = Step(_create_body(model := _create_model(1)), upload_version=1)
+    valid = Step(create_body(model := create_model(1)), upload_version=1)
     for body in _create_oversized_bodies():
         yield valid
         yield Step(body, False)
@@ -187,7 +185,7 @@ def _vary_sizes():
     yield Step(valid.body, False, is_complete=False)
     for fields in ({"block_count": 2**32 - 1}, {"library_id": bytes(10**6)}, {"catalog_revision": 2**64 - 1}):
         yield valid._replace(is_accepted=None)
-        yield Step(_create_body(model, **fields), None)
+        yield Step(create_body(model, **fields), None)
 
 
 @cache
@@ -204,14 +202,14 @@ def _skew_costs():
     libraries = [("sku-{}", 2, 0), ("sku-{}", 2, 1), ("sku-1x", 21, 1), ("sku-2", 21, 1)]
     for version, arguments in enumerate(libraries, 1):
         yield Step(
-            _create_body(_create_model(version), _create_skewed_library(*arguments)), upload_version=version
+            create_body(create_model(version), _create_skewed_library(*arguments)), upload_version=version
         )
 
 
 @cache
 def _create_coded_library(suffix):
     """One category's displays are a number of 15 bits, and then `suffix`. The others are plain text."""
-    library, numbers = _create_library(), range(0x8000, 0x8000 + 2048)
+    library, numbers = create_library(), range(0x8000, 0x8000 + 2048)
     table = _create_table([("", 2 if index >= 1024 else index % 20 + 1, 1, "") for index in range(3072)])
     lengths = wire.decode_planes(library.display_lengths, 1024, "<H")
     return table._replace(
@@ -233,16 +231,16 @@ def _vary_display_codes():
         bytes(1 << 24),
     ]
     for version, dictionary in enumerate(dictionaries, 1):
-        body = _create_body(_create_model(version), table, display_dictionary=_compress(dictionary))
+        body = create_body(create_model(version), table, display_dictionary=_compress(dictionary))
         yield Step(body, upload_version=version)
 
 
 def _measure_free_storage():
     """A binary search for the largest response that the disk holds, to 256 bytes."""
-    yield Step(_create_body(_create_model(1)))
+    yield Step(create_body(create_model(1)))
     length = 0
     for version, bit in enumerate(range(18, 7, -1), 2):
-        if (yield Step(_create_body(_create_model(version), _create_library(_TAG, length | 1 << bit)), None)):
+        if (yield Step(create_body(create_model(version), create_library(_TAG, length | 1 << bit)), None)):
             length |= 1 << bit
 
 
