@@ -76,7 +76,10 @@ def check_ranking(evidence):
         manifest = evidence.manifests.get(display.version)
         if not display.is_reranked:
             yield f"{display.client} did not re-rank (offline: {display.is_offline})"
-        elif manifest and manifest.model.feature_space != display.feature_space:
+        elif manifest and display.feature_space not in (
+            manifest.model.feature_space,
+            wire.compute_digest(manifest.model.feature_space),  # On a TypeScript tile.
+        ):
             yield f"{display.client} ranked items that are incompatible with version {display.version}"
 
 
