@@ -237,10 +237,31 @@ def test_restore_counts_what_the_backup_holds_and_loses_later_receipts(run):
         replace(last, kind=VersionKind.RESTORE, epoch=50, model=replace(last.model, version=50))
     )
     change_last_training(run, validation=replace(last.training.validation, validated_version=50))
+    assert list_failed_checks(run) == {"U5"}  # Only a fold may change the validated weights.
+    training_weights = np.frombuffer(last.training.weights, "<f4").astype("<f2").tobytes()
+    model = replace(run.manifests[-2].model, version=50, training_weights=training_weights)
+    run.manifests[-1] = replace(run.manifests[-1], model=model)
     assert list_failed_checks(run) == set()
     backup_ends = run.manifests[-2].log_ends
     run.manifests[-1] = replace(run.manifests[-1], log_ends=backup_ends, tallies=())
     assert run.evaluate().details["lost_in_restore_upload_count"] == 6
+
+
+def test_u2_counted_in_a_surviving_version_and_then_lost(run):
+    replay_sync(run, has_counted_outcome, outcomes=(Outcome(OutcomeStatus.LOST, 0),))
+    assert list_failed_checks(run) == {"U2"}
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"gain": 0.0},
+        {"accepted_by": "comparisons", "report_count": 1000, "win_count": 577, "set_name": "views"},
+    ],
+)
+def test_u5_gate_accepts_without_its_margin(run, changes):
+    change_last_training(run, validation=replace(run.manifests[-1].training.validation, **changes))
+    assert list_failed_checks(run) == {"U5"}
 
 
 def test_u4_identifier_reused(run):

@@ -177,8 +177,13 @@ def _check_validated_weights(parent: Manifest, manifest: Manifest, findings: Fin
         sources = [training_weights]
     else:
         sources = [round_weights(read_weights(parent.model.weights))]
-        if training.validation.validated_version == model.version and training.validation.accepted_by:
-            sources += [training_weights, np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
+        validation = training.validation
+        if manifest.kind == VersionKind.FOLD and validation.validated_version == model.version:
+            lead = 2 * validation.win_count - 1.06 * validation.report_count
+            if lead > 3 * math.sqrt(validation.report_count) and validation.round_version == model.version:
+                sources = [np.frombuffer(parent.model.candidate_weights, "<f2").astype(float)]
+            if validation.accepted_by in ("views", "orders") and validation.gain > 0:
+                sources.append(training_weights)
     is_explained = np.any([weights == each for each in sources if len(each) == len(weights)], axis=0).all()
     findings.expect(Check.U5, bool(is_explained), "version %d serves unvalidated weights", model.version)
     sent_weights = np.frombuffer(model.training_weights, "<f2") if model.training_weights else weights

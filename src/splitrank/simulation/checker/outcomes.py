@@ -50,8 +50,7 @@ class OutcomeResolver:
     def resolve_uploads(self) -> None:
         for receipt in self._ledger.reported_outcomes:
             outcomes = self._list_reported_outcomes(receipt)
-            is_consistent = all(each.status == OutcomeStatus.LOST for each in outcomes[1:])
-            self._findings.expect(Check.U2, is_consistent, "the receipt %s got each of %s", receipt, outcomes)
+            self._findings.expect(Check.U2, len(outcomes) <= 1, "the receipt %s got %s", receipt, outcomes)
         for upload_id, upload in self._ledger.uploads.items():
             outcome = (
                 self._resolve(upload_id, upload, upload.content)
@@ -88,9 +87,6 @@ class OutcomeResolver:
             findings.expect(Check.U4, False, "upload %s got the receipt of another upload", upload_id)
             return None
         outcome = self._lineage.derive_outcome(position)
-        if outcome.status == OutcomeStatus.LOST:
-            counts.lost_in_restore_upload_count += 1
-            return outcome
         for reported in self._list_reported_outcomes(upload.receipt)[:1]:
             findings.expect(
                 Check.U7 if reported.status == OutcomeStatus.STALE else Check.U2,
@@ -98,6 +94,9 @@ class OutcomeResolver:
                 "upload %s was reported as %s, but the manifests give %s",
                 *(upload_id, reported, outcome),
             )
+        if outcome.status == OutcomeStatus.LOST:
+            counts.lost_in_restore_upload_count += 1
+            return outcome
         is_resolved = outcome.status != OutcomeStatus.PENDING
         findings.expect(Check.U2, is_resolved, "upload %s is in no published version", upload_id)
         publication_time = self._lineage.publication_times.get(outcome.version, math.inf)
