@@ -145,6 +145,11 @@ def _apply_updates(items, updates, slot_count):
                 items[slot] = items[slot]._replace(**row)
 
 
+def _drop_unused_period(item):
+    """A compact price removes the sale price, and leaves a period that has no effect."""
+    return item._replace(sale_period=(0, 0)) if any(item.sale_period) and not item.sale_price else item
+
+
 def _replay_installs(history):
     """Yield each install, its tag, the available items by slot after it, and its slate and promoted items."""
     libraries, promoted = defaultdict(dict), defaultdict(dict)
@@ -161,7 +166,11 @@ def _replay_installs(history):
             promoted[install.client].clear()
         _apply_updates(promoted[install.client], install.promoted_updates, math.inf)
         slot_count = (response.block_count - response.hidden_block_count) * wire.BLOCK_SIZE
-        available = {slot: item for slot, item in library.items() if item.is_available and slot < slot_count}
+        available = {
+            slot: _drop_unused_period(item)
+            for slot, item in library.items()
+            if item.is_available and slot < slot_count
+        }
         slate = [available[slot] for each in install.groups for slot in each.slots or () if slot in available]
         slate += [wire.Item(**row) for each in install.groups if not each.slots for row in each.rows]
         slate += promoted[install.client].values()

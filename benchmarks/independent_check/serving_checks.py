@@ -41,7 +41,11 @@ def check_versions(evidence):
         highest_version = evidence.get_highest_version(read.start)
         if read.response and read.response != manifests.get(read.response.model.version, read.response):
             yield f"the manifest of version {read.response.model.version} changed"
-        if read.request == "latest" and read.response and read.response.model.version < highest_version:
+        # Between a recovery and its epoch, the last surviving version is the latest.
+        min_version = (
+            history.restore.backup_version if history.is_version_lost(highest_version) else highest_version
+        )
+        if read.request == "latest" and read.response and read.response.model.version < min_version:
             yield f"latest went back from {highest_version} to {read.response.model.version}"
         is_restoring = history.restore and read.end > history.restore.loss_time
         is_restoring = is_restoring and highest_version < history.restore.epoch
