@@ -198,14 +198,16 @@ def check_convergence(evidence):
     digests, final_states = {}, {}
     for install, _, available, _ in _replay_installs(evidence.history):
         response, block_digests = install.response, Counter()
+        block_count = response.block_count - response.hidden_block_count
         for slot, item in available.items():
-            block_digests[slot // wire.BLOCK_SIZE] += hash(
-                (slot, item[:3], item[4:-1])
-            )  # Without the vector.
-        for index in range(0 if response.detail_lag else response.block_count - response.hidden_block_count):
-            key = install.region, response.catalog_revision, index
-            if digests.setdefault(key, block_digests[index]) != block_digests[index]:
-                yield f"{install.client} differs from another client in (region, revision, block) {key}"
+            # Without the vector. A related slot is ignored unless it is within `block_count`.
+            related_slots = [each for each in item.related_slots if each < block_count * wire.BLOCK_SIZE]
+            block_digests[slot // wire.BLOCK_SIZE, None] += hash((slot, item[:3], item[4:-2]))
+            block_digests[slot // wire.BLOCK_SIZE, block_count] += hash((slot, *related_slots))
+        for part in product(range(0 if response.detail_lag else block_count), (None, block_count)):
+            key = install.region, response.catalog_revision, *part
+            if digests.setdefault(key, block_digests[part]) != block_digests[part]:
+                yield f"{install.client} differs from another in (region, revision, block, block_count) {key}"
         final_states[install.client] = install, available
     for install, available in final_states.values():
         if install.response.block_count == install.response.total_block_count:

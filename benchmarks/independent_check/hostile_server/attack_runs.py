@@ -11,7 +11,6 @@ from dataclasses import dataclass, field, replace
 
 from benchmarks.independent_check import datagrams, wire
 from benchmarks.independent_check.apps import start_app
-from benchmarks.independent_check.arithmetic import compute_initial_weights
 from benchmarks.independent_check.hostile_server.attacks import create_compact_body
 from benchmarks.independent_check.hostile_server.recording import TOKEN, send_response
 from benchmarks.independent_check.hostile_server.scenarios import create_body, create_model
@@ -74,7 +73,7 @@ class _Server(asyncio.DatagramProtocol):
     def _answer_sync(self, request):
         attack = self._attack
         if not request.model_version:
-            return create_body(create_model(1, compute_initial_weights(), dimensions=()))
+            return create_body(create_model(1))
         if attack.pack and not (request.downloaded_pack_count or self.trace.has_installed):
             self.trace.attempt_count += 1
             pack = wire.PackReference(attack.pack_name, wire.compute_digest(attack.pack), len(attack.pack))

@@ -7,7 +7,6 @@ import os
 from collections import namedtuple
 
 from benchmarks.independent_check import datagrams, wire
-from benchmarks.independent_check.arithmetic import compute_initial_weights
 from benchmarks.independent_check.hostile_server.scenarios import create_library, create_model
 
 # With `change_parts`, the device gets tickets. `has_fallback` offers version 2 over HTTP too.
@@ -25,7 +24,7 @@ def create_compact_body(version, **fields):
     """It keeps the first response's library. Its last frame is ignored, and extends it to three datagrams."""
     response = wire.SyncResponse(
         model_version=version,
-        model=create_model(version, compute_initial_weights(), dimensions=()),
+        model=create_model(version),
         library_id=b"library",
         catalog_revision=10,
         **dict.fromkeys(("kept_block_count", "block_count", "vector_block_count", "total_block_count"), 4),

@@ -12,8 +12,7 @@ from benchmarks.independent_check import wire
 from benchmarks.independent_check.arithmetic import compute_initial_weights
 
 _TAG = b"tag-0001" * 8  # The longest that a device stores with its behaviour.
-_DIMENSIONS = (32, 4, 4, 1)  # The largest model, which takes longest to train.
-_WEIGHTS = compute_initial_weights(_DIMENSIONS)
+_WEIGHTS = compute_initial_weights()
 _MAX_SLOT_COUNT = 255 * wire.BLOCK_SIZE
 _DEFAULT_PRIVACY = wire.PrivacyParameters(0, 4.0, 0.25)
 
@@ -67,7 +66,7 @@ def create_library(tag=_TAG, text_length=0):
 
 def create_model(version, weights=_WEIGHTS, **fields):
     digest = hashlib.shake_128(weights).digest(16)
-    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY, dimensions=_DIMENSIONS)._replace(
+    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY)._replace(
         **fields
     )
 
