@@ -8,6 +8,8 @@ import pytest
 from benchmarks.independent_check.__main__ import record_history, report_failures
 from benchmarks.independent_check.apps import SDK_NAMES
 from benchmarks.independent_check.hostile_server.__main__ import find_violations
+from benchmarks.independent_check.hostile_server.attack_runs import find_attack_violations
+from benchmarks.independent_check.hostile_server.attacks import ATTACKS
 from benchmarks.independent_check.hostile_server.scenarios import SCENARIOS
 
 pytestmark = pytest.mark.slow
@@ -26,3 +28,11 @@ async def test_hostile_server_learns_nothing_and_exceeds_no_limit():
         *(find_violations(sdk_name, SCENARIOS[name], 1) for sdk_name, name in cases)
     )
     assert dict(zip(cases, results, strict=True)) == {case: [] for case in cases}
+
+
+@pytest.mark.parametrize(
+    "name", ["parts reordered among junk", "parts of several responses", "endless retries"]
+)
+async def test_attack_on_the_transport_fails(name):
+    results = await asyncio.gather(*(find_attack_violations(each, ATTACKS[name]) for each in SDK_NAMES))
+    assert dict(zip(SDK_NAMES, results, strict=True)) == {each: [] for each in SDK_NAMES}
