@@ -180,10 +180,12 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                         for index in range(WRITER_COUNT):
                             tasks.create_task(operators.run_catalog_writer(index, is_stopping))
                             tasks.create_task(operators.run_operator(is_stopping))
-                        await nemesis.run(random.sample(faults, len(faults)))
-                        if not history.stalls:
-                            await _wait_for_required_events(history, operators)
-                        is_stopping.set()
+                        try:
+                            await nemesis.run(random.sample(faults, len(faults)))
+                            if not history.stalls:
+                                await _wait_for_required_events(history, operators)
+                        finally:
+                            is_stopping.set()  # `wait_for` can swallow the cancellation after an error.
                         history.drain_time = time.time()
                         drain_timeout.reschedule(
                             asyncio.get_running_loop().time() + 2 * RECOVERY_TIMEOUT_SECONDS

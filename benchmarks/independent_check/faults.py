@@ -21,6 +21,7 @@ from splitrank.admin.backup import create_backup
 from splitrank.admin.operator import open_operator
 from splitrank.cluster.launcher import LocalNode
 from splitrank.cluster.ports import reserve_port_block
+from splitrank.errors import SplitRankError
 
 RECOVERY_TIMEOUT_SECONDS = 90
 ABSENCE_SECONDS = 8
@@ -102,6 +103,9 @@ class Nemesis:
             except TimeoutError:
                 stage = "the recovery" if healed else "the fault's own steps"
                 self._history.stalls.append(f"{name}: {stage} timed out")
+                return
+            except SplitRankError as error:
+                self._history.stalls.append(f"{name}: {error}")
                 return
             self._history.faults.append((name, start, healed, time.time()))
             print(f"  {name}: healthy {time.time() - healed:.1f} s after the fault ended", flush=True)

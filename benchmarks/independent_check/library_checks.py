@@ -56,12 +56,13 @@ class CatalogModel:
                 is_confirmed &= write.end < history.restore.backup_start
             yield min(first, last), last, is_confirmed, write.values
 
-    def _list_values(self, key, revision, detail_revision):
+    def _list_values(self, key, revision, detail_revision, has_lag):
         values = {}
         for name in DEFAULT_VALUES:
-            min_revision = detail_revision if name in _DETAIL_NAMES else revision
             writes = [each for each in self._writes[key] if each.first <= revision and name in each.values]
-            floor = max(each.first for each in writes if each.is_confirmed and each.last <= min_revision)
+            floor = max(each.first for each in writes if each.is_confirmed and each.last <= revision)
+            if name in _DETAIL_NAMES and has_lag and any(each.last > detail_revision for each in writes):
+                floor = -1  # A column that changed within `detail_lag` may have any earlier value.
             values[name] = {each.values[name] for each in writes if each.last >= floor}
         return values
 
@@ -90,10 +91,11 @@ class CatalogModel:
         return ""
 
     def _locate_item(self, item, revision, detail_lag):
-        """Return the item's key, and the last revisions that may have changed its offer and its details."""
+        """Return the item's key, and arguments of `_list_values` that equivalent revisions share."""
         key = revision >= _MIN_RESTORED_REVISION, item.display.item_id
         boundaries = self._boundaries.get(key, [-1])
-        return key, tuple(boundaries[bisect_right(boundaries, revision - lag) - 1] for lag in (0, detail_lag))
+        revisions = (boundaries[bisect_right(boundaries, revision - lag) - 1] for lag in (0, detail_lag))
+        return key, (*revisions, detail_lag > 0)
 
     def may_have_old_title(self, item, revision, detail_lag):
         key, revisions = self._locate_item(item, revision, detail_lag)
@@ -113,7 +115,7 @@ class CatalogModel:
             key[1]
             for key in self._writes
             if key[0] == (revision >= _MIN_RESTORED_REVISION)
-            and self._list_availabilities(self._list_values(key, revision, revision), region) == {True}
+            and self._list_availabilities(self._list_values(key, revision, revision, False), region) == {True}
         }
 
 

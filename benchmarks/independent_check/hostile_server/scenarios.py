@@ -66,9 +66,7 @@ def create_library(tag=_TAG, text_length=0):
 
 def create_model(version, weights=_WEIGHTS, **fields):
     digest = hashlib.shake_128(weights).digest(16)
-    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY)._replace(
-        **fields
-    )
+    return wire.Model(version, _TAG, 2, weights, digest, _DEFAULT_PRIVACY)._replace(**fields)
 
 
 def _create_rules(version):

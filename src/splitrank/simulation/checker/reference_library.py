@@ -206,7 +206,7 @@ class ReferenceLibrary:
         rows, slate_scores = np.concatenate(parts), dict[int, int]()
         popularities = rows["item"]["popularity"].tolist()
         entries = [
-            (row, score + adds_popularity * popularities[row])
+            (row, min(max(score + adds_popularity * popularities[row], 0), 510))
             for row, score, adds_popularity in references
             if row >= 0
         ]
