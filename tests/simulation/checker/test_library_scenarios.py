@@ -105,7 +105,8 @@ def interrupt_fill(scenario, mutate):
     def refuse_commit(changes):
         raise StorageError("the app was killed")
 
-    scenario.sync()
+    scenario.phone.device.client.request_sync()
+    scenario.phone.send_due_requests(max_wait_seconds=0)  # The packs are due a little later.
     assert 0 < scenario.state.block_count < scenario.state.total_block_count
     scenario.lose_sync()
     scenario.phone.storage.commit = refuse_commit
