@@ -1,4 +1,5 @@
 import random
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -8,11 +9,13 @@ from fixtures.catalog import (
     DATAGRAM_LIMIT,
     CompactClient,
     IndexClient,
+    create_claims,
     create_item,
     create_items,
     create_model,
 )
 from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
+from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
 from splitrank.candidates.packs import RETENTION_SECONDS, PackStore
@@ -251,3 +254,27 @@ def test_removed_relative_in_a_missing_block_leaves_the_related_slots(syncs_whil
     client.catch_up(catalog)
     assert catalog.entries["item-8000"].item_number in catalog.view.get_plan("")[0][:7000]
     check_equals_new_library(catalog, client)
+
+
+def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings(catalog, monkeypatch):
+    regions = [f"R{index}" for index in range(40)]
+    catalog.apply_changes(
+        [ItemPatch("item-0", {"offers": {region: {"price": "9.00"} for region in regions}})]
+    )
+    client, encodings, encode_offers = CompactClient(), [], offers._encode_offers
+    client.catch_up(catalog)
+    catalog.apply_changes([ItemPatch(f"item-{index}", {"price": "1.00"}) for index in range(1, 50)])
+    monkeypatch.setattr(
+        offers, "_encode_offers", lambda *inputs: encodings.append(1) or encode_offers(*inputs)
+    )
+    request, model = (
+        client.cache.create_request(b"", accepts_compact=True),
+        create_model(catalog.feature_space),
+    )
+    tracemalloc.start()
+    for region in regions:
+        regional_request = msgspec.structs.replace(request, library_id=request.library_id + region.encode())
+        catalog.answer_sync(regional_request, create_claims(region=region), model)
+    byte_count = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert len(encodings) == 1 and byte_count / len(regions) < 250_000

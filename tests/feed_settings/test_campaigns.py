@@ -4,19 +4,24 @@ import base64
 from datetime import UTC, datetime
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fixtures.catalog import create_item
+from fixtures.catalog import IndexClient, create_item
 from fixtures.feed_settings import LocalShop, create_experiment
 from fixtures.scripted_gateway import START_TIME, VirtualPhone
 from splitrank.candidates.local import LocalCatalog
+from splitrank.catalog.patches import ItemPatch
+from splitrank.catalog.segments import TableChain
 from splitrank.device.behaviour import BEHAVIOUR_KEY, BEHAVIOUR_RECORD_SIZE
+from splitrank.device.cache import apply_sync_response
 from splitrank.feed_settings.campaigns import Campaign, list_conflicts
 from splitrank.feed_settings.experiments import Arm
 from splitrank.protocol.digests import compute_name_code
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.rules import CampaignRule, FeedRules
+from splitrank.protocol.sync_body import skim_sync_body
 
 
 @pytest.fixture
@@ -193,3 +198,30 @@ def test_campaigns_conflict_only_for_a_common_audience_and_period(fields, expect
     other = Campaign(**pin, regions=("DE",), arms=("test/a",), end=datetime(2090, 1, 1, tzinfo=UTC))
     conflicts = list_conflicts("b", Campaign(**pin | fields), {"a": other})
     assert len(conflicts) == bool(expected_text) and expected_text in "".join(conflicts)
+
+
+def test_combinations_of_arms_follow_the_catalog_together(monkeypatch):
+    shop = LocalShop()
+    experiments = {name: create_experiment(name, a=0.25, b=0.25, c=0.25) for name in "xyz"}
+    shop.settings = msgspec.structs.replace(shop.settings, experiments=experiments)
+    for index, path in enumerate(f"{name}/{arm}" for name in "xyz" for arm in "abc"):
+        shop.set_campaign(f"campaign-{index}", "boost", [1500 + index], arms=(path,))
+    clients, read_counts, get_rows = (
+        [IndexClient(device=str(index)) for index in range(16)],
+        [],
+        TableChain.get_rows,
+    )
+    for round_index in range(2):
+        shop.catalog.apply_changes([ItemPatch("item-1599", {"price": f"{round_index + 1}.00"})])
+        index = shop.catalog.get_index()
+        for unit_code, client in enumerate(clients):
+            variant = shop.selector.select_variant(client.claims._replace(unit_code=unit_code))
+            body = index.answer_sync(
+                client.create_request(), client.claims, shop.model, b"", 0, 0, False, variant
+            )
+            client.cache = apply_sync_response(client.cache, skim_sync_body(body), 0, keeps_items=False)
+            if round_index:
+                monkeypatch.setattr(
+                    TableChain, "get_rows", lambda *inputs: read_counts.append(1) or get_rows(*inputs)
+                )
+    assert len({client.cache.state.rules.campaigns for client in clients}) > 8 and not read_counts

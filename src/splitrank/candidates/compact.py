@@ -149,6 +149,8 @@ class LibraryUpdate:
     def add_first_blocks(self, max_bytes: int) -> None:
         """Add the blocks and vectors that a slate needs, and of the first blocks' vectors those that fit."""
         library = self._library
+        if self.vector_count < self._min_count:
+            max_bytes -= sum(len(each.content) for each in library.list_offer_overlays(self._offer_revision))
         while (index := self.vector_count) < self._min_count:
             frames = library.list_block_frames(index, index < self.block_count, self._offer_revision)
             max_bytes -= sum(map(len, frames))

@@ -38,6 +38,11 @@ class EncodingBudget:
     def is_exhausted(self) -> bool:
         return self.executor is not None and self.get_wait_seconds() > 0
 
+    @property
+    def is_half_full(self) -> bool:
+        """Work that is limited to the upper half cannot exhaust the bucket."""
+        return self.executor is None or self.get_wait_seconds() < -_BURST_SECONDS / self._time_fraction / 2
+
     def yield_to_event_loop(self) -> None:
         if self.executor:
             raise EncodingPendingError(asyncio.ensure_future(asyncio.sleep(0)))

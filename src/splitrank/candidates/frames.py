@@ -70,6 +70,9 @@ class Plan:
         self.first_revision = int(revisions.min()) if len(revisions) else 0
         # By item number. Tables are searched several times faster in this order.
         self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
+        self.shared_overlays: dict[
+            tuple[int, bytes], Any
+        ] = {}  # The latest few, for the regions with this plan.
         self._sorted_numbers = item_numbers[self.sorted_slots]
 
     def find_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:
@@ -170,6 +173,14 @@ class FrameEncoder:
     def list_changed_items(self, since_revision: int) -> ItemNumbers:
         """Return those of the whole catalog. An item may repeat."""
         return np.concatenate([self.view.list_changed_items(*each, since_revision) for each in self._sources])
+
+    def has_overrides(self, slots: IndexArray) -> bool:
+        """Return whether this region has its own price or availability for any of `slots`."""
+        chains = (self.view.get_chain("".join(self._sources[each])) for each in self.list_regional_changes())
+        item_numbers = self.plan.item_numbers[slots]
+        return bool(self.region) and any(
+            chain.get_rows(item_numbers, OVERRIDE_DTYPE)["is_set"].any() for chain in chains
+        )
 
     def list_regional_changes(self) -> list[Change]:
         """Return those in which this region may differ from the default one, if it has the same plan."""

@@ -266,7 +266,7 @@ class CandidateIndex:
             self._list_fields(request, claims, model, region, update.kept_count, ordered_items, variant)
         )
         free_bytes = max_bytes - len(fields)
-        update.add_first_blocks(free_bytes // 2)
+        update.add_first_blocks(free_bytes - _MIN_SLATE_BYTES - CURSOR_BYTES)
         for frame in update.frames:
             free_bytes -= len(frame)
         if free_bytes > MAX_COMPACT_BYTES:

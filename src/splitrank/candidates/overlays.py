@@ -11,7 +11,7 @@ from typing import Any, Generic, Protocol, TypeVar
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
 
 ENTRY_BYTES = 512  # The memory of an empty entry.
-_MAX_INLINE_ROW_COUNT = 1000  # About 1 ms. A larger overlay is encoded outside the event loop.
+MAX_INLINE_ROW_COUNT = 1500  # About 1 ms. A larger overlay is encoded outside the event loop.
 
 
 class _Overlay(Protocol):
@@ -37,7 +37,7 @@ class OverlayCache(Generic[_OverlayT]):
 
     def encode_overlay(self, key: OverlayKey, row_count: int, encode: Callable[[], _OverlayT]) -> _OverlayT:
         budget = self._budget
-        if not budget.executor or row_count <= _MAX_INLINE_ROW_COUNT:
+        if not budget.executor or row_count <= MAX_INLINE_ROW_COUNT:
             return self.add_overlay(key, budget.run_encoding(encode))
         future = self._pending[key] = budget.start_encoding(encode)
         future.add_done_callback(lambda _: self.add_overlay(key, self._pending.pop(key).result()))

@@ -45,7 +45,7 @@ _MIN_NEW_GROUP_SIZE = 4
 # At a time, all devices share this many groups of new and of explored items, so that they stay cached.
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
-_MAX_CACHED_GROUP_COUNT = 20_000
+_MAX_CACHED_GROUP_COUNT = 60_000
 _MAX_TRACKED_CHANGE_COUNT = 10_000  # After more changes at once, every cached group is discarded.
 _LARGE_PRIME = 2**31 - 1  # As a stride, it visits every item of a range once before repeating.
 _GOLDEN_RATIO_32 = 0x9E3779B1
@@ -91,7 +91,7 @@ class SlateBuilder:
         self._pages: dict[tuple[int, int], tuple[_Group, IndexArray]] = {}
         self._checked_pages: dict[tuple[int, int], _Group] = {}  # Those known to be full at this revision.
         self._groups: dict[_GroupKey, _Group] = {}
-        self._group_keys: dict[int, set[_GroupKey]] = {}  # By the number of an item that is not a reference.
+        self._group_keys: dict[int, list[_GroupKey]] = {}  # By the number of an item that is not a reference.
         self._encoded_group_count = 0
         self._categories = library.last_step.categories
         self._category_groups: dict[int, list[_Group]] = {}  # By `category << 8 | held_count`.
@@ -231,6 +231,8 @@ class SlateBuilder:
         budget = self._library.budget
         if key[0] is not SlateBuilder._list_new_items and budget.is_exhausted:
             return _EMPTY_GROUP
+        if key[0] is SlateBuilder._list_related_items and not budget.is_half_full:
+            return _EMPTY_GROUP
         if self._encoded_group_count >= _MAX_CACHED_GROUP_COUNT:
             self._discard_groups()
         self._encoded_group_count += 1
@@ -245,11 +247,10 @@ class SlateBuilder:
         is_held = slots < held_count * BLOCK_SIZE
         references = inline_items = _EMPTY_GROUP
         if is_held.any():  # The device knows whether these are available.
-            popularities = encoder.get_popularities(item_numbers[is_held]).tobytes()
-            references = self._encode_references(slots[is_held].tobytes(), popularities, score)
+            references = self._encode_references(slots[is_held].tobytes(), b"", score)
         others = item_numbers[~is_held]
         for item_number in others.tolist() + [argument] * (list_items is SlateBuilder._list_related_items):
-            self._group_keys.setdefault(item_number, set()).add(key)
+            self._group_keys.setdefault(item_number, []).append(key)
         if len(others):
             is_available = encoder.view.get_availabilities(encoder.region, others) == Availability.AVAILABLE
             others = others[is_available][:max_inline_count]
@@ -265,6 +266,9 @@ class SlateBuilder:
         return _Group(encode_references(slots.astype(np.uint16).tobytes(), scores.tobytes()), b"\0")
 
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
+        """Empty `popularities` are looked up."""
+        item_numbers = self._encoder.plan.item_numbers[np.frombuffer(slots, np.uint16)]
+        popularities = popularities or self._encoder.get_popularities(item_numbers).tobytes()
         return _Group(encode_references(slots, popularities), bytes([score]))
 
     def _encode_items(self, table: ItemTable, score: int) -> _Group:
@@ -299,8 +303,8 @@ class CompactSlateBuilder(SlateBuilder):
         order = slots.argsort()
         popularities = self._encoder.get_popularities(self._encoder.plan.item_numbers[slots[order]])
         offsets = scores[order].astype(np.int64) - popularities
-        return _create_compact_group(
-            slots=encode_slot_list(slots[order]), score_offsets=encode_rice_list(offsets << 1 ^ offsets >> 63)
+        return _encode_compact_page(
+            np.array([slots[order], offsets << 1 ^ offsets >> 63], np.uint16).tobytes()
         )
 
     def _encode_references(self, slots: bytes, popularities: bytes, score: int) -> _Group:
@@ -319,6 +323,12 @@ def _encode_compact_references(slots: bytes, score: int) -> _Group:
     return _create_compact_group(
         score=score, slots=encode_slot_list(np.sort(np.frombuffer(slots, np.uint16)))
     )
+
+
+@lru_cache(maxsize=1 << 10)
+def _encode_compact_page(slots_and_codes: bytes) -> _Group:
+    slots, codes = np.frombuffer(slots_and_codes, np.uint16).reshape(2, -1)
+    return _create_compact_group(slots=encode_slot_list(slots), score_offsets=encode_rice_list(codes))
 
 
 def _sample_range(start: int, end: int, turn: int, count: int) -> ItemNumbers:

@@ -88,16 +88,16 @@ function sendWithXhr(request: GatewayRequest): Promise<GatewayResponse> {
     xhr.onprogress = ({ loaded, total }) =>
       Math.max(loaded, total) > MAX_RESPONSE_BYTES ? abort(createSizeError()) : onProgress();
     xhr.onerror = xhr.ontimeout = () => reject(new TypeError("network request failed"));
-    xhr.onload = () => {
+    const readResponse = async () => {
       const content = new Uint8Array(xhr.response);
-      if (content.length > MAX_RESPONSE_BYTES) reject(createSizeError());
-      else
-        resolve({
-          status: xhr.status,
-          body: deliverChunk(request, xhr.status, content),
-          ticketsHeader: filterTickets(request, xhr.status, xhr.getResponseHeader(TICKETS_HEADER)),
-        });
+      if (content.length > MAX_RESPONSE_BYTES) throw createSizeError();
+      return {
+        status: xhr.status,
+        body: deliverChunk(request, xhr.status, content),
+        ticketsHeader: filterTickets(request, xhr.status, xhr.getResponseHeader(TICKETS_HEADER)),
+      };
     };
+    xhr.onload = () => resolve(readResponse());
     signal.addEventListener("abort", () => abort(createAbortError()));
     xhr.send(body);
   });

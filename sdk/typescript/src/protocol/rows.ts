@@ -81,7 +81,7 @@ export function* decodeRows(content: Uint8Array): Steps<Table[]> {
     if (count % ROWS_PER_STEP === 0) yield;
   }
   return rowsByKind.flatMap((rows) => {
-    const slots = Uint16Array.from(rows.keys()).sort();
+    const slots = new Uint16Array(Array.from(rows.keys())).sort();
     return { ...joinRows(Array.from(slots, (slot) => rows.get(slot)!)), slots };
   });
 }
