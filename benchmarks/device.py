@@ -24,7 +24,7 @@ from splitrank.device.exchange import Response
 from splitrank.protocol.messages import SyncRequest
 from splitrank.protocol.wire import decode_request
 
-SESSION_COUNT = 60
+SESSION_COUNT = 15
 EVENTS_PER_SESSION = EVENTS_PER_SYNC * SYNCS_PER_SESSION
 TILES_PER_ORDER = 2
 IDLE_SECONDS = 0.016  # The CPU's caches go cold meanwhile, as they do between an app's events.
@@ -40,7 +40,9 @@ class CountingStorage(SqliteStorage):
 
 def create_device(storage, is_largest):
     limits = {"max_library_bytes": LARGEST_LIBRARY_BYTES} if is_largest else {}
-    options = DeviceOptions(clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9), **limits)
+    options = DeviceOptions(
+        accepts_compact=True, clock=VirtualClock(), privacy_limits=PrivacyLimits(daily_epsilon=1e9), **limits
+    )
     return Device(gateways=GATEWAYS, token=create_token(), storage=storage, has_consent=True, options=options)
 
 
@@ -54,7 +56,13 @@ def sync_device(device, shop):
     start_time = time.perf_counter()
     client.handle_response(request, Response(200, body, GATEWAYS[0]))
     assert not client.last_error, client.last_error
-    return time.perf_counter() - start_time
+    seconds = time.perf_counter() - start_time
+    client.clock.now += 2
+    while client.packs.get_next_reference():
+        request = client.poll_request()
+        request.download.on_chunk(200, shop.read_pack(request.path))
+        client.handle_response(request, Response(200, b"", GATEWAYS[0]))
+    return seconds
 
 
 def print_durations(label, durations):
@@ -108,6 +116,7 @@ def measure_sessions(device, shop):
             if follows_sync := index % EVENTS_PER_SYNC == 0:
                 shop.change_prices(200)
                 sync_device(device, shop)
+            time.sleep(IDLE_SECONDS)
             seconds, tiles = time_event(device, tiles[0], next(events))
             durations["event to new order"].append(seconds)
             if follows_sync:
@@ -115,11 +124,6 @@ def measure_sessions(device, shop):
         start_time = time.perf_counter()
         device.end_session()
         durations["train, randomize and save"].append(time.perf_counter() - start_time)
-    device.start_session()
-    for event in draw_events(EVENTS_PER_SESSION):
-        time.sleep(IDLE_SECONDS)
-        seconds, tiles = time_event(device, tiles[0], event)
-        durations["event to new order, after idling"].append(seconds)
     assert tiles[0].is_reranked and len(device.client.uploader.queue.queued) == SESSION_COUNT
     for label, values in durations.items():
         print_durations(label, values)
@@ -156,8 +160,11 @@ def measure_memory(path, is_largest, shop):
 
 def measure_device(shop, path, is_largest):
     storage = CountingStorage(path)
+    storage.previews.load()
+    storage.previews.commit({f"{index}.pack": pack for index, pack in enumerate(shop.preview_packs)})
     device = create_device(storage, is_largest)
     gc.freeze()  # The catalog's objects are not the device's, and would lengthen its garbage collections.
+    device.set_metered(False)
     fill_library(device, shop)
     image_sizes = cache_images(device)
     measure_sessions(device, shop)

@@ -11,6 +11,7 @@ from fixtures.catalog import create_claims, create_model
 from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.readers.files import read_catalog
 from splitrank.model.weights import create_initial_weights
+from splitrank.protocol.previews import PACK_LENGTH, compute_image_key, encode_pack
 from splitrank.protocol.rules import MAX_RULE_COUNT, MAX_RULE_ITEM_COUNT, CampaignRule, FeedRules, RuleAction
 from splitrank.protocol.tables import MAX_SLOT_COUNT
 from splitrank.simulation.shop.synthetic import SyntheticCatalog
@@ -19,6 +20,7 @@ from splitrank.simulation.workload import CatalogConfig
 EVENTS_PER_SYNC = 100
 SYNCS_PER_SESSION = 2
 LARGEST_LIBRARY_BYTES = 20_000_000
+PREVIEW_COUNT, PREVIEW_BYTES = 40_000, 380  # They nearly fill the default space for previews.
 EVENT_WEIGHTS = {"dwell": 90, "tap": 5, "view": 4, "hide": 1}  # A quarter of the dwells are skips.
 ACTIONS = (RuleAction.BOOST, RuleAction.BURY, RuleAction.BOOST, RuleAction.PIN)
 
@@ -60,6 +62,11 @@ class Shop:
         self._best_seller_numbers = [
             entry.item_number for entry in entries[:10_000]
         ]  # The library has these.
+        keys = [compute_image_key(entry.item.image) for entry in entries[:PREVIEW_COUNT] if entry.item.image]
+        self.preview_packs = [
+            encode_pack(dict.fromkeys(keys[start : start + PACK_LENGTH], bytes(PREVIEW_BYTES)))
+            for start in range(0, len(keys), PACK_LENGTH)
+        ]
         count = arguments.campaign_count
         self._rules = FeedRules(
             campaigns=tuple(self._create_campaign(index, count) for index in range(count))
@@ -81,6 +88,9 @@ class Shop:
 
     def answer_sync(self, request):
         return self._catalog.answer_sync(request, create_claims(), self._model, rules=self._rules)
+
+    def read_pack(self, path):
+        return self._catalog.read_pack(path)
 
     def change_prices(self, item_count):
         items = self._random.sample(self._items, min(item_count, len(self._items)))

@@ -23,7 +23,7 @@ from benchmarks.device_scenario import (
 from fixtures.browser import launch_chromium
 from fixtures.scripted_gateway import create_token
 from splitrank.demo.storefront.server import STATIC_DIRECTORY
-from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, SyncRequest, SyncResponse
+from splitrank.protocol.messages import BLOCK_SIZE, MAX_BLOCK_COUNT, MAX_PACK_BYTES, SyncRequest, SyncResponse
 from splitrank.protocol.wire import decode_response
 
 SDK_DIRECTORY = Path(__file__).parents[1] / "sdk" / "typescript"
@@ -31,7 +31,14 @@ SESSION_COUNT = 10
 ENGINES = {"hermes": None, "chromium": 1, "chromium-4x": 4}  # With the CPU throttling rate.
 # Cross-origin isolation gives `performance.now` a resolution of 5 microseconds instead of 100.
 PAGE_HEADERS = {"Cross-Origin-Opener-Policy": "same-origin", "Cross-Origin-Embedder-Policy": "require-corp"}
-CURSOR_FIELDS = ("model_version", "library_id", "catalog_revision", "block_count", "vector_block_count")
+CURSOR_FIELDS = (
+    "model_version",
+    "library_id",
+    "catalog_revision",
+    "block_count",
+    "vector_block_count",
+    "continuation",
+)
 RUN_IN_PAGE = """async (json) => {
   const [step, options, input] = JSON.parse(json);
   const [sdk, { createBenchmark }] = [await import("/splitrank.js"), await import("/measure.js")];
@@ -47,7 +54,8 @@ RUN_IN_PAGE = """async (json) => {
 
 def record_scenario(shop, is_largest):
     """Return the responses that fill a library, and the responses and events of each session."""
-    cursor = {"slate_counter": 0}
+    cursor = {"slate_counter": 0, "accepts_compact": True, "max_pack_bytes": MAX_PACK_BYTES}
+    packs = {}
 
     def record_response():
         body = shop.answer_sync(SyncRequest(token=b"", max_block_count=MAX_BLOCK_COUNT, **cursor))
@@ -56,22 +64,32 @@ def record_scenario(shop, is_largest):
         cursor["slate_counter"] += 1
         if response.model:
             cursor["feature_space"] = response.model.feature_space
-        return body.hex(), response.block_count == response.total_block_count
+        cursor["downloaded_pack_count"] = len(response.packs)
+        paths = {each.path for each in response.packs} - set(packs)
+        packs.update({path: shop.read_pack(path).hex() for path in paths})
+        return {
+            "body": body.hex(),
+            "hasNewPacks": bool(paths),
+            "isFull": not (response.packs or response.hidden_block_count),
+        }
 
     def record_interval():
         shop.change_prices(200)
-        return {"body": record_response()[0], "events": list(islice(events, EVENTS_PER_SYNC))}
+        return record_response() | {"events": list(islice(events, EVENTS_PER_SYNC))}
 
-    fill_bodies, is_full = [], False
-    while not is_full:
-        body, is_full = record_response()
-        fill_bodies.append(body)
-    print(f"{cursor['block_count'] * BLOCK_SIZE:,} slots, filled in {len(fill_bodies)} syncs")
+    responses = [record_response()]
+    while not responses[-1]["isFull"]:
+        responses.append(record_response())
+    print(f"{cursor['block_count'] * BLOCK_SIZE:,} slots, filled in {len(responses)} syncs")
     events = iter(draw_events(SESSION_COUNT * SYNCS_PER_SESSION * EVENTS_PER_SYNC))
     return {
         "options": {"token": create_token()}
         | ({"maxLibraryBytes": LARGEST_LIBRARY_BYTES} if is_largest else {}),
-        "fillBodies": fill_bodies,
+        "fill": {
+            "responses": responses,
+            "packs": packs,
+            "previewPacks": [[pack.rstrip(b"\0").hex(), len(pack)] for pack in shop.preview_packs],
+        },
         "sessions": [[record_interval() for _ in range(SYNCS_PER_SESSION)] for _ in range(SESSION_COUNT)],
     }
 
@@ -107,7 +125,7 @@ async def run_in_chromium(scenario, throttling_rate):
                 await page.evaluate(RUN_IN_PAGE, json.dumps([step, scenario["options"], step_input]))
             )
 
-        fill = await run_step("fillLibrary", scenario["fillBodies"])
+        fill = await run_step("fillLibrary", scenario["fill"])
         inputs = [{"intervals": each, "imageSizes": fill["imageSizes"]} for each in scenario["sessions"]]
         return [fill, *[await run_step("runSession", each) for each in inputs]]
 

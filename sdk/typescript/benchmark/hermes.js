@@ -34,17 +34,18 @@ function countHeapBytes(root) {
 let storage = new sdk.MemoryStorage();
 const copyRecords = () =>
   Object.fromEntries(Object.entries(storage.records).map(([key, value]) => [key, value.slice()]));
+const previews = new sdk.MemoryStorage();
 const initialBytes = countHeapBytes();
 const engine = {
   sdk,
   measureMs,
   waitForFrame() {},
-  createStorage: () => (storage = new sdk.MemoryStorage(copyRecords())),
+  createStorage: () => (storage = Object.assign(new sdk.MemoryStorage(copyRecords()), { previews })),
   countHeapBytes: (device) => countHeapBytes(device) - initialBytes,
 };
 
-async function runSteps({ options, fillBodies, sessions }) {
-  const results = [await createBenchmark(engine, options).fillLibrary(fillBodies)];
+async function runSteps({ options, fill, sessions }) {
+  const results = [await createBenchmark(engine, options).fillLibrary(fill)];
   const { imageSizes } = results[0];
   for (const intervals of sessions)
     results.push(await createBenchmark(engine, options).runSession({ intervals, imageSizes }));

@@ -1,6 +1,9 @@
 // Device costs on recorded responses. benchmarks/device_typescript.py runs it in Hermes and in Chromium.
 
 const TILES_PER_ORDER = 2;
+const GATEWAY_URL = "https://a.test";
+
+const parseHex = (hex) => Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16));
 
 function recordEvent(device, tile, kind, dwellMs) {
   if (kind === "dwell") device.recordDwell(tile, dwellMs);
@@ -13,46 +16,70 @@ function recordEvent(device, tile, kind, dwellMs) {
 export function createBenchmark(engine, options) {
   const durations = {};
   const addDuration = (name, durationMs) => (durations[name] ??= []).push(durationMs);
-  let body, settleInstall;
+  const packsByUrl = {};
+  let body, settleInstall, settlePreviews;
+  const previewsLoaded = new Promise((resolve) => (settlePreviews = resolve));
 
   const openDevice = (storage) =>
     engine.sdk.Device.open({
-      gateways: ["https://a.test"],
+      gateways: [GATEWAY_URL],
       ...options,
       storage,
       hasConsent: true,
+      minSessionMs: 0,
+      privacyLimits: { dailyEpsilon: 1e6 },
+      getRandomValues: (array) => array.map(() => Math.random() * 2 ** 32),
       fetch: async (url) =>
-        url.endsWith("/sync")
-          ? { status: 200, headers: new Map(), arrayBuffer: async () => body.buffer }
+        !url.endsWith("/uploads")
+          ? { status: 200, headers: new Map(), arrayBuffer: async () => (packsByUrl[url] ?? body).buffer }
           : {
               status: 410,
               headers: new Map(),
               arrayBuffer: async () =>
                 Uint8Array.from('{"code":"stale"}', (each) => each.charCodeAt(0)).buffer,
             },
-      onEvent: (event) => ["install", "error"].includes(event.type) && settleInstall(event.error),
+      onEvent({ type, error }) {
+        if (type === "previews") settlePreviews();
+        if (type === "install" || type === "error") settleInstall(error);
+      },
     });
 
-  async function installResponse(device, hex, name) {
-    body = Uint8Array.from(hex.match(/../g), (pair) => parseInt(pair, 16));
+  /** Record the longest time without a timer until the promise of `work` resolves. */
+  async function measurePauses(name, work) {
     let [timer, time, maxPauseMs] = [undefined, performance.now(), 0];
     const measurePause = () => {
       maxPauseMs = Math.max(maxPauseMs, -time + (time = performance.now()));
       timer = setTimeout(measurePause);
     };
     measurePause();
-    const error = await new Promise(
-      (resolve) => ((settleInstall = resolve), device.startSession(), device.requestSync()),
-    );
-    clearTimeout(timer);
-    if (error) throw error;
+    await work().finally(() => clearTimeout(timer));
     addDuration(`${name}: longest pause`, Math.max(maxPauseMs, performance.now() - time));
   }
 
-  async function fillLibrary(fillBodies) {
+  /** After downloading packs, the device syncs by itself. */
+  function installResponse(device, hex, name, followsPacks = false) {
+    body = parseHex(hex);
+    return measurePauses(name, async () => {
+      const error = await new Promise(
+        (resolve) => ((settleInstall = resolve), device.startSession(), followsPacks || device.requestSync()),
+      );
+      if (error) throw error;
+    });
+  }
+
+  async function fillLibrary({ responses, packs, previewPacks }) {
     const storage = engine.createStorage();
+    const records = {};
+    previewPacks.forEach(([head, size], index) =>
+      (records[`${index}.pack`] = new Uint8Array(size)).set(parseHex(head)),
+    );
+    await storage.getPreviewStorage().load();
+    await storage.getPreviewStorage().commit(records);
     const device = await openDevice(storage);
-    for (const hex of fillBodies) await installResponse(device, hex, "install blocks");
+    for (const path in packs) packsByUrl[GATEWAY_URL + path] = parseHex(packs[path]);
+    device.setMetered(false);
+    for (const [index, { body }] of responses.entries())
+      await installResponse(device, body, "fill the library", responses[index - 1]?.hasNewPacks);
     const imageSizes = {};
     for (let urls; (urls = device.getPrefetchUrls({ isMetered: false })).length > 0;)
       for (const url of urls) device.recordCachedImage(url, (imageSizes[url] = 15_000));
@@ -71,6 +98,7 @@ export function createBenchmark(engine, options) {
     device.setCachedImages(imageSizes);
     let tiles = device.getNextTiles(TILES_PER_ORDER);
     addDuration("start to first tile", performance.now() - startTime);
+    if (Object.keys(imageSizes).length > 0) await measurePauses("load previews", () => previewsLoaded);
     for (const { body, events } of intervals) {
       await installResponse(device, body, "install an overlay");
       for (const [index, [kind, dwellMs]] of events.entries()) {
@@ -84,6 +112,8 @@ export function createBenchmark(engine, options) {
         if (!tiles[1].isReranked) throw new Error("the device fell back to server order");
       }
     }
+    if (device.getStatus().uploadBlocker) throw new Error(`no training: ${device.getStatus().uploadBlocker}`);
+    await measurePauses("train", () => device.endSession());
     await device.close();
     return { durations, heapBytes: engine.countHeapBytes?.(device) };
   }
