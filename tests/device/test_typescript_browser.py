@@ -26,15 +26,20 @@ RUN_SESSIONS = """async (count) => {
   for (let index = 0; index < count; index++) await (device.startSession(), device.endSession());
   return events.filter((type) => type === "queued").length;
 }"""
-MEASURE_PAUSE = """async (tapCount) => {
+# Each reading advances the clock, so a pause's length follows from its work and not from the machine's speed.
+LIST_PAUSES = """async (tapCount) => {
   device.startSession();
   device.getNextTiles(tapCount).forEach((tile) => device.recordTap(tile));
-  let [maxPauseMs, time] = [0, performance.now()];
-  const measure = () => (maxPauseMs = Math.max(maxPauseMs, -time + (time = performance.now())));
-  const timer = setInterval(measure, 1);
+  const pausesMs = [];
+  let [time, pauseMs] = [performance.now(), 0];
+  performance.now = () => {
+    if (pauseMs === 0) queueMicrotask(() => (pausesMs.push(Math.round(pauseMs)), (pauseMs = 0)));
+    pauseMs += 1 / 16;
+    return (time += 1 / 16);
+  };
   await device.endSession();
-  clearInterval(timer);
-  return measure();
+  delete performance.now;
+  return pausesMs.filter((each) => each > 10);
 }"""
 
 
@@ -154,7 +159,11 @@ async def test_closing_a_tab_stores_the_upload_of_its_session(open_tab):
     await tab.wait_for_function("events.includes('acknowledged')")
 
 
-async def test_training_blocks_the_page_equally_long_with_and_without_taps(open_tab):
+@pytest.mark.parametrize(("visibility", "expected_ms"), [("visible", [40] * 10), ("hidden", [200])])
+async def test_training_has_the_same_pauses_with_and_without_taps(open_tab, visibility, expected_ms):
     tab = await open_tab(privacyLimits={"dailyEpsilon": 1000})
-    pauses_ms = [await tab.evaluate(MEASURE_PAUSE, tap_count) for tap_count in [0, 33] * 8]
-    assert min(pauses_ms[1::2]) == pytest.approx(min(pauses_ms[::2]), rel=0.05)
+    await tab.evaluate(
+        "(value) => void Object.defineProperty(document, 'visibilityState', { value })", visibility
+    )
+    for tap_count in (0, 33):
+        assert await tab.evaluate(LIST_PAUSES, tap_count) == pytest.approx(expected_ms, abs=1)

@@ -100,15 +100,15 @@ function evaluateSession(pool: Pool, input: any) {
     countUpload(extendLog([], events.slice(0, input.vectorless_count))),
     events.slice(input.vectorless_count, input.history_count),
   );
-  const delta = trainSession(weights, extendSession(log, session));
+  const delta = runSteps(trainSession(weights, extendSession(log, session)));
   const candidate = decodeWeights(fromHex(input.candidate_weights), weights.length, 2);
   return {
-    trial: compareRankings(candidate, weights, extendSession(log, session, true)),
+    trial: runSteps(compareRankings(candidate, weights, extendSession(log, session, true))),
     retrieved_rows: [...rows],
     scores: [...scores],
     selected_rows: selector.selectTiles(values, categories, 12).map((index) => rows[index]),
     delta,
-    comparison: compareModels(weights, referenceWeights, session),
+    comparison: runSteps(compareModels(weights, referenceWeights, session)),
   };
 }
 

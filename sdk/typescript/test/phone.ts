@@ -7,10 +7,13 @@ import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN, toHex } from "./support.js";
 
 // Virtual time stands still while code runs. network.test.ts covers the duration of training.
-vi.mock("../src/device/timing.js", async (importOriginal) => ({
-  ...(await importOriginal()),
-  runInFixedTime: (work: Function) => work(() => false),
-}));
+vi.mock(import("../src/device/timing.js"), async (importOriginal) => {
+  const timing = await importOriginal();
+  return {
+    ...timing,
+    runInFixedTime: async <T>(createSteps: Function) => timing.runSteps<T>(createSteps(() => false)),
+  };
+});
 
 export type Answer = (url: string, body: Uint8Array, signal: AbortSignal) => Response | Promise<Response>;
 

@@ -81,7 +81,7 @@ test.each(SEEDS)(
     for (const eventCount of [200, 5, 1, 0]) {
       const history = drawHistory(draw, pool, eventCount);
       const weights = createRange(0, WEIGHT_COUNT).map(() => (seed === 1 ? 64 : draw(129) - 64));
-      const features = computeFeatures(candidates, history, pool);
+      const features = runSteps(computeFeatures(candidates, history, pool));
       const scorer = new Scorer(weights, history, pool);
       const errors = scorer.scoreRows(candidates.rows).map((score, row) => {
         const bias = CATEGORY_BIAS_SCALE * weights[getBiasIndex(pool.columns.category[row])];

@@ -8,6 +8,8 @@ import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "../model/history.js";
 import { createExternalItem } from "../protocol/items.js";
 import { type DeviceEvent, type DeviceOptions, checkBoolean, checkCount } from "./options.js";
+import { yieldThread } from "./timing.js";
+import { warmUpEventPath } from "./warm-up.js";
 
 /** What the app knows of an item, for the case that the device does not hold it. */
 export interface ItemDescription {
@@ -46,7 +48,13 @@ export class Device {
   static async open(options: DeviceOptions): Promise<Device> {
     const listeners = new Set<Listener>();
     const onEvent = (event: DeviceEvent) => (notifyListeners(listeners, event), options.onEvent?.(event));
-    return new Device(await ProtocolClient.open({ ...options, onEvent }), listeners);
+    const client = await ProtocolClient.open({ ...options, onEvent });
+    const warmUp = (): unknown =>
+      client.state.cache.slate && listeners.delete(warmUp) && warmUpEventPath(client.state);
+    listeners.add(warmUp); // A new device has no items until its first install.
+    void warmUp();
+    await yieldThread(); // The app's first tiles would otherwise lengthen the task that loaded the library.
+    return new Device(client, listeners);
   }
 
   /** Pass each event to `listener`, as to `onEvent`, until the returned function is called. */

@@ -29,6 +29,9 @@ export class ImagePlanner {
   private readonly cachedHashes = new Set<number>();
   private readonly cached = new Map<string, { hash: number; byteCount: number }>(); // Oldest first.
   private cachedBytes = 0;
+  private revision = 0; // It changes with `cached`.
+  // By row: 1 with a picture, -1 without, 0 if not yet known. A lookup in the large maps misses the CPU's caches.
+  private pictureStates?: { pool: Pool; revision: number; states: Int8Array };
   private retainedHashes = new Set<number>();
   private readonly reservations = new Map<string, { network: Network; byteCount: number }>();
   private readonly retryCounters = new Map<number, number>(); // By hash: the slate counter of its next attempt.
@@ -53,23 +56,16 @@ export class ImagePlanner {
     };
   }
 
-  /** A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's. */
-  addPictureBonus(
-    { columns: { imageHash }, slotCount }: Pool,
-    rows: Int32Array,
-    scores: { [index: number]: number },
-  ): void {
-    const {
-      cachedHashes,
-      previews: { packsByKey },
-    } = this;
-    const photoCount = this.cached.size;
-    if (this.hasAnonymousPath || !(photoCount || packsByKey.size)) return;
+  addPictureBonus(pool: Pool, rows: Int32Array, scores: { [index: number]: number }): void {
+    const { previews } = this;
+    if (this.hasAnonymousPath || !(this.cached.size || previews.packsByKey.size)) return;
+    const revision = this.revision + previews.revision;
+    if (this.pictureStates?.pool !== pool || this.pictureStates.revision !== revision)
+      this.pictureStates = { pool, revision, states: new Int8Array(pool.isListed.length) };
+    const { states } = this.pictureStates;
     for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index];
-      const hash = imageHash[row];
-      if (packsByKey.has(hash) || ((row < photoCount || row >= slotCount) && cachedHashes.has(hash)))
-        scores[index] += CACHED_IMAGE_BONUS;
+      if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += CACHED_IMAGE_BONUS;
     }
   }
 
@@ -124,6 +120,7 @@ export class ImagePlanner {
 
   setCachedImages(urls: string[], byteCounts: number[]): void {
     byteCounts.forEach((byteCount) => checkCount("byteCount", byteCount));
+    this.revision++;
     this.cached.clear();
     this.cachedHashes.clear();
     this.cachedBytes = 0;
@@ -175,6 +172,15 @@ export class ImagePlanner {
     return isCached && this.cachedBytes > this.policy.cacheBytes ? this.evictImages() : [];
   }
 
+  /** A photo beyond the library's leading slots came from a slate, which may be an earlier shopper's. */
+  private hasPicture({ columns, slotCount }: Pool, row: number): boolean {
+    const hash = columns.imageHash[row];
+    return (
+      this.previews.packsByKey.has(hash) ||
+      ((row < this.cached.size || row >= slotCount) && this.cachedHashes.has(hash))
+    );
+  }
+
   private startDay(): void {
     const day = Math.floor(getUnixTime() / DAY_SECONDS);
     if (day === this.unsavedSpending.day) return;
@@ -198,6 +204,7 @@ export class ImagePlanner {
     this.cachedBytes += byteCount - (this.cached.get(url)?.byteCount ?? 0);
     this.cached.set(url, { hash, byteCount });
     this.cachedHashes.add(hash);
+    this.revision++;
   }
 
   private recordFailure(hash: number): void {

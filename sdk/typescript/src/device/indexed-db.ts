@@ -5,6 +5,7 @@ import { HISTORY_KEY, type Records, type SharedStorage } from "./storage.js";
 const DATABASE_VERSION = 2;
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
+const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
 const UPGRADE_TIMEOUT_MS = 3000;
 const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
 
@@ -110,11 +111,15 @@ export class IndexedDbStorage implements SharedStorage {
 
   private async readRecords(database: IDBDatabase): Promise<Records> {
     const transaction = database.transaction([RECORDS, COMMITS]);
-    const [keys, values, sequence] = await Promise.all([
-      awaitRequest(transaction.objectStore(RECORDS).getAllKeys()),
-      awaitRequest(transaction.objectStore(RECORDS).getAll()),
+    const store = transaction.objectStore(RECORDS);
+    const [keys, sequence] = await Promise.all([
+      awaitRequest(store.getAllKeys()),
       awaitRequest(transaction.objectStore(COMMITS).count()),
     ]);
+    const reads = keys
+      .filter((_, index) => index % RECORDS_PER_READ === 0)
+      .map((key) => awaitRequest(store.getAll(IDBKeyRange.lowerBound(key), RECORDS_PER_READ)));
+    const values = (await Promise.all(reads)).flat();
     this.sequence = sequence;
     return Object.fromEntries(keys.map((key, index) => [key, values[index]]));
   }

@@ -3,6 +3,7 @@
 import { NO_BYTES, check, readOrSkip } from "../protocol/framing.js";
 import { MAX_INDEX_BYTES, decodeIndex, getPackImage, readPackKeys } from "../protocol/previews.js";
 import type { DeviceStorage, Records } from "./storage.js";
+import { type Steps, runInSlices } from "./timing.js";
 
 const INDEX_PREFIX = "index "; // Then the URL. Every other record is a pack, and an empty one is deleted.
 
@@ -20,6 +21,7 @@ interface Pack {
 /** Its storage is not the device's, so that previews neither displace other records nor delay the first tile. */
 export class PreviewCache {
   readonly packsByKey = new Map<number, Pack>();
+  revision = 0; // It changes whenever `packsByKey` may have.
   private readonly packs = new Map<string, Pack>();
   private indexUrl = "";
   private listedSizes = new Map<string, number>(); // Of the index's first packs, as far as they fit.
@@ -30,8 +32,10 @@ export class PreviewCache {
   ) {}
 
   async load(): Promise<void> {
-    for (const [key, content] of Object.entries(await this.storage.load()))
-      if (content.length) readOrSkip(() => this.adoptRecord(key, content));
+    await runInSlices(
+      this.adoptRecords(await this.storage.load()),
+      () => new Promise((resolve) => setTimeout(resolve)),
+    );
   }
 
   getPreview(imageKey: number): string {
@@ -71,7 +75,13 @@ export class PreviewCache {
     return this.storage.commit(changes);
   }
 
+  private *adoptRecords(records: Records): Steps<void> {
+    for (const [key, content] of Object.entries(records))
+      if (content.length) yield readOrSkip(() => this.adoptRecord(key, content));
+  }
+
   private adoptRecord(key: string, content: Uint8Array): void {
+    this.revision++;
     if (key.startsWith(INDEX_PREFIX)) {
       let byteCount = 0;
       this.listedSizes = new Map(

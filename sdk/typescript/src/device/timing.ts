@@ -1,6 +1,7 @@
 /** Time, timers, and long work on the thread that draws the feed. journal/typescript-side-channels.md has the alternatives. */
 
 const TRAINING_DURATION_MS = 200;
+const TRAINING_SLICE_MS = 40; // No step starts in its second half.
 const MAX_POLLING_SECONDS = 2.5;
 const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
@@ -28,6 +29,10 @@ export function startTimer(callback: () => void, dueTime: number, isBackground =
   return () => clearTimeout(timer);
 }
 
+/** End the current task where a browser can resume without a timer's delay. */
+export const yieldThread = () =>
+  (globalThis as { scheduler?: { yield?(): Promise<void> } }).scheduler?.yield?.();
+
 export function runSteps<T>(steps: Steps<T>): T {
   for (;;) {
     const step = steps.next();
@@ -46,22 +51,40 @@ export async function runInSlices<T>(steps: Steps<T>, pause: (sliceMs: number) =
   }
 }
 
+/** A hidden page's timers are slow, and a closing page's never fire. */
+const isPageInteractive = () =>
+  globalThis.document?.visibilityState === "visible" && !/pagehide|unload/.test(globalThis.event?.type ?? "");
+
+/** Block the thread until a multiple of `periodMs` has passed since `startTime`. */
+function padDuration(startTime: number, periodMs: number): void {
+  let time = performance.now();
+  const endTime = time + periodMs - ((time - startTime) % periodMs);
+  for (let equalCount = 0; time < endTime && equalCount < MAX_EQUAL_READING_COUNT;) {
+    const previousTime = time;
+    time = performance.now();
+    equalCount = time === previousTime ? equalCount + 1 : 0;
+  }
+}
+
 /**
- * Return the result of `work`, after blocking the thread for a multiple of `TRAINING_DURATION_MS`. A server can
- * time that pause through any connection that the thread serves, so it must not depend on behaviour. `work` must
- * finish soon after `isExpired` returns true, which it does from half of the duration.
+ * Run the steps in pauses of a fixed number and length, because a server can time those through any connection that
+ * the thread serves. The steps get a multiple of `TRAINING_DURATION_MS`: in slices on an interactive page, and
+ * otherwise in one pause. They must finish soon after `isExpired` returns true, which it does from half of that time.
  */
-export function runInFixedTime<T>(work: (isExpired: () => boolean) => T): T {
-  const startTime = performance.now();
-  try {
-    return work(() => performance.now() - startTime > TRAINING_DURATION_MS / 2);
-  } finally {
-    let time = performance.now();
-    const endTime = time + TRAINING_DURATION_MS - ((time - startTime) % TRAINING_DURATION_MS);
-    for (let equalCount = 0; time < endTime && equalCount < MAX_EQUAL_READING_COUNT;) {
-      const previousTime = time;
-      time = performance.now();
-      equalCount = time === previousTime ? equalCount + 1 : 0;
+export async function runInFixedTime<T>(createSteps: (isExpired: () => boolean) => Steps<T>): Promise<T> {
+  let [startTime, spentMs] = [0, 0];
+  const steps = createSteps(() => spentMs + performance.now() - startTime > TRAINING_DURATION_MS / 2);
+  for (let step: IteratorResult<void, T> | undefined; ;) {
+    const isSliced = isPageInteractive();
+    const workMs = isSliced ? TRAINING_SLICE_MS / 2 : Infinity;
+    startTime = performance.now();
+    try {
+      while (!step?.done && performance.now() - startTime < workMs) step = steps.next();
+    } finally {
+      padDuration(startTime, isSliced ? TRAINING_SLICE_MS : TRAINING_DURATION_MS);
     }
+    spentMs += workMs;
+    if (step?.done && (!isSliced || spentMs % TRAINING_DURATION_MS === 0)) return step.value;
+    await new Promise((resolve) => setTimeout(resolve));
   }
 }

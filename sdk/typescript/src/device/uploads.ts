@@ -46,13 +46,13 @@ export const isTrialDue = ({ model }: Cache, { cohortSeed = new Uint8Array() }: 
   model !== undefined && model.candidateWeights.length > 0 && !areBytesEqual(model.cohortSeed, cohortSeed);
 
 /** Return the session's upload, if the model is usable. Only its payload depends on `session` and the `log` before it. */
-export function createUpload(
+export async function createUpload(
   cache: Cache,
   session: Session,
   log: TrainingLog,
   queue: UploadQueue,
   random: RandomSource,
-): QueuedUpload | undefined {
+): Promise<QueuedUpload | undefined> {
   const { model, weights } = cache;
   const isTrial = isTrialDue(cache, queue);
   if (!model?.privacy || !weights) return undefined;
@@ -73,15 +73,15 @@ export function createUpload(
     uploadId: new Uint8Array(random(new Uint32Array(UPLOAD_ID_SIZE / 4)).buffer),
     baseVersion: version,
     kind: isComparison ? COMPARISON_UPLOAD : hasTrainingWeights ? TRAINING_DELTA_UPLOAD : DELTA_UPLOAD,
-    payload: runInFixedTime((isExpired) => {
+    payload: await runInFixedTime(function* (isExpired) {
       if (isComparison) {
         const difference = isTrial
-          ? compareRankings(selectedWeights, weights, getExamples(), isExpired)
-          : compareModels(weights, selectedWeights, getExamples(), isExpired);
+          ? yield* compareRankings(selectedWeights, weights, getExamples(), isExpired)
+          : yield* compareModels(weights, selectedWeights, getExamples(), isExpired);
         return randomizeComparison(difference, privacy.epsilon, random);
       }
-      const delta = trainSession(selectedWeights, getExamples(), isExpired);
-      return randomizeDelta(delta, privacy, queue.deviceId, version, random);
+      const delta = yield* trainSession(selectedWeights, getExamples(), isExpired);
+      return yield* randomizeDelta(delta, privacy, queue.deviceId, version, random);
     }),
   };
 }

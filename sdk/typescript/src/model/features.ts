@@ -10,6 +10,7 @@ import {
   VECTOR_SIZE,
 } from "../protocol/items.js";
 import type { Pool } from "../device/candidates.js";
+import type { Steps } from "../device/timing.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 
@@ -279,9 +280,13 @@ export function computeAttention(events: BehaviourEvent[], rate: number): Float6
 }
 
 /** Return one array for each feature, indexed by candidate. */
-export function computeFeatures(candidates: Candidates, history: History, pool: Pool): Float64Array[] {
+export function* computeFeatures(
+  candidates: Candidates,
+  history: History,
+  pool: Pool,
+): Steps<Float64Array[]> {
   const features = Array.from({ length: FEATURE_COUNT }, () => new Float64Array(candidates.rows.length));
-  setDirectFeatures(features, candidates, history, pool);
+  yield setDirectFeatures(features, candidates, history, pool);
   const addAttention = (
     events: BehaviourEvent[],
     rates: number[],
@@ -299,7 +304,7 @@ export function computeFeatures(candidates: Candidates, history: History, pool: 
           KERNELS[kernel],
         );
     });
-  addAttention(history.interests, INTEREST_RATES, KERNELS.length, FIRST_INTEREST_FEATURE);
+  yield addAttention(history.interests, INTEREST_RATES, KERNELS.length, FIRST_INTEREST_FEATURE);
   addAttention(history.skips, SKIP_RATES, KERNELS.length - 1, FIRST_SKIP_FEATURE);
   CATEGORY_SCALES.forEach((scale, rateIndex) => {
     const category = features[FIRST_INTEREST_FEATURE + rateIndex];

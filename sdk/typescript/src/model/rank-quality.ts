@@ -8,6 +8,7 @@ import {
   computeScores,
   computeSum,
   generateLists,
+  sumOverLists,
 } from "./training.js";
 
 const MAX_COMPARED_TARGET_COUNT = 64;
@@ -46,9 +47,7 @@ export const compareRankings = (
   session: Session,
   isExpired = () => false,
 ) =>
-  computeSum(
-    Array.from(
-      generateLists(session, isExpired, MAX_COMPARED_TARGET_COUNT),
-      (list) => computeQuality(weights, list) - computeQuality(otherWeights, list),
-    ),
+  sumOverLists(
+    generateLists(session, isExpired, MAX_COMPARED_TARGET_COUNT),
+    (list) => computeQuality(weights, list) - computeQuality(otherWeights, list),
   );

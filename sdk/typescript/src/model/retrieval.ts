@@ -242,12 +242,14 @@ class RowList {
     }
     this.length = Math.min(length + excessCount, CANDIDATE_COUNT);
     rows.set(excess.subarray(0, this.length - length), length);
-    counts.fill(0);
+    while (length > 0) counts[categories[rows[--length]]] = 0;
+    while (excessCount > 0) isTaken[excess[--excessCount]] = 0;
   }
 
   release(): Int32Array {
-    takenRows.fill(0);
-    return this.rows.subarray(0, this.length);
+    const { rows } = this;
+    for (let index = this.length - 1; index >= 0; index--) takenRows[rows[index]] = 0;
+    return rows.subarray(0, this.length);
   }
 }
 

@@ -11,6 +11,7 @@ import {
   getBiasIndex,
 } from "./features.js";
 import type { Pool } from "../device/candidates.js";
+import type { Steps } from "../device/timing.js";
 import { retrieveRows } from "./retrieval.js";
 import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
 
@@ -37,23 +38,26 @@ export interface List {
   labels: number[];
 }
 
-const createList = (candidates: Candidates, history: History, pool: Pool, labels: number[]): List => ({
-  features: computeFeatures(candidates, history, pool),
-  categories: Array.from(candidates.rows, (row) => candidates.columns.category[row]),
-  labels,
-});
+function* createList(candidates: Candidates, history: History, pool: Pool, labels: number[]): Steps<List> {
+  yield;
+  const categories = Array.from(candidates.rows, (row) => candidates.columns.category[row]);
+  return { features: yield* computeFeatures(candidates, history, pool), categories, labels };
+}
 
 function findFirstEvents(events: BehaviourEvent[]): BehaviourEvent[] {
   const seen = new Set([NO_ITEM_NUMBER]);
   return events.filter(({ item }) => !seen.has(item.itemNumber) && seen.add(item.itemNumber));
 }
 
-/** Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. */
+/**
+ * Yield the session's impression lists and then its retrieval lists, until `isExpired` returns true. It yields
+ * undefined wherever else it may be interrupted.
+ */
 export function* generateLists(
   { history, events, pool }: Session,
   isExpired: () => boolean,
   maxTargetCount = MAX_RETRIEVAL_LIST_COUNT,
-): Generator<List> {
+): Generator<List | void, void, void> {
   const listEarlier = (event: BehaviourEvent) => events.slice(0, events.indexOf(event));
   const hasImpressions = !events.every(isView);
   const impressions = hasImpressions ? findFirstEvents(events.filter(({ kind }) => kind !== "view")) : [];
@@ -68,7 +72,7 @@ export function* generateLists(
     };
     const labels = tiles.map(({ item }) => strengths.get(item.itemNumber)! ** LABEL_EXPONENT);
     if (!labels.some(Boolean)) continue;
-    const list = createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
+    const list = yield* createList(candidates, addEvents(history, listEarlier(tiles[0])), pool, labels);
     list.features[POSITION_FEATURE_INDEX] = Float64Array.from(
       tiles,
       ({ position }) => -POSITION_SCALE * Math.log1p(position),
@@ -90,7 +94,7 @@ export function* generateLists(
     const retrieved = retrieveRows(pool, earlierHistory.interests, (row) => isListed[row] === 1);
     const rows = retrieved.filter((row) => !earlierNumbers.has(columns.itemNumber[row]));
     const labels = Array.from(rows, (row) => Number(columns.itemNumber[row] === target.item.itemNumber));
-    if (labels.includes(1)) yield createList({ columns, rows }, earlierHistory, pool, labels);
+    if (labels.includes(1)) yield yield* createList({ columns, rows }, earlierHistory, pool, labels);
   }
 }
 
@@ -112,26 +116,28 @@ function computeLogProbabilities(scores: number[]): number[] {
 }
 
 /** Gauss-Jordan elimination, in place. A positive definite `matrix` needs no pivoting. */
-function solveLinearSystem(matrix: number[][], values: number[]): number[] {
-  matrix.forEach((pivotRow, pivot) => {
-    matrix.forEach((row, index) => {
+function* solveLinearSystem(matrix: number[][], values: number[]): Steps<number[]> {
+  for (const [pivot, pivotRow] of matrix.entries()) {
+    yield matrix.forEach((row, index) => {
       if (index === pivot) return;
       const factor = row[pivot] / pivotRow[pivot];
       for (let column = pivot; column < row.length; column++) row[column] -= factor * pivotRow[column];
       values[index] -= factor * values[pivot];
     });
-  });
+  }
   return values.map((value, index) => value / matrix[index][index]);
 }
 
 /** Return the unclipped weight delta. It is zero without an example. */
-export function trainSession(weights: number[], session: Session, isExpired = () => false): number[] {
+export function* trainSession(weights: number[], session: Session, isExpired = () => false): Steps<number[]> {
   const gradient: number[] = Array(weights.length).fill(0);
   const biasCurvature: number[] = Array(WEIGHT_COUNT).fill(DAMPING);
   const curvature = Array.from({ length: FEATURE_COUNT }, (_, row) =>
     Array.from({ length: FEATURE_COUNT }, (_, column): number => (row === column ? DAMPING : 0)),
   );
   for (const list of generateLists(session, isExpired)) {
+    yield;
+    if (!list) continue;
     const { features, categories, labels } = list;
     const scores = computeScores(weights, list);
     const probabilities = computeLogProbabilities(scores).map(Math.exp);
@@ -143,20 +149,27 @@ export function trainSession(weights: number[], session: Session, isExpired = ()
       biasCurvature[biasIndex] += CATEGORY_BIAS_SCALE ** 2 * expectedLabels[index];
     });
     // The residuals sum to zero, and so does each `weighted`, so the other factor needs no centring.
-    features.forEach((values, row) => {
+    for (const [row, values] of features.entries()) {
+      yield;
       const mean = computeDotProduct(probabilities, values);
       const weighted = values.map((value, index) => expectedLabels[index] * (value - mean));
       gradient[row] += computeDotProduct(residuals, values);
       for (let column = 0; column <= row; column++)
         curvature[column][row] = curvature[row][column] += computeDotProduct(weighted, features[column]);
-    });
+    }
   }
-  const featureDelta = solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
+  const featureDelta = yield* solveLinearSystem(curvature, gradient.slice(0, FEATURE_COUNT));
   return gradient.map((value, index) => DELTA_SCALE * (featureDelta[index] ?? value / biasCurvature[index]));
 }
 
 const computeLogLikelihood = (weights: number[], list: List) =>
   computeDotProduct(list.labels, computeLogProbabilities(computeScores(weights, list)));
+
+export function* sumOverLists(lists: Iterable<List | void>, getValue: (list: List) => number): Steps<number> {
+  let sum = 0;
+  for (const list of lists) yield void (sum += list ? getValue(list) : 0);
+  return sum;
+}
 
 /** Return the log likelihood of `session` under `weights` minus that under `referenceWeights`. */
 export const compareModels = (
@@ -165,9 +178,7 @@ export const compareModels = (
   session: Session,
   isExpired = () => false,
 ) =>
-  computeSum(
-    Array.from(
-      generateLists(session, isExpired),
-      (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
-    ),
+  sumOverLists(
+    generateLists(session, isExpired),
+    (list) => computeLogLikelihood(weights, list) - computeLogLikelihood(referenceWeights, list),
   );

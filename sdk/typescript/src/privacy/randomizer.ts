@@ -1,6 +1,7 @@
 /** Clipping, the local randomizers and the privacy budget. docs/contributor/ has the specifications. */
 
 import { MECHANISMS, type PrivacyParameters } from "../protocol/messages.js";
+import type { Steps } from "../device/timing.js";
 import { computeDotProduct } from "../model/features.js";
 import {
   type Parsed,
@@ -176,13 +177,13 @@ export function generateRow(deviceId: Uint8Array, baseVersion: number, row: numb
 }
 
 /** Clip `delta` and return its payload. A delta whose norm is not finite counts as zero. */
-export function randomizeDelta(
+export function* randomizeDelta(
   delta: number[],
   privacy: PrivacyParameters,
   deviceId: Uint8Array,
   baseVersion: number,
   random: RandomSource,
-): Uint8Array {
+): Steps<Uint8Array> {
   const { epsilon, clipNorm } = privacy;
   const isGaussian = MECHANISMS[privacy.mechanism] === "gaussian";
   const norm = Math.hypot(...delta);
@@ -195,9 +196,11 @@ export function randomizeDelta(
     );
   }
   const codewordCount = computeCodewordCount(epsilon);
-  const alignments = Array.from({ length: codewordCount / 2 }, (_, row) =>
-    computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta),
-  ).flatMap((alignment) => [alignment, -alignment]);
+  const alignments = [];
+  for (let row = 0; row < codewordCount / 2; row++) {
+    const alignment = computeDotProduct(generateRow(deviceId, baseVersion, row, delta.length), unitDelta);
+    yield void alignments.push(alignment, -alignment);
+  }
   const unitNorm = Math.hypot(...unitDelta);
   const isNegated = drawUniform(random) < (1 - unitNorm) / 2;
   const bestIndex = alignments.indexOf(Math.max(...alignments)) ^ Number(isNegated);
