@@ -114,7 +114,7 @@ build/release-%/installed:
 	sed -n 's/^    "\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml >.venv-lowest/constraints.txt
 	grep -E '^(hypothesis|pytest)' constraints.txt >>.venv-lowest/constraints.txt
 	.venv-lowest/bin/pip install --quiet --constraint .venv-lowest/constraints.txt --editable . \
-		hypothesis pytest-asyncio pytest-timeout pytest-xdist
+		hatchling hypothesis pytest-asyncio pytest-timeout pytest-xdist
 	touch $@
 
 .venv/bin/pip:
