@@ -36,11 +36,11 @@ def test_fields_round_trip_whether_or_not_the_sample_has_them(items):
     assert measure_round_trip(items, create_dictionary(items[1:] * 2)) > 0
 
 
-def test_held_out_items_take_a_tenth_of_their_text():
+def test_held_out_items_take_a_tenth_of_their_text_beside_the_16_bytes_of_an_image_hash():
     catalog = SyntheticCatalog(CatalogConfig(item_count=3000), seed=1)
     items = list(map(get_display_fields, catalog.create_items()))
     text_length = sum(len("".join(each[:6])) for each in items) / len(items)
-    assert measure_round_trip(items[1::2], create_dictionary(items[::2])) < text_length / 10
+    assert measure_round_trip(items[1::2], create_dictionary(items[::2])) < (text_length - 32) / 10 + 16
 
 
 @pytest.mark.parametrize(("first_code_point", "alphabet_size"), [(97, 26), (0x430, 32), (0x4E00, 20_000)])

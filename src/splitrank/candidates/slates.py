@@ -41,7 +41,6 @@ MAX_INLINE_RELATED_COUNT = 2
 EXPLORATION_GROUP_SIZE = 2
 NEW_ITEM_EXPOSURE = 1.6  # The new items' share of slates, over their share of the catalog.
 MAX_NEW_ITEM_COUNT = 192
-_MIN_NEW_GROUP_SIZE = 4
 # At a time, all devices share this many groups of new and of explored items, so that they stay cached.
 _WINDOW_GROUP_COUNT = 32
 _WINDOW_SECONDS = 60
@@ -83,6 +82,7 @@ def _decode_pages(table: Table) -> PageSets:
 
 class SlateBuilder:
     _max_inline_group_bytes = 100_000
+    _min_new_group_size = 4  # They share the overhead of a table.
 
     def __init__(self, library: RegionLibrary, counts: CatalogCounts) -> None:
         self._library = library
@@ -126,7 +126,7 @@ class SlateBuilder:
         self._new_range_key = counts.first_new_item_number + int(np.log1p(new_count) / np.log(1.25))
         new_share = min(NEW_ITEM_EXPOSURE * new_count / max(counts.item_count, 1), 0.5)
         mean_count = min(PAGE_SIZE * new_share / (1 - new_share), MAX_NEW_ITEM_COUNT)
-        self._new_group_size = min(max(int(np.ceil(mean_count)), _MIN_NEW_GROUP_SIZE), new_count)
+        self._new_group_size = min(max(int(np.ceil(mean_count)), self._min_new_group_size), new_count)
         self._new_group_threshold = int(2**32 * mean_count / max(self._new_group_size, 1))
 
     def _discard_groups(self) -> None:
@@ -298,6 +298,7 @@ class CompactSlateBuilder(SlateBuilder):
     """Its groups are fields of a compact response, and have no separate scores."""
 
     _max_inline_group_bytes = 4500
+    _min_new_group_size = 1
 
     def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
         order = slots.argsort()

@@ -104,7 +104,8 @@ class ProtocolClient:
         self.packs = PackDownloads(options, read_record(records, PACK_SPENDING_KEY, PackSpending))
         self._pack_url = ""
         self._hiding_sync_count = 0  # Consecutive responses with hidden blocks.
-        self._accepts_compact = options.accepts_compact
+        self.supports_downloads = False  # Set by a runner.
+        self._is_compact_refused = False
         self._installer = Installer(records, options)
         if format_1_gateways := load_format_1_gateways(records):
             self.gateways.set_listed(format_1_gateways)
@@ -135,6 +136,11 @@ class ProtocolClient:
     def uses_datagrams(self) -> bool:
         return self.supports_datagrams and self._options.uses_datagrams
 
+    @property
+    def _accepts_compact(self) -> bool:
+        setting = self._options.accepts_compact
+        return (self.supports_downloads if setting is None else setting) and not self._is_compact_refused
+
     def has_ticket(self) -> bool:
         return self.uses_datagrams and self.tickets.has_ticket()
 
@@ -144,7 +150,7 @@ class ProtocolClient:
             self._log_error(REVOCATION_MESSAGE, logging.ERROR)
         if not self.scheduler.is_in_session:
             self.tickets.delete_exposed()
-            self._accepts_compact, self.packs.cdn_failure_count = self._options.accepts_compact, 0
+            self._is_compact_refused, self.packs.cdn_failure_count = False, 0
             self.scheduler.start_session()
             if self.scheduler.is_sync_pending():
                 self.gateways.reset_order()
@@ -489,7 +495,7 @@ class ProtocolClient:
             self._finish_upload(sent, self.uploader.queue.remove_upload(sent.upload_id))
             self._observer.on_upload_refusal(sent.upload_id, refusal)
         elif refusal.code == RefusalCode.MALFORMED and self._accepts_compact:
-            self._accepts_compact = False  # The gateway may be of release 0.2.0.
+            self._is_compact_refused = True  # The gateway may be of release 0.2.0.
             self._list_packs(())
             self.scheduler.record_failure(sent.attempt)
         elif refusal.code == RefusalCode.INVALID_TOKEN:

@@ -47,6 +47,8 @@ class DeviceOptions:
     max_library_item_count: int = MAX_SLOT_COUNT
     max_library_bytes: int = 4_200_000  # Of records. With SQLite's overhead, the file stays under 5 MB.
     uses_datagrams: bool = True  # False sends every request over HTTPS.
+    # Compact syncs need a transport that handles `Request.download`. By default, only the runners use them.
+    accepts_compact: bool | None = None
     metered_daily_pack_bytes: int = 4_000_000  # The default allows two whole libraries.
     observer: Observer = Observer()  # noqa: RUF009
     clock: Clock = Clock()  # noqa: RUF009
@@ -54,7 +56,6 @@ class DeviceOptions:
     # For simulators and offline evaluation:
     secret_random_source: Random = OS_RANDOM  # For noise, identifiers and nonces. Any other voids privacy.
     max_feature_schema: int = FEATURE_SCHEMA  # Act as an older app, which cannot run later models.
-    accepts_compact: bool = False  # False syncs like release 0.2.0, without packs.
     keeps_items: bool = True  # False follows the protocol with only a cursor, and has no tiles.
     stores_items: bool = True  # False keeps them only in memory, which halves the time of an install.
     initial_cache: Cache | None = None  # Share another device's cache instead of loading one from storage.

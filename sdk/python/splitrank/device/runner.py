@@ -36,6 +36,7 @@ class ClientRunner:
     ) -> None:
         if has_fixed_training_time:
             client.run_training = self._train_in_fixed_time
+        client.supports_downloads = True
         client.supports_datagrams = transport.supports_datagrams
         self._client = client
         self._transport = transport
