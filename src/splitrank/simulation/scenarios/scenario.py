@@ -30,6 +30,7 @@ from splitrank.simulation.virtual.machines import start_operator_process
 
 _TIMEOUT_SECONDS = 900.0
 _COMMAND_TIMEOUT_SECONDS = 300.0  # From the repair of the last fault.
+_COMMAND_GAP_SECONDS = (0.01, 0.1, 0.5, 3.0)
 _SETTLING_SECONDS = 4.0
 _LOSS_MARGIN_SECONDS = 8.0  # For the lag of a surviving disk, and that of the harness's observations.
 # For each fault in which the operator accepts data loss, the keys that must survive it. Nodes keep the access
@@ -106,9 +107,10 @@ class _Scenario:
 
         end_time = get_true_time() + self._workload.run.duration_s
         while get_true_time() < end_time:
-            await asyncio.sleep(rng.expovariate(0.45))
-            nodes = [node for node in faults.cluster.store_nodes if node.is_running]
-            for node in rng.choices(nodes, k=rng.randint(1, 3)) if nodes else ():
+            # Most commands start while the previous one is running.
+            await asyncio.sleep(rng.expovariate(1 / rng.choice(_COMMAND_GAP_SECONDS)))
+            if nodes := [node for node in faults.cluster.store_nodes if node.is_running]:
+                node = rng.choice(nodes)
                 command = functools.partial(run_command, rng.choice(selected), node.config)
                 processes.append(start_operator_process(node, command))
         return processes
