@@ -83,7 +83,7 @@ async def reseed_follower(group, *, commits_whole_log):
         if commits_whole_log
         else mock.patch.object(member, "read_log", return_value=None)
     ):
-        await member.reseed_group()
+        await member.reseed_group(may_lose_writes=False)
     await group.start(follower)
     return await group.store.get_value("key") is None
 

@@ -7,12 +7,16 @@ import pytest
 from fixtures.waiting import wait_until
 from splitrank.admin.operator import open_operator
 from splitrank.catalog.item import CatalogItem
+from splitrank.cluster.etcd.recovery import recover_groups
 from splitrank.cluster.etcd.status import fetch_member_statuses
+from splitrank.environment.virtual.runner import get_current_process
+from splitrank.membership.connections import open_stores
 from splitrank.membership.probes import is_gateway_ready
 from splitrank.simulation.server_faults.injector import FaultNotExercisedError
 from splitrank.simulation.server_faults.procedures import retry_while_unavailable
 from splitrank.simulation.virtual.machines import VirtualFaults, list_node_processes
 from splitrank.simulation.workload import TimelineEvent
+from splitrank.store.interface import StoreUnavailableError
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual_time]
 
@@ -57,6 +61,24 @@ async def test_store_that_waits_for_a_lost_machine_is_recovered_by_the_override(
     await wait_until(lambda: faults.records[-1].kind == "store_override" and faults.records[-1].end_time)
     assert [len(record.node_names) for record in faults.records] == [2, 2]
     assert not await is_training_enabled(operator)
+
+
+async def test_recovery_does_not_commit_a_write_that_the_lost_majority_has_replaced(faults, operator):
+    states = [status.state for status in await fetch_member_statuses(operator.config)]
+    others = list(faults.machines)
+    leader = others.pop(states.index("leader"))
+    store, other_store = [(await open_stores(each.node.config)).control for each in (leader, others[0])]
+    assert await store.commit(expected={}, puts={"key": b"shared"})
+    for machine in others:
+        hosts = leader.node.config.address.host, machine.node.config.address.host
+        get_current_process().network.block_counts.update([hosts, hosts[::-1]])
+    with pytest.raises(StoreUnavailableError):
+        await store.commit(expected={}, puts={"key": b"unacknowledged"})
+    await retry_while_unavailable(lambda: other_store.commit(expected={}, puts={"key": b"acknowledged"}))
+    for machine in others:
+        await machine.destroy()
+    await recover_groups(leader.node.config, 120)
+    assert await store.get_value("key") == b"shared"
 
 
 async def test_permanent_loss_of_a_minority_needs_no_override_and_that_of_a_majority_is_refused(

@@ -201,16 +201,17 @@ class EtcdProcess:
             }
         )
 
-    async def reseed_group(self, *, may_lose_writes: bool) -> None:
+    async def reseed_group(self, *, may_lose_writes: bool, last_index: int = 0) -> None:
         """Make this stopped member its group's only one, and set the write barrier over a private socket.
 
         Until others have joined, a write would be acknowledged with a single copy.
+        The entries after `last_index`, if it is given, are discarded.
         """
         name = self._config.name
         may_lose_writes |= self.is_reseed_unfinished and bool(self._reseed_marker_path.read_bytes())
         write_atomically(self._reseed_marker_path, b"lossy" * may_lose_writes)
         if log := await self.read_log():
-            await asyncio.to_thread(commit_whole_log, self.directory, log.position[1])
+            await asyncio.to_thread(commit_whole_log, self.directory, last_index or log.position[1])
         with tempfile.TemporaryDirectory(prefix="splitrank-") as socket_directory:
             flags = {
                 # etcd takes a socket's name from the URL's host and port, relative to its directory.
