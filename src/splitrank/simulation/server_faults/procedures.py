@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import shutil
 from collections.abc import Awaitable, Callable, Sequence
@@ -14,6 +15,8 @@ from splitrank.cluster.etcd.decision_table import OVERRIDE_COMMAND
 from splitrank.cluster.etcd.recovery import check_recovery_finished, recover_groups
 from splitrank.cluster.etcd.status import fetch_member_statuses
 from splitrank.cluster.launcher import LocalCluster, LocalNode
+from splitrank.cluster.node_changes import remove_store_node
+from splitrank.config.node import ConfigError
 from splitrank.environment import get_monotonic_time, get_unix_time
 from splitrank.errors import SplitRankError
 from splitrank.runtime.secrets import SecretFiles
@@ -153,3 +156,8 @@ class Procedures:
                     files.topology.unlink(missing_ok=True)
                     if machine.saved_topology:
                         files.topology.write_bytes(machine.saved_topology)
+        for config in (machine.node.config for machine in self._machines if machine.is_lost):
+            with contextlib.suppress(ConfigError):  # The saved files do not list it.
+                await retry_while_unavailable(
+                    functools.partial(remove_store_node, self._cluster.config, config.name)
+                )
