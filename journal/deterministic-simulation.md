@@ -1,0 +1,92 @@
+# Deterministic simulation
+
+## Problem
+
+Fault tests used real processes and clocks. A run took minutes, and a failure could not be replayed. The defects of release 0.2.0
+were mostly in combinations of procedures, such as a restore after a replacement, that no test had paired.
+
+## Where to cut
+
+| Option | Edits in the server | What runs | Result |
+|---|---|---|---|
+| Patch `time`, `os.urandom` and asyncio; one loop; a map as the store | None | Services as tasks | A prototype took 7 CPU seconds for 930 s. All nodes share a clock, a "kill" is a cancellation that runs cleanup code, and no supervisor runs |
+| Pass an `Environment` to each constructor | Most signatures | The same | Not built |
+| **A context variable for the clock and randomness, and one event loop for each process** | One name at each call site | Unmodified supervisors, children and commands | Chosen. Three idle nodes take 34 ms of CPU for each second |
+
+asyncio already reaches sockets, threads, signals and child processes through the running loop, so none of those call sites changed.
+A suspension holds a loop's callbacks, and a kill drops them.
+
+etcd is replaced below gRPC by a model that takes its flags and writes its log format. The real client, the decision table and the
+log reader therefore run, and an old disk is a copied directory. The model passes `tests/store/test_contract.py`. Its Raft messages are
+lost or delivered at once, and it has no snapshots, lease expiry or alarms. A power loss drops only etcd's commit index.
+
+## Cost
+
+The aim was 1 to 2 CPU seconds for a seed. It is missed: 200 seeds averaged 6.1 s for 64 s of virtual time, on a host whose load was
+twice its core count. The profile is flat, and most of it is the nodes' own polling: control processes 20%, supervisors 19%, the etcd model 16%,
+gateways 13%, the fleet and the checks 11%, followers 8%, the network 7%. Without supervisors and the model, a seed would still take over
+half of that, and would find none of the recovery defects. Shortening the faults' interval from 40 s to 24 s cut the mean run from 82 s to 64 s.
+
+## Sources of different traces
+
+| Source | Remedy |
+|---|---|
+| asyncio iterates over sets of tasks, which hash by address | Tasks hash by creation order |
+| A frozen msgspec struct's hash varies between processes, whatever `PYTHONHASHSEED` is | Two sets of blob references are no longer iterated |
+| A task with an empty `Context` read the system's randomness | Each loop sets its `Environment` in any given context |
+| A gateway's weight followed the host's core count | A virtual process has one core |
+| Garbage collection runs finalizers | It is off during a run |
+| String hashes, the vector code of NumPy, OpenBLAS and glibc, and the user's name | Seeds run in child interpreters that pin them |
+
+The second to fourth were found by comparing two runs' callbacks. Traces were compared on one machine only, with other core sets,
+hash seeds, time zones, users and preceding seeds.
+
+## Reverted fixes
+
+`python -m benchmarks.reverted_fixes` restores each defect of 0.2.0 by a small edit. No check was written for one of them. To save
+time, these runs took only the seeds whose drawn faults or commands are relevant, in order. The numbers are those of commit 17749f2,
+where each failing seed passes with the fix.
+
+| Defect | First failing seed | Relevant seeds run | Violation |
+|---|--:|--:|---|
+| An erased device gets no syncs | 3 | 1 | A device that nobody revoked is refused |
+| A recovery reuses receipts and version numbers | 24 | 2 | A ready gateway serves a lower revision than was acknowledged |
+| A recalled item returns with the next file | 24 | 3 | An acknowledged change is gone |
+| A restore revives a revoked credential | 36 | 2 | The admin API accepts it |
+| After a replacement, empty nodes wait for the removed one | 86 | 4 | The cluster does not recover |
+| An import overrides a concurrent change that leaves the stored item as it is | Not found | 30 | |
+| A restore drops the backup's access records after a change to the empty store | Not found | 18 | |
+
+The last two need a particular command within a window of about a second. Starting commands at random points of each other's
+execution did not expose the first of them either.
+
+## New defects
+
+1. **A suspended import replayed a removal that a later import had overridden**, which no serial order explains. An import now advances the
+   journal positions of those that wait.
+2. **`store recover` reported lost uploads as counted.** An isolated leader held an uncommitted batch 5. The majority acknowledged
+   another batch 5, and was lost. The recovery committed the survivor's whole log, so the majority's receipts named a batch that existed.
+   With a majority absent, the recovery now ends the log at the commit index that etcd reported after it lost its leader.
+
+   **One case remains.** A survivor whose supervisor has restarted has no such report, and the commit index on its disk trails the last
+   acknowledged write. Its recovery keeps the whole log, so the last batch of a shard, or the last version, may differ from the one that
+   the majority acknowledged. Cutting at the saved index would instead lose an acknowledged write that the disk holds. A receipt that
+   names its batch's content would avoid both for uploads.
+
+## What stays
+
+`tests/admin/interleavings` stays. It suspends each operation at each store call, across days of retention, blob collection and
+competing restores, none of which a seed of one minute reaches.
+
+## The simulator's lag
+
+`workloads/simulator-lag.toml` has 1M items and one simulator process. The host's load was 2 to 4 times its core count, so these are upper bounds.
+
+| Clients | Lag p99 | Share of a core |
+|---|--:|--:|
+| 5,000 light | 8.1 ms | 0.36 |
+| 300 full | 137 ms | 0.53 |
+
+Full clients miss the aim of 10 ms. Replaying their callbacks' CPU times through one queue, which excludes waiting for a core, gives 77 ms.
+Viewports take about 3 ms each and 30% of the time. Another 6% is in steps of over 10 ms, mostly the SDK's installs and training, which a phone runs on
+a background thread. A p99 of 10 ms needs those steps to be preemptible, or fewer full clients in a process. Neither was built.
