@@ -19,7 +19,7 @@ tickets, exchange and transport.
 | 1 | **A device never syncs** on a path that drops full-size datagrams | Any part, even the short last one, marked UDP as working and postponed the HTTPS probe | 5,377 datagrams and no HTTPS attempt in a virtual hour | Fixed: only a whole sync counts |
 | 2 | **A CDN chooses the next sync's key.** On the path, it could then read the token and forge responses | The client took tickets from any HTTP response, including a pack's | Reproduced in Python | Fixed |
 | 3 | Junk or duplicates extend an attempt without end | After one authentic part, every datagram counted as progress | Reproduced in Python | Fixed |
-| 4 | An observer links a device's Wi-Fi and cellular addresses (RFC 9000, 8.1.3; the draft's "Unlinkability") | An unanswered ticket was sent again on the next network | Reproduced in Python | Fixed in Python |
+| 4 | An observer links a device's Wi-Fi and cellular addresses (RFC 9000, 8.1.3; the draft's "Unlinkability") | An unanswered ticket was sent again on the next network | Reproduced in Python | Fixed |
 | 5 | Below about 100 kbit/s, a response is sent up to four times into a full link (RFC 8085, 3.1.1 and 3.1.4) | The first repair timer was half a round trip, and fired between parts | Reading | The timer is now a whole round trip |
 | 6 | A validated address gets 111 times a request's bytes, outside the device's limits (RFC 9000, 8.1.4) | A repair needed no token or padding, and its mask could name no real part | Reading | Fixed: at most 30 times |
 | 7 | Junk with the highest `kind` displaces real syncs, and the drops then make the gateway refuse probes | Priority is decided before authentication | Reading | **Open**, and stated in the threat model |

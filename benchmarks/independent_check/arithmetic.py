@@ -12,7 +12,7 @@ import numpy as np
 
 from benchmarks.independent_check.wire import get_device_id
 
-_LINEAR_COUNT = 171
+_WEIGHT_COUNT = 171
 _QUANTILES = np.array([round(32 * NormalDist().inv_cdf((byte + 0.5) / 256)) for byte in range(256)])
 _EXPECTED_MAXIMA = [None, 0.7979, 1.1284, 1.4647, 1.7834, 2.0772, 2.3471, 2.5961, 2.8276]
 _VECTOR_INDEXES = [8, 20, 21, 22, 32, 33]
@@ -25,8 +25,8 @@ _MODEL_PAGE = Path(__file__).parents[2] / "docs" / "contributor/model.md"
 def _read_feature_table():
     """Return the priors and the weights' lower and upper bounds, as the manual states them."""
     prior, bounds = (
-        np.zeros(_LINEAR_COUNT),
-        {">=": np.full(_LINEAR_COUNT, -64.0), "<=": np.full(_LINEAR_COUNT, 64.0)},
+        np.zeros(_WEIGHT_COUNT),
+        {">=": np.full(_WEIGHT_COUNT, -64.0), "<=": np.full(_WEIGHT_COUNT, 64.0)},
     )
     row_pattern = r"^\| (\d+)-?(\d*) \|.*\| ([-\d., ]+?)(?: each)? \|([^|]*)\|$"
     for first, last, values, limits in re.findall(row_pattern, _MODEL_PAGE.read_text(), re.MULTILINE):
@@ -43,36 +43,15 @@ def _read_feature_table():
 _PRIOR, _LOWER_BOUNDS, _UPPER_BOUNDS = _read_feature_table()
 
 
-@cache
-def _get_priors(dimensions):
-    """Return each weight's prior by name, in order. A linear weight's name is its index."""
-    unit_count, anchor_count, skip_count, _ = dimensions or (0, 0, 0, 0)
-    priors = dict(enumerate(_PRIOR))
-    for unit in range(unit_count):
-        stream = hashlib.shake_128(b"splitrank unit" + bytes([unit])).digest(12)
-        priors |= {
-            ("input", unit, index): np.float32((byte - 127.5) / 192) for index, byte in enumerate(stream)
-        }
-    for kind, count in (("anchor", anchor_count), ("skip", skip_count)):
-        priors |= {(kind, index, unit): 0 for index in range(count) for unit in range(unit_count)}
-    return priors
-
-
-def _convert_values(values, source, target, defaults):
-    by_name = defaults | dict(zip(_get_priors(source), values, strict=True))
-    return np.array([by_name.get(name, 0) for name in _get_priors(target)], np.float64)
-
-
-def compute_initial_weights(dimensions=()):
-    return np.array([*_get_priors(dimensions).values()], "<f4").tobytes()
+def compute_initial_weights():
+    return np.array([_FIRST_VERSION_WEIGHTS.get(*each) for each in enumerate(_PRIOR)], "<f4").tobytes()
 
 
 def _compute_codeword(upload, model):
     row, is_negated = divmod(upload.payload[0], 2)
     seed = b"splitrank codebook 1" + struct.pack("<I", upload.base_version) + get_device_id(upload.token)
     stream = hashlib.shake_128(seed + bytes([row])).digest(len(model.weights) // 4)
-    factor = 31 if any(model.dimensions[3:]) and get_device_id(upload.token)[0] % 4 == 0 else 1
-    return _QUANTILES[list(stream)] * (-factor if is_negated else factor)
+    return _QUANTILES[list(stream)] * (-1 if is_negated else 1)
 
 
 def _compute_scale(privacy):
@@ -92,10 +71,8 @@ def move_to_feature_space(model, feature_space):
 
 def compute_weights(manifest, manifests, deltas):
     """Return the training weights and optimizer state that `manifest` must have if it counted `deltas`."""
-    dimensions = manifest.model.dimensions
     if manifest.kind == "initial":
-        weights = [_FIRST_VERSION_WEIGHTS.get(*each) for each in _get_priors(dimensions).items()]
-        return np.array(weights, "<f4").tobytes(), b""
+        return compute_initial_weights(), b""
     if manifest.kind == "rollback":
         return manifests[manifest.source_version].model.weights, b""
     parent = manifests[manifest.parent_version]
@@ -105,37 +82,29 @@ def compute_weights(manifest, manifests, deltas):
         return move_to_feature_space(
             parent.model._replace(weights=state.weights), manifest.model.feature_space
         ), b""
-    if manifest.kind == "shape":
-        weights = _convert_values(weights, parent.model.dimensions, dimensions, _get_priors(dimensions))
-        return weights.astype("<f4").tobytes(), b""
     if not deltas:
         return state.weights, state.optimizer_state
     learning_rate, weight_decay, buffer_size, annealing_rate, max_divisor = manifest.update_rule[:5]
-    lag_tolerance, *max_step_sizes, validated_decay = manifest.update_rule[5:]
+    lag_tolerance, max_step_size, _, validated_decay = manifest.update_rule[5:]
     (divisor,) = struct.unpack("<d", state.optimizer_state) if state.optimizer_state else (1.0,)
     total, weighted_count, validated_count = np.zeros(len(weights)), 0.0, 0.0
     for base in sorted({delta.base_version for delta in deltas}, reverse=True):
         model = manifests[base].model
         codewords = [_compute_codeword(each, model) for each in deltas if each.base_version == base]
         discount = min(lag_tolerance * divisor / (1 + manifest.parent_version - base), 1)
-        integer_sum = _convert_values(sum(codewords), model.dimensions, dimensions, {})
-        scale = _compute_scale(model.privacy) / (8 if any(model.dimensions[3:]) else 1)
-        total += (discount * scale) * integer_sum
+        total += (discount * _compute_scale(model.privacy)) * sum(codewords)
         weighted_count += discount * len(codewords)
         validated_count += discount * sum(each.base_version == base and each.kind == 0 for each in deltas)
     count, step = max(len(deltas), buffer_size), learning_rate * total
-    priors = np.frombuffer(compute_initial_weights(dimensions), "<f4")
-    step -= (weight_decay * weighted_count) * (weights - priors)
+    step -= (weight_decay * weighted_count) * (weights - _PRIOR.astype("<f4"))
     step -= (validated_decay * validated_count) * (weights - np.frombuffer(parent.model.weights, "<f4"))
-    for part, limit in zip(np.split(step, [_LINEAR_COUNT]), max_step_sizes, strict=True):
-        if part.any():
-            size = math.sqrt(math.fsum((part / (count * divisor)) ** 2) / len(part))
-            gains = (
-                limit * weighted_count / len(deltas) / size,
-                weighted_count * divisor / (1000 * max_divisor),
-            )
-            part *= max(min(gains), 1)
-    weights = np.clip(weights + step / (count * divisor), -64, 64)
-    weights[:_LINEAR_COUNT] = np.clip(weights[:_LINEAR_COUNT], _LOWER_BOUNDS, _UPPER_BOUNDS)
+    if step.any():
+        size = math.sqrt(math.fsum((step / (count * divisor)) ** 2) / len(step))
+        gains = (
+            max_step_size * weighted_count / len(deltas) / size,
+            weighted_count * divisor / (1000 * max_divisor),
+        )
+        step *= max(min(gains), 1)
+    weights = np.clip(weights + step / (count * divisor), _LOWER_BOUNDS, _UPPER_BOUNDS)
     divisor = min(divisor + (annealing_rate * weighted_count) / count, max_divisor)
     return weights.astype("<f4").tobytes(), struct.pack("<d", divisor)
