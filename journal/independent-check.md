@@ -7,6 +7,7 @@ uses the product only to start nodes, issue tokens, act as the operator and run 
 ```sh
 python -m benchmarks.independent_check      # 1, 3 and 5 nodes, about 25 minutes; etcd must be on PATH
 python -m benchmarks.independent_check --nodes 3 --faults overlapping --seed 4
+python -m benchmarks.independent_check --release build/release-0.2.0/source   # adds that release's SDKs
 python -m benchmarks.independent_check.hostile_server   # both SDKs, about 8 minutes, as root on Linux
 ```
 
@@ -35,15 +36,20 @@ The seed fixes the order of the faults, not their timing. `arithmetic.py` reads 
 | A request holds only earlier responses' fields or a queued upload's single byte; a queued upload is never dropped | README 5 | `device_requests` |
 | At most two uploads a day, across kills, restores and wrong clocks | protocol.md | `budget` |
 | No upload without consent, across kills and restores | privacy.md | `consent` |
+| The weights that rank change only by a release or a justified decision of the gate | model.md | `validated_weights` |
+| Only the cohort gets a candidate, and a device reports once in a round | model.md | `cohorts` |
+| Datagrams keep the limits of size and amplification, and repeat no nonce or ticket | datagrams.md | `datagrams` |
+| A pack matches its digest on every gateway, also when resumed, and stays within the device's limit | packs.md | `packs` |
+| A new epoch revives no revoked credential | recovery.md | `credentials` |
 | Within the stated assumptions, the cluster recovers without the operator | guarantees.md | `recovery` |
 
 ## Method
 
-160 protocol clients upload without pause, each request to a random gateway. They add concurrent duplicates,
+160 protocol clients upload without pause, each request to a random gateway by POST, WebSocket or datagrams. They add concurrent duplicates,
 conflicting payloads, invalid payloads and retries of uploads of any age. Most acknowledged uploads are never sent
 again, so a retry cannot conceal a loss. Twelve real devices are killed immediately before or after commits, lose
 responses, go offline, are restored from backups, withdraw consent and have their clocks moved. Eight library clients sync
-after gaps of up to a minute, change region and size limit, and lose blocks. Operators roll back, re-encode, reshape, publish,
+after gaps of up to a minute, change region and size limit, and lose blocks. Operators roll back, re-encode, publish,
 import, change items, erase devices and edit an experiment and a campaign throughout. A day lasts 12 s, so retention and the privacy budget
 cycle many times.
 
@@ -53,12 +59,14 @@ Each fault begins right after an acknowledgment or the first sight of a version:
 - Empty and old disks on a minority: alone, beside lagging nodes, and beside nodes removed for absence. In the last
   two, the lagging and the damaged nodes return first, as a majority without the latest writes.
 - **Overlapping faults**: for 30 s every node fails repeatedly and independently, without waiting for recovery.
-- Backup, loss of every disk, and restore, with a second restore and two other commands suspended across it.
-- SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a reshape.
+- Backup, loss of every disk, and restore, with a second restore and two other commands suspended across it. Depending on
+  the seed, the access records are lost too, or a lagging survivor runs `store recover` instead.
+- One process of each kind stays suspended until its supervisor replaces it.
+- SIGSTOP of a real `rollback`, `import`, `reencode` or `publish` at a random point, across two re-encodings and a publication.
 - Gateway nodes that join, drain and die. `store add-node`, `replace-node` and `remove-node`, each suspended and repeated,
   with every node killed during the change.
 
-Sensitivity is tested twice. Every passing run plants 40 violations in its own history, one at a time, and the named
+Sensitivity is tested twice. Every passing run plants 57 violations in its own history, one at a time, and the named
 check must fail. And three defects were planted once in the product:
 
 | Planted defect | Checks that failed |
@@ -95,8 +103,8 @@ had since changed, and removals compared across a restore.
 ## Not covered
 
 - Network partitions, power loss, full or corrupt disks and overload; see `benchmarks/fault_campaign.py` and `workloads/`.
-- The Gaussian mechanism, the noise's distribution, the order of tiles and the arithmetic of item signals.
-- Under server faults, only the Python SDK runs, at its sans-I/O interface. The hostile server meets both SDKs' transports,
+- The Gaussian mechanism, the noise's distribution, the order of tiles, previews, recalls and the gain on a validation set.
+- Under server faults, only the Python SDK uploads, at its sans-I/O interface. Apps of both SDKs only sync. Gateways have no TLS. The hostile server meets both SDKs' transports,
   but without TLS, and TypeScript runs in Node with a storage of files, not in a browser.
 - Suspicions from reading that were not reproduced. Each needs a coincidence within about a second:
   - An old disk *copied* while its group was below its usual size, after a reseed or during two rebuilds, lists

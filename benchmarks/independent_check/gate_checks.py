@@ -1,7 +1,7 @@
 """The promises of "Validation" in docs/contributor/model.md. Each check yields its violations."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 
 import numpy as np
 
@@ -66,13 +66,16 @@ def check_cohorts(evidence):
             is_member = wire.is_in_cohort(sync.request.token, manifest.model)
             if model.candidate_weights != manifest.model.candidate_weights * is_member:
                 yield f"{sync.client} got a wrong candidate in version {model.version} (cohort: {is_member})"
-    report_counts = Counter(
-        (upload.token, base.model.cohort_seed)
-        for upload, outcomes in evidence.outcomes.items()
-        if upload.kind == 1 and (base := evidence.manifests.get(upload.base_version))
-        for status, _ in outcomes
-        if status == wire.COUNTED and base.model.candidate_weights
-    )
-    for (_, seed), count in report_counts.items():
-        if count > 1:
-            yield f"{count} comparisons of one device were counted in the round with the seed {seed.hex()}"
+    reports = defaultdict(list)
+    for upload, outcomes in evidence.outcomes.items():
+        base = upload.kind == 1 and evidence.manifests.get(upload.base_version)
+        if base and base.model.candidate_weights and any(status == wire.COUNTED for status, _ in outcomes):
+            reports[evidence.attempts[upload][0].client, base.model.cohort_seed].append(upload)
+    for (client, seed), uploads in reports.items():
+        attempts = [each for upload in uploads for each in evidence.attempts[upload]]
+        start, end = min(each.start for each in attempts), max(each.end for each in attempts if each.response)
+        erasure_count = sum(  # An erasure also removes the record of the device's report.
+            start < time < end and client in clients for time, clients in evidence.history.reinstatements
+        )
+        if len(uploads) > 1 + erasure_count:
+            yield f"{len(uploads)} comparisons of {client} were counted in the round of the seed {seed.hex()}"

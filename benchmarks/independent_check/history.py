@@ -46,6 +46,7 @@ class History:
     catalog_writes: list = field(default_factory=list)
     settings_writes: list = field(default_factory=list)
     erasures: list = field(default_factory=list)
+    reinstatements: list = field(default_factory=list)  # (start, clients), after each attempted erasure.
     faults: list = field(default_factory=list)
     suspensions: list = field(default_factory=list)  # (command, exit status) of each suspended command.
     restore: Restore | None = None

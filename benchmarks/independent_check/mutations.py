@@ -238,7 +238,11 @@ def _list_mutations(history):
     )
     comparison = upload._replace(kind=1, base_version=cohort_sync.response.model_version)
     comparisons = [attempt._replace(request=comparison._replace(upload_id=each)) for each in (b"a", b"b")]
-    yield gate_checks.check_cohorts, "second comparison", add_records("uploads", *comparisons)
+    yield (
+        gate_checks.check_cohorts,
+        "second comparison",
+        replace(add_records("uploads", *comparisons), reinstatements=[]),
+    )
     for name, exchange in {
         "amplification": DatagramExchange(False, [300], [(901, 1, b"", 0)]),
         "oversized datagram": DatagramExchange(True, [400], [(1201, 1, b"", 0)]),

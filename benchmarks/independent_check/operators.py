@@ -332,6 +332,7 @@ class Operators:
             await self._reinstate_devices(names)
 
     async def _reinstate_devices(self, names):
+        self._history.reinstatements.append((time.time(), names))
         while True:
             await asyncio.sleep(0.5)
             with contextlib.suppress(SplitRankError):

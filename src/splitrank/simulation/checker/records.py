@@ -96,7 +96,6 @@ class Exchange(Record):
     request_head: bytes = b""  # Request line and headers as sent. A sample is enough.
     response_head_size: int = 0
     is_corrupted: bool = False  # The device got other bytes than `response`. Implies `is_network_fault`.
-    held_seconds: float = 0.0  # Before `intended_time`, overload held the upload back for this long.
 
 
 class Train(Record):
