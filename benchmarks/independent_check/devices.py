@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import sys
 import time
+from dataclasses import replace
 from unittest import mock
 
 from benchmarks.independent_check import wire
@@ -59,6 +60,9 @@ class Phone:
         self._storage, self._clock = _KillingStorage(self._random), _WrongClock()
         self._backup, self._lineage, self._offline_until = None, 0, 0.0
         self._upload_ids, self._has_consent = set(), True
+        self._options = sdk.DeviceOptions(clock=self._clock)
+        if hasattr(self._options, "accepts_compact"):  # Release 0.2.0 lacks it.
+            self._options = replace(self._options, accepts_compact=region != "US")
         self._start_app()
 
     def _start_app(self):
@@ -70,7 +74,7 @@ class Phone:
                     token=self._token,
                     storage=self._storage,
                     has_consent=self._has_consent,
-                    options=self._sdk.DeviceOptions(clock=self._clock),
+                    options=self._options,
                 )
         self._record_queue()
 

@@ -32,13 +32,15 @@ ITEMS = [
 
 
 class Scenario:
-    def __init__(self):
+    def __init__(self, accepts_compact):
         self.clock, self.catalog = VirtualClock(), LocalCatalog(ITEMS)
         self.cluster = InMemoryCluster(self.clock, catalog=self.catalog)
         self.checker = PartChecker(
             RunSettings(start_time=0.0, end_time=30.0 * DAY_SECONDS, window_seconds=DAY_SECONDS)
         )
-        self.phone = RecordedPhone(0, self.checker, self.cluster, loss_fraction=0)
+        self.phone = RecordedPhone(
+            0, self.checker, self.cluster, loss_fraction=0, accepts_compact=accepts_compact
+        )
         self.items = {}
         self._record_change(ITEMS, [])
 
@@ -193,9 +195,13 @@ EXPECTED_CHECKS = {
 }
 
 
+@pytest.fixture(params=[False, True], ids=["plain", "compact"])
+def scenario(request):
+    return Scenario(accepts_compact=request.param)
+
+
 @pytest.mark.parametrize("disrupt", EXPECTED_CHECKS)
-def test_disruption_ends_in_the_right_tiles(disrupt):
-    scenario = Scenario()
+def test_disruption_ends_in_the_right_tiles(scenario, disrupt):
     disrupt(scenario, lambda *arguments: False)
     scenario.sync()
     assert scenario.list_wrong_tiles() == []
@@ -205,8 +211,7 @@ def test_disruption_ends_in_the_right_tiles(disrupt):
 
 
 @pytest.mark.parametrize(("disrupt", "expected_check"), EXPECTED_CHECKS.items())
-def test_checker_detects_the_mutation(disrupt, expected_check, monkeypatch):
-    scenario = Scenario()
+def test_checker_detects_the_mutation(scenario, disrupt, expected_check, monkeypatch):
     disrupt(scenario, lambda *arguments: monkeypatch.setattr(*arguments) or True)
     scenario.fill_library()
     assert set(scenario.list_failed_checks()) == {expected_check}
