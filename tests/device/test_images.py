@@ -62,8 +62,14 @@ def test_failed_image_gives_way_to_others_and_is_retried_later():
     files = {}
     prefetch_images(phone, files, 1)
     assert len(files) == 522 - len(failed_urls)
+    phone.sync_again()
+    assert failed_urls[-1] in phone.device.get_prefetch_urls(is_metered=False)
+    for url in phone.device.get_prefetch_urls(is_metered=False):
+        phone.device.record_failed_image(url)
+    phone.sync_again()
+    assert failed_urls[-1] not in phone.device.get_prefetch_urls(is_metered=False)
     phone.run_for(800)
-    assert failed_urls[-1] in phone.device.get_prefetch_urls()
+    assert failed_urls[-1] in phone.device.get_prefetch_urls(is_metered=False)
 
 
 def test_tiles_with_a_cached_image_are_preferred_and_the_others_are_marked():

@@ -22,7 +22,7 @@ IMAGE_SPENDING_KEY = "images"
 MAX_PREFETCH_COUNT = 300
 SLATE_PREFETCH_COUNT = 16  # Slates change at every sync, so the rest of the budget goes to the library.
 PREVIEW_BUDGET_SHARE = 7 / 8  # Of a day's bytes. A photo costs as much as 40 previews.
-RETRY_INSTALL_COUNT = 10  # A failed image is listed again after this many installs.
+RETRY_INSTALL_COUNT = 10  # Until an image is listed again; 1 after its first failure.
 
 
 class ImageSpending(Message, frozen=True):
@@ -56,6 +56,7 @@ class ImagePlanner:
         self._retry_counters: dict[
             str, int
         ] = {}  # The slate counter from which a failed URL is listed again.
+        self._failed_urls: set[str] = set()
         self._reserved_preview = _Reservation(True, 0)
         self._preview_mask: MaskArray | None = None
         self._retained_keys: NDArray[np.uint32] = np.zeros(0, np.uint32)
@@ -142,7 +143,8 @@ class ImagePlanner:
                 return [url] if is_cached and url not in self._sizes else []
             self._add_spending(reservation.is_metered, byte_count - reservation.byte_count)
             if not is_cached:
-                self._postpone_url(url)
+                self._postpone_url(url, RETRY_INSTALL_COUNT if url in self._failed_urls else 1)
+                self._failed_urls.add(url)
                 return []
             self._cached_bytes += byte_count - self._sizes.get(url, 0)
             self._sizes[url] = byte_count
@@ -173,8 +175,8 @@ class ImagePlanner:
             self.spending.unmetered_bytes + (0 if is_metered else byte_count),
         )
 
-    def _postpone_url(self, url: str) -> None:
-        self._retry_counters[url] = self._candidates.cache.state.slate_counter + RETRY_INSTALL_COUNT
+    def _postpone_url(self, url: str, install_count: int = RETRY_INSTALL_COUNT) -> None:
+        self._retry_counters[url] = self._candidates.cache.state.slate_counter + install_count
 
     def _get_mean_size(self) -> int:
         return max(self._cached_bytes // len(self._sizes), 1) if self._sizes else self._policy.max_image_bytes
