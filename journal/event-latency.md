@@ -9,7 +9,7 @@ to a campaign, and the first event after a sync scanned the neighbours of four a
 
 All figures are from a Zen 5 virtual machine whose other cores were overloaded. One build's median varied by a factor of 1.5 to 2
 between runs. Gains in µs are therefore from profiles with a timer around each function or line, which adds about 40%.
-**Every p99 target is still missed on this machine.**
+That work missed every p99 target on this machine.
 
 ## Roofline
 
@@ -74,6 +74,28 @@ an item or a popularity rewrites them: 320 KB for 40,000 items.
 Throttled Chromium cannot reach 100 ms while it reads the library first. A page that does nothing but read 2.9 MB from IndexedDB
 takes 81 ms with 715 records, and 50 ms with one. Ranking the first tiles from the slate and four blocks was estimated at 100 ms, and
 not built: a web shop starts the SDK at every return from a product page, where the rest of the library matters most.
+
+## With previews and packs
+
+The targets became a p99 of 1.5 ms in Python, 2 ms in Hermes and 10 ms in Chromium at 4x, where no task may exceed 50 ms and the
+first tile 200 ms. The host's load was 55 to 100 on 32 cores, so the figures below are the main thread's CPU time in a Chromium
+trace, without throttling, with builds alternating by page load. They compare builds, and are no latencies. The device held 23,296
+items and 40,000 previews. A session has 200 events, which start 500 ms after an install; each build ran four to six sessions.
+
+| Change | Its own gain, in ms of CPU |
+|---|---|
+| Whether a row has a picture is cached by row, and retrieval clears only the scratch entries that it wrote | Median 1.12 to 1.07, p99 2.49 to 2.39. The profile had promised 12%. |
+| 24 invented events in idle time | First event 3.2 to 1.5, p99 2.39 to 1.71. Before, 17 of the 20 slowest events were among a page's first 20. |
+| **Rejected:** 150 invented events | p99 1.82 |
+| IndexedDB is read 32 records at a time, with previews indexed in slices | Longest task while previews load: 24 to 12. The slices alone gained nothing, because one `getAll` deserialized 16 MB. |
+| The stored library is indexed in slices, separated by `scheduler.yield` | Longest task of the start: 25 to 15. The first tile costs 53 before and 56 after, which is within the noise. |
+| [Training in ten pauses](typescript-side-channels.md) | Longest task: 200 to 41 |
+
+**Not built:** writing a pack's records in several tasks. That commit belongs to the longest task of a fill, 16 to 21 ms, but a tab
+that is frozen in the middle would hold the transaction and block every other tab. A tab still adopts another's install in one task.
+
+Python takes 2.4 ms of CPU after a pause and 1.0 to 1.5 ms without one. Its profile is flat: 890 calls, of which the history's sums
+have 24%, the two tiles' fields 18%, retrieval 14% and scoring 11%. Nothing was changed, since removing any of them would not reach the target.
 
 ## Bundle
 

@@ -16,6 +16,10 @@ a session without taps and for 106 ms after one with 33. A server that streamed 
 The cost is 200 ms of CPU twice a day, while the feed is hidden. The randomizer's guarantee holds for any delta, so stopping
 early is safe. If a phone is so slow that one list and the solver take over 100 ms, the pause is 400 ms, which is visible.
 
+A page can also end a session while it is visible. It then pauses ten times for 40 ms, and starts no step in the second half of a
+pause. A step is one retrieval, a third of a list's features, one row of the curvature or one codeword. The margin for a step falls
+from 100 to 20 ms, and the CPU time doubles. Hidden and closing pages, Node and React Native keep the single pause.
+
 What remains is the app's own thread: a request can start a few milliseconds late while it ranks or draws tiles.
 
 ## Storage

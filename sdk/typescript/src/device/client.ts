@@ -1,16 +1,17 @@
 /** The protocol's entry point: sessions, the account, and the timer that starts each sync and upload. */
 
 import { getReportedFeatureSpace } from "./cache.js";
+import type { Pool } from "./candidates.js";
 import type { Feed } from "./feed.js";
 import { getDeviceId, parseToken } from "../protocol/messages.js";
 import { type DeviceOptions, checkBoolean, checkCount, resolveSettings } from "./options.js";
 import { Runner } from "./runner.js";
 import type { Attempt, Scheduler } from "./scheduler.js";
 import { areBytesEqual } from "../protocol/framing.js";
-import { DeviceState, drawIdentifier } from "./state.js";
+import { DeviceState, drawIdentifier, loadPool } from "./state.js";
 import { RecordStore, type Records } from "./storage.js";
 import { Syncer } from "./syncer.js";
-import { getMonotonicTime, startTimer } from "./timing.js";
+import { getMonotonicTime, runInSlices, startTimer, yieldThread } from "./timing.js";
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
 const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.
@@ -34,10 +35,10 @@ export class ProtocolClient {
   private isTokenOutdated = false; // Another tab has logged its shopper out.
   private cancelTimer?: () => void;
 
-  private constructor(options: DeviceOptions, store: RecordStore) {
+  private constructor(options: DeviceOptions, store: RecordStore, pool: Pool) {
     const token = parseToken(options.token);
     const settings = resolveSettings(options);
-    this.state = new DeviceState(store, token, settings);
+    this.state = new DeviceState(store, token, settings, pool);
     this.runner = new Runner(this.state, options, () => this.poll());
     this.scheduler = this.runner.scheduler;
     this.slateCounter = this.state.cache.slateCounter;
@@ -54,7 +55,9 @@ export class ProtocolClient {
     const store = RecordStore.getInstance(options.storage);
     return store.runExclusive(async () => {
       await store.load();
-      const client = new ProtocolClient(options, store);
+      const pool = await runInSlices(loadPool(store.records), yieldThread);
+      await yieldThread();
+      const client = new ProtocolClient(options, store, pool);
       if (hasConsent !== client.state.account.hasConsent) client.state.changeAccount({ hasConsent });
       client.adoptIdentity();
       void client.saveAccount(); // It also reserves the history's space before there is any behaviour.

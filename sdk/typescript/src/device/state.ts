@@ -2,7 +2,7 @@
 
 import { decodeBehaviour, encodeBehaviour } from "./behaviour.js";
 import { encodeCacheChanges, loadCache } from "./cache-records.js";
-import { type Cache, EMPTY_CACHE, removePersonalization } from "./cache.js";
+import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
 import { PreviewCache } from "./previews.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
@@ -33,7 +33,7 @@ import {
   readRecord,
 } from "./storage.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
-import { SYSTEM_CLOCK, getUnixTime, runSteps } from "./timing.js";
+import { SYSTEM_CLOCK, type Steps, getUnixTime, runSteps } from "./timing.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;
@@ -55,6 +55,12 @@ export interface StateUpdate {
 
 export const drawIdentifier = () => Math.floor(Math.random() * 2 ** 32);
 
+export function* loadPool(records: Records, previous?: Pool): Steps<Pool> {
+  const cache = loadCache(records);
+  yield;
+  return yield* createPool(cache, getUnixTime(), previous, decodeOrders(records.orders, cache.blocks));
+}
+
 export class DeviceState {
   readonly images: ImagePlanner;
   readonly feed: Feed;
@@ -73,6 +79,7 @@ export class DeviceState {
     readonly store: RecordStore,
     public token: Uint8Array,
     { privacyLimits, imagePolicy }: Settings,
+    pool: Pool, // From `loadPool`.
   ) {
     const { records } = store;
     const deviceId = getDeviceId(token);
@@ -95,7 +102,7 @@ export class DeviceState {
     this.queue = readRecord(records, "uploads", UploadQueue) ?? { deviceId, queued: [], receipts: [] };
     this.storedAccount = { deviceId: this.queue.deviceId, hasConsent: true, historyId: 0, trainingId: 0 };
     if (format < STORAGE_FORMAT) this.unsavedAccount = {};
-    this.adoptChanges(records);
+    this.adoptChanges(records, pool);
     // After a restore from a backup, the logged events may have been uploaded since.
     if (!records[BUDGET_KEY]) this.feed.changeBehaviour(() => ({ log: [] }));
     store.subscribers.add(this.adoptChanges);
@@ -201,7 +208,7 @@ export class DeviceState {
     if (historyId !== this.feed.behaviour.historyId) this.feed.reset(historyId);
   }
 
-  private readonly adoptChanges = (changes: Records): void => {
+  private readonly adoptChanges = (changes: Records, pool?: Pool): void => {
     const { historyId, trainingId } = this.storedAccount;
     this.storedAccount = readRecord(changes, "account", Account) ?? this.storedAccount;
     this.queue = readRecord(changes, "uploads", UploadQueue) ?? this.queue;
@@ -209,11 +216,8 @@ export class DeviceState {
     this.budget = readRecord(changes, BUDGET_KEY, Budget) ?? this.budget;
     this.applyAccount();
     this.images.storedSpending = readRecord(changes, "images", ImageSpending) ?? this.images.storedSpending;
-    if (this.cache === EMPTY_CACHE || changes.cursor) {
-      const cache = loadCache(this.store.records);
-      const orders = decodeOrders(this.store.records.orders, cache.blocks);
-      this.installPool(runSteps(createPool(cache, getUnixTime(), this.feed.pool, orders)));
-    }
+    if (pool || changes.cursor)
+      this.installPool(pool ?? runSteps(loadPool(this.store.records, this.feed.pool)));
     const stored = changes[HISTORY_KEY] && decodeBehaviour(changes[HISTORY_KEY]);
     if (stored) this.feed.importBehaviour(stored);
     if (trainingId !== this.storedAccount.trainingId) this.feed.takeSession();
