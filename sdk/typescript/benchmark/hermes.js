@@ -54,5 +54,5 @@ async function runSteps({ options, fill, sessions }) {
 
 runSteps(input).then(
   (results) => print(JSON.stringify(results)),
-  (error) => print(error.stack),
+  (error) => (print(error.stack), quit()), // The device's timers would keep Hermes running.
 );
