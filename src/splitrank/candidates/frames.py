@@ -70,9 +70,7 @@ class Plan:
         self.first_revision = int(revisions.min()) if len(revisions) else 0
         # By item number. Tables are searched several times faster in this order.
         self.sorted_slots = np.argsort(item_numbers).astype(np.uint16)
-        self.shared_overlays: dict[
-            tuple[int, bytes], Any
-        ] = {}  # The latest few, for the regions with this plan.
+        self.shared_overlays: dict[object, list[Any]] = {}  # See `share_encoding`.
         self._sorted_numbers = item_numbers[self.sorted_slots]
 
     def find_slots(self, item_numbers: ItemNumbers) -> NDArray[np.uint16]:

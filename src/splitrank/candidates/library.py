@@ -29,7 +29,7 @@ from splitrank.candidates.frames import (
     find_changed_slots,
 )
 from splitrank.candidates.offers import OFFER_CHANGES, OfferOverlay, list_offer_overlays
-from splitrank.candidates.overlays import OverlayCache, OverlayKey
+from splitrank.candidates.overlays import OverlayCache, OverlayKey, share_encoding
 from splitrank.candidates.steps import LibraryStep
 from splitrank.catalog.pages import PREFIX_BLOCK_COUNTS, SLATE_SIZE
 from splitrank.environment import get_monotonic_time
@@ -227,7 +227,12 @@ class RegionLibrary:
         self._overlays.require_idle(key)
         changed = find_changed_slots(self.last_step.slot_revisions, *key)
         row_count = sum(map(len, changed)) + 3 * len(changed.items)
-        return self._overlays.encode_overlay(key, row_count, partial(self.encoder.encode_overlay, changed))
+        encoder = self.encoder
+        description = encoder.feature_space, *map(len, changed)
+        encode = share_encoding(
+            encoder, np.concatenate(changed), description, partial(encoder.encode_overlay, changed)
+        )
+        return self._overlays.encode_overlay(key, row_count, encode)
 
     def list_block_frames(self, block_index: int, is_held: bool, since_revision: int) -> list[bytes]:
         """Return a block for a compact response; if it `is_held`, only its vectors."""

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from splitrank.candidates.change_counts import ChangeCounts
 from splitrank.candidates.frames import Change, FrameEncoder
-from splitrank.candidates.overlays import MAX_INLINE_ROW_COUNT, OverlayCache
+from splitrank.candidates.overlays import OverlayCache, share_encoding
 from splitrank.candidates.steps import LibraryStep
 from splitrank.catalog.view import PRICE_DTYPE, PRICES, Availability
 from splitrank.model.arrays import IndexArray, MaskArray
@@ -26,7 +26,6 @@ _CHUNK_ROW_COUNT = 512
 # A cursor is rounded down by less than 2**-bits of the changes since. The second applies to a busy gateway.
 _PRECISION_BITS = 5, 1
 _MAX_LATER_CHANGE_BITS = 2  # An overlay is encoded again when it lacks over 2**-bits of the changes.
-_MAX_SHARED_COUNT = 128
 _MAX_FORMAT_COUNT = 4  # Combinations of a currency and decimal digits in a chunk.
 _MAX_PRICE_LENGTH = 11
 
@@ -69,23 +68,13 @@ def list_offer_overlays(
             cache.require_idle(key)
             slots = step.find_slots(OFFER_CHANGES, key[0])
             is_changed = step.select_revisions(slots) > key[0]
-            encode = partial(_encode_shared_offers, step, slots, is_changed)
+            encode = share_encoding(
+                step.encoder, slots, is_changed.tobytes(), partial(_encode_offers, step, slots, is_changed)
+            )
             overlay = cache.encode_overlay(key, len(slots), encode)
         overlays.append(overlay)
         since_revision = overlay.revision
     return overlays
-
-
-def _encode_shared_offers(step: LibraryStep, slots: IndexArray, is_changed: MaskArray) -> OfferOverlay:
-    encoder = step.encoder
-    shared: dict[tuple[int, bytes], OfferOverlay] = encoder.plan.shared_overlays
-    if not encoder.region or len(slots) > MAX_INLINE_ROW_COUNT or encoder.has_overrides(slots):
-        return _encode_offers(step, slots, is_changed)
-    if (key := (encoder.revision, slots.tobytes() + is_changed.tobytes())) not in shared:
-        if len(shared) >= _MAX_SHARED_COUNT:
-            del shared[next(iter(shared))]
-        shared[key] = _encode_offers(step, slots, is_changed)
-    return shared[key]
 
 
 def _parse_prices(prices: NDArray[np.bytes_]) -> tuple[NDArray[np.int64], IndexArray, MaskArray]:

@@ -5,13 +5,16 @@ revision stays usable if the overlay since then follows it. A new revision there
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Any, Generic, Protocol, TypeVar
 
 from splitrank.candidates.encoding_budget import EncodingBudget, EncodingPendingError
+from splitrank.candidates.frames import FrameEncoder
+from splitrank.model.arrays import IndexArray
 
+_MAX_SHARED_COUNT = 128
 ENTRY_BYTES = 512  # The memory of an empty entry.
-MAX_INLINE_ROW_COUNT = 1500  # About 1 ms. A larger overlay is encoded outside the event loop.
+_MAX_INLINE_ROW_COUNT = 1500  # About 1 ms. A larger overlay is encoded outside the event loop.
 
 
 class _Overlay(Protocol):
@@ -21,6 +24,25 @@ class _Overlay(Protocol):
 
 _OverlayT = TypeVar("_OverlayT", bound=_Overlay)
 OverlayKey = tuple[int, int]  # The starting revision, and a block count.
+
+
+def share_encoding(
+    encoder: FrameEncoder, slots: IndexArray, description: Hashable, encode: Callable[[], _OverlayT]
+) -> Callable[[], _OverlayT]:
+    """Return `encode`, or a function that calls it once for all regions that override none of `slots`."""
+    if not encoder.region or len(slots) > _MAX_INLINE_ROW_COUNT or encoder.has_overrides(slots):
+        return encode
+    shared, key = encoder.plan.shared_overlays, (encoder.revision, slots.tobytes(), description)
+    if key not in shared and len(shared) >= _MAX_SHARED_COUNT:
+        del shared[next(iter(shared))]
+    results: list[_OverlayT] = shared.setdefault(key, [])
+
+    def encode_once() -> _OverlayT:
+        if not results:
+            results.append(encode())
+        return results[0]
+
+    return encode_once
 
 
 class OverlayCache(Generic[_OverlayT]):
@@ -37,7 +59,7 @@ class OverlayCache(Generic[_OverlayT]):
 
     def encode_overlay(self, key: OverlayKey, row_count: int, encode: Callable[[], _OverlayT]) -> _OverlayT:
         budget = self._budget
-        if not budget.executor or row_count <= MAX_INLINE_ROW_COUNT:
+        if not budget.executor or row_count <= _MAX_INLINE_ROW_COUNT:
             return self.add_overlay(key, budget.run_encoding(encode))
         future = self._pending[key] = budget.start_encoding(encode)
         future.add_done_callback(lambda _: self.add_overlay(key, self._pending.pop(key).result()))
