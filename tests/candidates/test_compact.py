@@ -278,3 +278,20 @@ def test_regions_that_differ_in_one_price_share_their_memory_and_their_encodings
     byte_count = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
     assert len(encodings) == 1 and byte_count / len(regions) < 250_000
+
+
+def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(catalog):
+    client = CompactClient(max_block_count=4)
+    client.catch_up(catalog)
+    catalog.apply_changes([ItemPatch("item-1", {"regions": ("JP",)})], plans_libraries=False)
+    catalog.reencode()
+    client.catch_up(catalog)
+    change_items(catalog, 7000, draw_image)
+    catalog.apply_changes([ItemPatch("item-1", {"regions": ()})], plans_libraries=False)
+    removed_ids = [f"item-{index}" for index in range(2, 1000, 4)]
+    catalog.apply_changes(
+        [create_item(8000 + index, sales_rank=index + 1) for index in range(250)], removed_ids
+    )
+    response = client.sync_catalog(catalog, download_count=0)
+    assert response.kept_block_count and response.detail_lag and len(client.get_items()) < 900
+    assert len(client.get_slate()) >= 300 and any(client.get_items()["item-1"].vector)

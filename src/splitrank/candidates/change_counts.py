@@ -13,7 +13,9 @@ class ChangeCounts:
 
     def add_changes(self, revisions: NDArray[np.uint64]) -> None:
         """Count one change for each element of `revisions` that is newer than every recorded one."""
-        new_revisions, counts = np.unique(revisions[revisions > self.revisions[-1]], return_counts=True)
+        if not len(revisions := revisions[revisions > self.revisions[-1]]):
+            return
+        new_revisions, counts = np.unique(revisions, return_counts=True)
         self.revisions += new_revisions.tolist()
         self._totals += (self._totals[-1] + counts.cumsum()).tolist()
 

@@ -120,6 +120,10 @@ class LibraryUpdate:
                 self.block_count = self.vector_count = max_count
                 self._repeat_offers()
 
+    @property
+    def detail_revision(self) -> int:
+        return (self._position >> INDEX_BITS) - 1
+
     def _apply_packs(self, pack_revision: int) -> None:
         sent, pack_position = self._sent, pack_revision + 1 << INDEX_BITS
         if sent.pack_kind == PackKind.VECTORS:
@@ -142,7 +146,7 @@ class LibraryUpdate:
 
     def _repeat_offers(self) -> None:
         """Those since the details' revision include the emptied slots that held items may be related to."""
-        since_revision = min(self._hidden_revision, (self._position >> INDEX_BITS) - 1)
+        since_revision = min(self._hidden_revision, self.detail_revision)
         self._offer_revision = self._hidden_revision = since_revision
         self.shown_count = self.block_count
 
@@ -161,6 +165,7 @@ class LibraryUpdate:
         if self.vector_count > self.block_count or self.shown_count < self._min_count:
             self.block_count = max(self.block_count, self.vector_count)
             self._repeat_offers()
+        self.frames += library.list_returned_vectors(self.detail_revision)
 
     def encode_offers(self, max_bytes: int) -> bytes:
         """Return the offers of as many leading blocks as fit, and hide the other blocks."""
@@ -196,7 +201,7 @@ class LibraryUpdate:
 
     def select_packs(self, checkpoint_revision: int) -> tuple[list[PackKey], bool]:
         """Return the packs that the device needs next, and whether it is its turn to download them."""
-        library, count, detail_revision = self._library, self.block_count, (self._position >> INDEX_BITS) - 1
+        library, count, detail_revision = self._library, self.block_count, self.detail_revision
         end = PACK_BOUNDARIES[bisect_left(PACK_BOUNDARIES, count, 1)]
         if self.needs_detail_pack(checkpoint_revision):
             kind, ranges = PackKind.DETAILS, [(round_start(detail_revision, checkpoint_revision), end)]
@@ -211,7 +216,7 @@ class LibraryUpdate:
         return keys, kind in (PackKind.BLOCKS, self._sent.pack_kind) or count < self._max_count
 
     def needs_detail_pack(self, checkpoint_revision: int) -> bool:
-        detail_revision = (self._position >> INDEX_BITS) - 1
+        detail_revision = self.detail_revision
         return (
             detail_revision < checkpoint_revision
             and self._library.detail_counts.count_changes(detail_revision)

@@ -280,6 +280,7 @@ class CandidateIndex:
         offers = update.encode_offers(free_bytes - _MIN_SLATE_BYTES)
         slate_count = update.vector_count if update.vector_count < update.shown_count else update.shown_count
         groups = region.compact_slates.build_slate(step, slate_count, *slate_inputs)[0]
+        groups[0] += region.compact_slates.get_supplement(step, slate_count, update.detail_revision)
         free_bytes -= len(offers) + CURSOR_BYTES
         while len(slate := b"".join(groups)) > free_bytes and len(groups) > 1:
             groups.remove(max(groups[1:], key=len))

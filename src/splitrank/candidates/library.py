@@ -5,6 +5,7 @@ A new revision therefore invalidates nothing, and a new feature space only vecto
 journal/library-server.md has the costs.
 """
 
+from bisect import bisect_left
 from dataclasses import replace
 from functools import lru_cache, partial
 from typing import NamedTuple
@@ -47,6 +48,7 @@ _MAX_MEMOIZED_COUNT = 1024
 _PRECISION_BITS = 3
 _COARSE_PRECISION_BITS = 1  # While a device fills its library, or the encoding budget is exhausted.
 _MAX_FULL_OVERLAY_CHANGE_COUNT = 64  # An overlay this small is not cut to the blocks that a device holds.
+_MAX_RETURN_COUNT = 256  # Any others rank without a vector until their details arrive.
 _FILL_REVISION_SECONDS = 5.0
 
 _deflate_cached_vectors = lru_cache(maxsize=256)(deflate_vectors)
@@ -93,6 +95,8 @@ class RegionLibrary:
         self._full_updates: dict[tuple[int, int], Updates] = {}  # For full libraries, at this revision.
         self._offer_chains: dict[int, list[OfferOverlay]] = {}  # By starting revision.
         self._detail_logs: dict[tuple[int, bool], DetailLog] = {}
+        self._returns: list[tuple[int, int]] | None = None  # Revisions and slots.
+        self._returned_vectors: dict[tuple[int, bytes], bytes] = {}
         discard_rows(self._rows, step.changed_slots.tolist())
         self.first_revision = step.encoder.first_revision
         max_bytes = _MAX_CACHED_OVERLAY_BYTES // max(len(step.encoder.view.named_regions), 8)
@@ -251,6 +255,31 @@ class RegionLibrary:
             slots = encoder.select_visible(self.last_step.find_slots([Change.WHOLE_ITEM], key[0]))
             frames = self._vector_overlays.add_overlay(key, encoder.encode_slot_vectors(slots))
         return [_deflate_cached_vectors(frames.content)] if frames.content else []
+
+    def list_returned_vectors(self, since_revision: int) -> list[bytes]:
+        """Return the vectors of items that may have returned to the region after `since_revision`.
+
+        A refill omitted them while they were hidden, and offers may show them before their details arrive.
+        """
+        if since_revision >= self.detail_counts.revisions[-1]:
+            return []
+        if self._returns is None:
+            rows = self.last_step.slot_revisions
+            revisions = rows[Change.WHOLE_ITEM]
+            slots = np.flatnonzero(
+                (revisions > rows[Change.ASSIGNMENT]) & (revisions <= rows[Change.AVAILABILITY])
+            )
+            slots = slots[self.is_available[slots]]
+            self._returns = sorted(zip(revisions[slots].tolist(), slots.tolist(), strict=True))[
+                -_MAX_RETURN_COUNT:
+            ]
+        start = bisect_left(self._returns, (since_revision + 1,))
+        if start == len(self._returns):
+            return []
+        if (key := (start, self.encoder.feature_space)) not in self._returned_vectors:
+            slots = np.sort([slot for _, slot in self._returns[start:]])
+            self._returned_vectors[key] = deflate_vectors(self.encoder.encode_slot_vectors(slots).content)
+        return [self._returned_vectors[key]]
 
     def list_offer_overlays(self, since_revision: int) -> list[OfferOverlay]:
         if (overlays := self._offer_chains.get(since_revision)) is None:

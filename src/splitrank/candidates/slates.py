@@ -300,6 +300,29 @@ class CompactSlateBuilder(SlateBuilder):
     _max_inline_group_bytes = 4500
     _min_new_group_size = 1
 
+    def follow_library(self, counts: CatalogCounts, changed_items: ItemNumbers) -> None:
+        super().follow_library(counts, changed_items)
+        self._assignments: dict[tuple[int, int], list[int]] = {}  # Of each page's available slots, ascending.
+        self._supplements: dict[tuple[int, int, int], bytes] = {}
+
+    def get_supplement(self, step: int, block_count: int, detail_revision: int) -> bytes:
+        """Return a group that replaces the slots of the last `build_slate` that may still be empty."""
+        held_count, _, pages = self._page_selections[block_count]
+        key, revisions = (held_count, step % len(pages)), self._encoder.plan.revisions
+        if key not in self._assignments:
+            slots = self._pages[key][1]
+            self._assignments[key] = np.sort(revisions[slots[self._library.is_available[slots]]]).tolist()
+        usable_count = bisect_right(self._assignments[key], detail_revision)
+        if usable_count >= min(SLATE_SIZE, len(self._assignments[key])):
+            return b""
+        if (*key, count := PAGE_SIZE - usable_count | 31) not in self._supplements:
+            others = np.flatnonzero(self._library.is_available[: held_count * BLOCK_SIZE])
+            others = np.setdiff1d(others, self._pages[key][1], assume_unique=True)
+            others = others[revisions[others].argsort(kind="stable")[:count]].astype(np.uint16)
+            group = _encode_compact_references(others.tobytes(), 0) if len(others) else _EMPTY_GROUP
+            self._supplements[*key, count] = group.content
+        return self._supplements[*key, count]
+
     def _encode_page(self, slots: IndexArray, scores: NDArray[np.uint8]) -> _Group:
         order = slots.argsort()
         popularities = self._encoder.get_popularities(self._encoder.plan.item_numbers[slots[order]])
