@@ -10,7 +10,7 @@ from splitrank.candidates.local import LocalCatalog
 from splitrank.catalog.item import CatalogItem, Offer
 from splitrank.catalog.item_pairs import MAX_DISTANCE, compare_titles, count_pairs
 from splitrank.catalog.product_pages import describe_related_items
-from splitrank.catalog.related_items import relate_items
+from splitrank.catalog.related_items import estimate_related_counts, relate_items
 from splitrank.catalog.view import PAIRS, CatalogView
 
 TITLES = ["Red enamel mug", "Blue enamel mugs", "Red wool scarf", "Oak tray", "Brass hook", "Linen apron"]
@@ -57,6 +57,13 @@ def test_titles_are_ignored_where_categories_predict_the_views_better():
     items = [CatalogItem(item.item_id, item.title, f"Room {index % 3}") for index, item in enumerate(ITEMS)]
     views = [(session, item_id) for session in range(30) for item_id in "03"]
     assert list_related_ids(LocalCatalog(items, views=views).view, "0") == ["3"]
+
+
+def test_a_library_allows_for_related_slots_only_where_titles_or_pairs_can_fill_them():
+    untitled = [CatalogItem(item.item_id) for item in ITEMS]
+    for items, expected in ((ITEMS, [8] * 6), (untitled, [1, 1, 0, 0, 0, 0])):
+        view = LocalCatalog(items, orders=[("ada", "0"), ("ada", "1")]).view
+        assert estimate_related_counts(view, view.list_item_numbers()).tolist() == expected
 
 
 def test_titles_relate_only_items_that_a_device_holds():

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from splitrank.catalog.demand import FIRST_SLOT_COUNT, TOP_ITEM_COUNT, order_library
 from splitrank.catalog.indexing import finish_segment
 from splitrank.catalog.pages import PAGE_SIZE, SLATE_SIZE, plan_pages
-from splitrank.catalog.related_items import relate_items
+from splitrank.catalog.related_items import estimate_related_counts, relate_items
 from splitrank.catalog.segments import Segment, Table, assign_revision, create_table, merge_segments
 from splitrank.catalog.view import (
     AVAILABILITIES,
@@ -39,7 +39,7 @@ _TEXT_DOWNLOAD_COUNT = 2.4  # Fitted to workloads/reference-fleet.toml; see jour
 _MAX_WITHHELD_ITEM_COUNT = PAGE_SIZE - SLATE_SIZE  # A region that lacks no more shares the default plan.
 _MAX_UNNEEDED_PLAN_COUNT = 8  # Retiring a plan makes its devices refill, and stock-outs come and go.
 _MIN_SLOT_COUNT = 2 * BLOCK_SIZE  # More than a slate, whatever the size of the items.
-_ROW_BYTES = 40  # Besides the display fields. It includes related slots, which are derived from the plan.
+_ROW_BYTES = 24  # Besides the display fields and related slots.
 _OUT_OF_STOCK_PENALTY = 16  # Popularity; such an item keeps its slot unless it is near the cutoff.
 _ADMISSION_FRACTION = 0.8  # Hysteresis: an item displaces another only from this far up the ideal order.
 _MAX_OVERSIZE_FACTOR = 1.5
@@ -106,7 +106,10 @@ def plan_libraries(
     records = view.get_records(item_numbers)
     text_sizes = view.get_chain(ITEMS).get_rows(item_numbers, _LENGTH_DTYPE)["length"]
     related_items = view.get_related_items(item_numbers)
-    sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes
+    related_counts = np.maximum(
+        (related_items != NO_ITEM_NUMBER).sum(axis=1), estimate_related_counts(view, item_numbers)
+    )
+    sizes = _ROW_BYTES + _TEXT_DOWNLOAD_COUNT * text_sizes + 2 * related_counts
     regions, segment = _select_plan_regions(view)
     regions_without_pages = []
     has_moved_relative, has_lost_relative = np.zeros((2, len(item_numbers)), np.bool_)

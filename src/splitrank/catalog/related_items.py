@@ -24,6 +24,7 @@ _WEIGHT_UNIT = 1 / 8
 _TITLE_WEIGHT = 0.1  # One sequence of two otherwise unseen items scores 0.075.
 _TITLE_POPULARITY_EXPONENT = 0.05
 _PRIOR_TITLE_WEIGHT = 20  # Titles count in full until pairs show otherwise.
+_TITLE_SAMPLE_SIZE = 32
 _ABSENT_TARGET_FACTOR = 1e-3
 _COUNT_DTYPE = np.dtype([("sequence_count", "<u4")])
 _PAIR_DTYPE = np.dtype(
@@ -53,6 +54,15 @@ def get_sequence_counts(view: CatalogView, source: Source, item_numbers: ItemNum
     return (
         view.get_chain(PAIRS + source).get_rows(item_numbers, _COUNT_DTYPE)["sequence_count"].astype(np.intp)
     )
+
+
+def estimate_related_counts(view: CatalogView, item_numbers: ItemNumbers) -> IndexArray:
+    """Return how many related items each item may get. A plan needs that before they are derived from it."""
+    sample = view.get_chain(ITEMS).get_contents(item_numbers[:: 1 + len(item_numbers) // _TITLE_SAMPLE_SIZE])
+    if any(decode_display(content, view.display_dictionary).title for content in sample):
+        return np.full(len(item_numbers), MAX_RELATED_COUNT)
+    sources = _read_pairs(view, item_numbers)[0].sources
+    return np.minimum(np.bincount(sources, minlength=len(item_numbers)), MAX_RELATED_COUNT)
 
 
 def index_pairs(
