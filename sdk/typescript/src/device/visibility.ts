@@ -89,6 +89,7 @@ export class VisibilityTracker {
 export class ListTracker extends VisibilityTracker {
   private viewableTiles: Tile[] = [];
   private focusFraction = 0;
+  private firstIndex = 0; // Of the viewable tiles. A horizontal list has no vertical offset.
   private readonly columnCount: number;
 
   readonly listProps = {
@@ -99,8 +100,13 @@ export class ListTracker extends VisibilityTracker {
       this.focusFraction = computeFocusFraction(contentOffset?.y ?? Infinity, layoutMeasurement?.height ?? 1);
       this.restartFocus();
     },
-    onViewableItemsChanged: ({ viewableItems }: { viewableItems: readonly { item: Tile }[] }): void => {
+    onViewableItemsChanged: ({
+      viewableItems,
+    }: {
+      viewableItems: readonly { item: Tile; index?: number | null }[];
+    }): void => {
       this.viewableTiles = viewableItems.map(({ item }) => item);
+      this.firstIndex = viewableItems[0]?.index ?? 0;
       this.restartFocus();
       this.setVisibleTiles(this.viewableTiles);
     },
@@ -113,7 +119,11 @@ export class ListTracker extends VisibilityTracker {
 
   private restartFocus(): void {
     const { viewableTiles, columnCount } = this;
-    const focusRow = Math.max(this.focusFraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
+    const fraction = Math.max(
+      this.focusFraction,
+      computeFocusFraction(this.firstIndex, viewableTiles.length),
+    );
+    const focusRow = Math.max(fraction * Math.ceil(viewableTiles.length / columnCount) - 0.5, 0);
     this.startFocus(
       viewableTiles.filter((_, index) => Math.abs(Math.floor(index / columnCount) - focusRow) <= 0.5),
     );
