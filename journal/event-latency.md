@@ -88,11 +88,12 @@ items and 40,000 previews. A session has 200 events, which start 500 ms after an
 | 24 invented events in idle time | First event 3.2 to 1.5, p99 2.39 to 1.71. Before, 17 of the 20 slowest events were among a page's first 20. |
 | **Rejected:** 150 invented events | p99 1.82 |
 | IndexedDB is read 32 records at a time, with previews indexed in slices | Longest task while previews load: 24 to 12. The slices alone gained nothing, because one `getAll` deserialized 16 MB. |
+| Previews are read 8 packs at a time, one read after another | 11 to 5. Concurrent results had also run back to back, ahead of timers. Reading the library so delayed the first tile. |
 | The stored library is indexed in slices, separated by `scheduler.yield` | Longest task of the start: 25 to 15. The first tile costs 53 before and 56 after, which is within the noise. |
 | [Training in ten pauses](typescript-side-channels.md) | Longest task: 200 to 41 |
 
 **Not built:** writing a pack's records in several tasks. That commit belongs to the longest task of a fill, 16 to 21 ms, but a tab
-that is frozen in the middle would hold the transaction and block every other tab. A tab still adopts another's install in one task.
+that is frozen in the middle would hold the transaction and block every other tab. One table of a pack is also still one step, and a tab still adopts another's install in one task.
 
 Python takes 2.4 ms of CPU after a pause and 1.0 to 1.5 ms without one. Its profile is flat: 890 calls, of which the history's sums
 have 24%, the two tiles' fields 18%, retrieval 14% and scoring 11%. Nothing was changed, since removing any of them would not reach the target.

@@ -6,6 +6,7 @@ const DATABASE_VERSION = 2;
 const RECORDS = "records";
 const COMMITS = "commits"; // The keys that each conditional commit wrote, by its sequence number.
 const RECORDS_PER_READ = 32; // The browser deserializes each result in a task of its own.
+const PREVIEW_PACKS_PER_READ = 8;
 const UPGRADE_TIMEOUT_MS = 3000;
 const LOST_CONNECTION_ERRORS = ["InvalidStateError", "UnknownError", "AbortError"];
 
@@ -27,6 +28,7 @@ export class IndexedDbStorage implements SharedStorage {
   private releaseLock?: () => void;
   private previews?: IndexedDbStorage;
   private sequence = 0;
+  private holdsPreviews = false;
 
   constructor(private readonly name = "splitrank") {}
 
@@ -55,7 +57,8 @@ export class IndexedDbStorage implements SharedStorage {
   }
 
   getPreviewStorage(): IndexedDbStorage {
-    return (this.previews ??= new IndexedDbStorage(`${this.name}/previews`));
+    (this.previews ??= new IndexedDbStorage(`${this.name}/previews`)).holdsPreviews = true;
+    return this.previews;
   }
 
   close() {
@@ -116,9 +119,12 @@ export class IndexedDbStorage implements SharedStorage {
       awaitRequest(store.getAllKeys()),
       awaitRequest(transaction.objectStore(COMMITS).count()),
     ]);
-    const reads = keys
-      .filter((_, index) => index % RECORDS_PER_READ === 0)
-      .map((key) => awaitRequest(store.getAll(IDBKeyRange.lowerBound(key), RECORDS_PER_READ)));
+    const reads = [];
+    const batchSize = this.holdsPreviews ? PREVIEW_PACKS_PER_READ : RECORDS_PER_READ;
+    for (let index = 0; index < keys.length; index += batchSize) {
+      const read = awaitRequest(store.getAll(IDBKeyRange.lowerBound(keys[index]), batchSize));
+      reads.push(this.holdsPreviews ? await read : read); // Concurrent results are handled ahead of timers.
+    }
     const values = (await Promise.all(reads)).flat();
     this.sequence = sequence;
     return Object.fromEntries(keys.map((key, index) => [key, values[index]]));

@@ -2,6 +2,7 @@
 
 const TRAINING_DURATION_MS = 200;
 const TRAINING_SLICE_MS = 40; // No step starts in its second half.
+const TRAINING_GAP_MS = 5; // Between slices. It exceeds the least delay of the page's nested timers.
 const MAX_POLLING_SECONDS = 2.5;
 const SLICE_MS = 3;
 const MAX_EQUAL_READING_COUNT = 2_000_000; // Ends the wait under the fake timers of an app's tests.
@@ -85,6 +86,6 @@ export async function runInFixedTime<T>(createSteps: (isExpired: () => boolean) 
     }
     spentMs += workMs;
     if (step?.done && (!isSliced || spentMs % TRAINING_DURATION_MS === 0)) return step.value;
-    await new Promise((resolve) => setTimeout(resolve));
+    await new Promise((resolve) => setTimeout(resolve, TRAINING_GAP_MS));
   }
 }
