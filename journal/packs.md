@@ -32,7 +32,8 @@ cheaply, because they must be cut at any byte limit. They are byte-aligned rows 
 Emptying a reassigned slot is not idempotent under rounding, so an overlay that empties one moves the details' position back.
 
 The independent checker found a rule that the randomized test had missed: a device without a removed item's block never learned to delete
-it from related slots. Partial libraries now get those rows.
+it from related slots. Partial libraries now get those rows. It also found slates with fewer than 300 usable items while emptied slots
+awaited their rows, so such a slate now has a further group.
 
 ## Bytes
 
@@ -45,7 +46,8 @@ it from related slots. Partial libraries now get those rows.
 | The same with a view log that is replaced weekly (`--view-log`) | 8.55 | 21.9 |
 | Target | 7.5 | 18 |
 
-The third row is calculated from its parts. Both targets are missed.
+The third row is calculated from its parts. Both targets are missed. A session's later syncs have a median of 1,060 bytes, and 57% fit
+one datagram. The others carry a new version, which the benchmark publishes every 300 s, or details that the first sync could not hold.
 
 | Part | Measured | Prototype's floor |
 |---|--:|--:|
@@ -84,8 +86,10 @@ seven more datagrams each.
 |---|--:|--:|
 | Each region follows the catalog by itself | 5.5 | 918 MiB |
 | Regions share the plan, the pages and the unchanged rows of revisions | 3.9 | 112 MiB |
+| They also share each overlay that none of their own prices affects | 1.4 | 89 MiB |
 
-Regions also share an overlay that none of their own prices affects. With four experiments of eight arms and 28 campaigns on single arms,
+On a running node with plain clients, the worker then uses 12% to 14% of a core and 282 MiB, against 19% and 1,027 MiB in release 0.2.0
+and 2% with one region. Each region still counts its own changes. With four experiments of eight arms and 28 campaigns on single arms,
 a sync cost 4 times as much as without rules, and now costs the same: campaigns follow the catalog once for each region. The promoted
 items' changes are still encoded for each combination of campaigns.
 

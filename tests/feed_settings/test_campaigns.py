@@ -21,7 +21,7 @@ from splitrank.feed_settings.experiments import Arm
 from splitrank.protocol.digests import compute_name_code
 from splitrank.protocol.refusals import RefusalError
 from splitrank.protocol.rules import CampaignRule, FeedRules
-from splitrank.protocol.sync_body import skim_sync_body
+from splitrank.protocol.sync_body import decode_sync_head
 
 
 @pytest.fixture
@@ -219,7 +219,7 @@ def test_combinations_of_arms_follow_the_catalog_together(monkeypatch):
             body = index.answer_sync(
                 client.create_request(), client.claims, shop.model, b"", 0, 0, False, variant
             )
-            client.cache = apply_sync_response(client.cache, skim_sync_body(body), 0, keeps_items=False)
+            client.cache = apply_sync_response(client.cache, decode_sync_head(body), 0, keeps_items=False)
             if round_index:
                 monkeypatch.setattr(
                     TableChain, "get_rows", lambda *inputs: read_counts.append(1) or get_rows(*inputs)

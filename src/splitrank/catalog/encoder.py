@@ -42,6 +42,8 @@ _MAX_VOCABULARY_SIZE = 20_000
 _POWER_ITERATION_COUNT = 6
 _RESIDUAL_WEIGHT = 0.5  # See journal/item-encoder.md.
 _MEAN_SHRINKAGE_COUNT = 8  # Pseudo-count that keeps a small category's mean from cancelling its items.
+# Spaces from before release 0.3.0 lack it, and keep their vectors. Their nodes can still read the encoder.
+_FOUR_LEVEL_SEED_PREFIX = b"four levels:"
 _DIGITS_PATTERN = re.compile(r"[0-9]+")
 _TOKEN_PATTERN = re.compile(r"[\u3040-\u30ff\u3400-\u9fff]|[^\W_\u3040-\u30ff\u3400-\u9fff]+")
 
@@ -87,7 +89,9 @@ class ItemEncoder:
         vectors = np.zeros((len(items), VECTOR_DIMENSION // 2), np.uint8)
         for start in range(0, len(items), _BATCH_SIZE):
             batch = slice(start, start + _BATCH_SIZE)
-            vectors[batch] = pack_vectors(_round_to_four_levels(self._compute_vectors(items[batch])))
+            unit_vectors = self._compute_vectors(items[batch])
+            is_rounded = self.seed.startswith(_FOUR_LEVEL_SEED_PREFIX)
+            vectors[batch] = pack_vectors(_round_to_four_levels(unit_vectors) if is_rounded else unit_vectors)
         return vectors
 
     def project_items(self, items: Sequence[CatalogItem]) -> tuple[Matrix, NDArray[np.intp]]:
@@ -171,7 +175,7 @@ def fit_encoder(items: Sequence[CatalogItem], seed: bytes) -> ItemEncoder:
     buckets, categories = np.unique([compute_bucket(item.category) for item in sample], return_inverse=True)
     vocabulary, token_vectors = _fit_token_vectors(sample, categories, rng)
     encoder = ItemEncoder(
-        seed=seed,
+        seed=_FOUR_LEVEL_SEED_PREFIX + seed,
         vocabulary=vocabulary,
         token_vectors=token_vectors,
         shop_projection=_fit_shop_projection(sample, categories, rng),
