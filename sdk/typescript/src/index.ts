@@ -5,7 +5,8 @@ export type { Tile } from "./device/feed.js";
 export type { RelatedItem } from "./device/product-page.js";
 export { IndexedDbStorage } from "./device/indexed-db.js";
 export { decodeRequest } from "./protocol/messages.js";
-export type { DeviceEvent, DeviceOptions, ImagePolicy } from "./device/options.js";
+export type { DeviceOptions, ImagePolicy } from "./device/options.js";
+export type { DeviceEvent } from "./device/observer.js";
 export type { PrivacyLimits } from "./privacy/randomizer.js";
 export { ProtocolError } from "./protocol/framing.js";
 export {

@@ -4,7 +4,7 @@ import { encodeCacheChanges, loadCache } from "../src/device/cache-records.js";
 import { applySyncResponse } from "../src/device/cache.js";
 import { type Pool, createPool, getDisplay, getOffer } from "../src/device/candidates.js";
 import { COLUMNS, readValues } from "../src/device/library.js";
-import { runSteps } from "../src/device/timing.js";
+import { runSteps } from "../src/device/clock.js";
 import { listServerOrder } from "../src/model/retrieval.js";
 import { readOrSkip } from "../src/protocol/framing.js";
 import { decodeSyncBody } from "../src/protocol/sync-body.js";

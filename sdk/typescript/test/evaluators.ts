@@ -14,7 +14,8 @@ import {
 } from "../src/model/history.js";
 import { ImagePlanner } from "../src/device/images.js";
 import { createExternalItem, getItem, unpackVector } from "../src/protocol/items.js";
-import { SyncRequest, UploadRequest, getDeviceId, parseToken } from "../src/protocol/messages.js";
+import { SyncRequest, UploadRequest } from "../src/protocol/messages.js";
+import { getDeviceId, parseToken } from "../src/protocol/token-format.js";
 import { compareRankings } from "../src/model/rank-quality.js";
 import { Scorer } from "../src/model/scoring.js";
 import { countUpload, extendLog, extendSession } from "../src/model/training-log.js";
@@ -34,7 +35,7 @@ import { listServerOrder, retrieveRows } from "../src/model/retrieval.js";
 import { computeCrc32, computeDigest, readOrSkip } from "../src/protocol/framing.js";
 import { CACHED_IMAGE_BONUS, TileSelector } from "../src/model/ranking.js";
 import { decodeSyncBody } from "../src/protocol/sync-body.js";
-import { runSteps } from "../src/device/timing.js";
+import { runSteps } from "../src/device/clock.js";
 import { compareModels, trainSession } from "../src/model/training.js";
 import { decodeWeights } from "../src/model/weights.js";
 import { evaluateCompactSyncs } from "./compact-evaluator.js";

@@ -7,7 +7,7 @@ import { answerRequest, createSlate } from "./gateway.js";
 import { TOKEN, toHex } from "./support.js";
 
 // Virtual time stands still while code runs. network.test.ts covers the duration of training.
-vi.mock(import("../src/device/timing.js"), async (importOriginal) => {
+vi.mock(import("../src/device/clock.js"), async (importOriginal) => {
   const timing = await importOriginal();
   return {
     ...timing,

@@ -9,7 +9,7 @@ import {
   randomizeComparison,
   randomizeDelta,
 } from "../src/privacy/randomizer.js";
-import { runSteps } from "../src/device/timing.js";
+import { runSteps } from "../src/device/clock.js";
 
 const CODEBOOK = { mechanism: 0, epsilon: 4, clipNorm: 2 };
 const DEVICE_ID = new Uint8Array(16);

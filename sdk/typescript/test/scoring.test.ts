@@ -5,12 +5,12 @@ import { EMPTY_CACHE, applySyncResponse } from "../src/device/cache.js";
 import { EMPTY_HISTORY, addEvents, createEvent, dropVector } from "../src/model/history.js";
 import { getItem } from "../src/protocol/items.js";
 import { CATEGORY_BIAS_SCALE, computeFeatures, getBiasIndex } from "../src/model/features.js";
-import { decodeOrders, encodeOrders } from "../src/device/sort-indexes.js";
+import { decodeOrders, encodeOrders } from "../src/model/library-index.js";
 import { type Pool, createPool } from "../src/device/candidates.js";
 import { retrieveRows } from "../src/model/retrieval.js";
 import { Scorer } from "../src/model/scoring.js";
 import { decodeSyncBody } from "../src/protocol/sync-body.js";
-import { runSteps } from "../src/device/timing.js";
+import { runSteps } from "../src/device/clock.js";
 import { WEIGHT_COUNT } from "../src/model/weights.js";
 import {
   type SlateOptions,

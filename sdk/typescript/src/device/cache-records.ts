@@ -18,8 +18,9 @@ import {
   uint32,
   uint8,
 } from "../protocol/framing.js";
-import { type Records, readRecord } from "./storage.js";
-import type { Steps } from "./timing.js";
+import { type Records } from "./storage.js";
+import { readRecord } from "./records.js";
+import type { Steps } from "./clock.js";
 
 const CursorRecord = defineRecord({
   cursor: {

@@ -5,7 +5,7 @@ import { BLOCK_SIZE, MAX_BLOCK_COUNT, type Model, SyncResponse } from "../protoc
 import { NO_BYTES, areBytesEqual, check, computeDigest } from "../protocol/framing.js";
 import type { SyncBody } from "../protocol/sync-body.js";
 import type { Table } from "../protocol/tables.js";
-import type { Steps } from "./timing.js";
+import type { Steps } from "./clock.js";
 import { getUsableWeights } from "../model/weights.js";
 
 const MAX_SERVER_SCORE = 510;

@@ -17,11 +17,11 @@ import {
 import type { Cache } from "./cache.js";
 import { type Item, type ItemColumns, computeIdentifierCode } from "../protocol/items.js";
 import { BLOCK_SIZE, type CampaignRule } from "../protocol/messages.js";
-import { type KeyName, type SlotOrders, createOrders } from "./sort-indexes.js";
+import { type KeyName, type SlotOrders, createOrders } from "../model/library-index.js";
 import type { Neighbours } from "../model/retrieval.js";
 import { createView, decodeText, hashText } from "../protocol/framing.js";
 import { decodeDisplay } from "../protocol/displays.js";
-import type { Steps } from "./timing.js";
+import type { Steps } from "./clock.js";
 
 const JOINED_NAMES = [
   "itemNumber",

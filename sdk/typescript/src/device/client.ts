@@ -3,15 +3,16 @@
 import { getReportedFeatureSpace } from "./cache.js";
 import type { Pool } from "./candidates.js";
 import type { Feed } from "./feed.js";
-import { getDeviceId, parseToken } from "../protocol/messages.js";
+import { getDeviceId, parseToken } from "../protocol/token-format.js";
 import { type DeviceOptions, checkBoolean, checkCount, resolveSettings } from "./options.js";
 import { Runner } from "./runner.js";
 import type { Attempt, Scheduler } from "./scheduler.js";
 import { areBytesEqual } from "../protocol/framing.js";
 import { DeviceState, drawIdentifier, loadPool } from "./state.js";
-import { RecordStore, type Records } from "./storage.js";
+import { type Records } from "./storage.js";
+import { RecordStore } from "./records.js";
 import { Syncer } from "./syncer.js";
-import { getMonotonicTime, runInSlices, startTimer, yieldThread } from "./timing.js";
+import { getMonotonicTime, runInSlices, startTimer, yieldThread } from "./clock.js";
 import { type UploadBlocker, Uploader } from "./uploader.js";
 
 const MAX_SYNC_WAIT_SECONDS = 1; // For a device that has stored items.

@@ -7,8 +7,9 @@ import { explainTile } from "./explanation.js";
 import type { Tile } from "./feed.js";
 import { computeDwellStrength } from "../model/history.js";
 import { createExternalItem } from "../protocol/items.js";
-import { type DeviceEvent, type DeviceOptions, checkBoolean, checkCount } from "./options.js";
-import { yieldThread } from "./timing.js";
+import { type DeviceOptions, checkBoolean, checkCount } from "./options.js";
+import { type DeviceEvent } from "./observer.js";
+import { yieldThread } from "./clock.js";
 import { warmUpEventPath } from "./warm-up.js";
 
 /** What the app knows of an item, for the case that the device does not hold it. */

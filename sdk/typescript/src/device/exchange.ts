@@ -1,9 +1,9 @@
 /** What the state machine hands to a transport, and what it gets back. */
 
 import { type DatagramCrypto, DatagramExchange, RequestKind, ResponseStatus } from "../protocol/datagrams.js";
-import { decodeRefusal } from "../protocol/messages.js";
+import { decodeRefusal } from "../protocol/refusals.js";
 import type { HeldTicket, TicketStore } from "./tickets.js";
-import { getUnixTime } from "./timing.js";
+import { getUnixTime } from "./clock.js";
 
 export const USE_HTTPS_STATUS = 426; // Stands for a datagram response that asks for HTTPS.
 const MAX_PROGRESS_COUNT = 40; // Each report extends the attempt, which must end.

@@ -21,7 +21,7 @@ import { hashText, readOrSkip, text, uint32 } from "../protocol/framing.js";
 import { Scorer } from "../model/scoring.js";
 import { TileSelector } from "../model/ranking.js";
 import type { DisplayFields } from "../protocol/displays.js";
-import { getUnixTime, runSteps } from "./timing.js";
+import { getUnixTime, runSteps } from "./clock.js";
 import { MAX_SESSION_EVENT_COUNT, type Session } from "../model/training.js";
 
 const MAX_DISPLAYED_COUNT = 20_000; // A longer session may repeat its oldest tiles.

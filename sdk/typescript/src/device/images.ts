@@ -8,7 +8,7 @@ import { BURY } from "../protocol/messages.js";
 import { type Pool, getDisplay } from "./candidates.js";
 import { DAY_SECONDS } from "../privacy/randomizer.js";
 import { type Parsed, defineRecord, float, hashText, uint32 } from "../protocol/framing.js";
-import { getUnixTime } from "./timing.js";
+import { getUnixTime } from "./clock.js";
 
 const MAX_PREFETCH_COUNT = 64; // Each URL must be inflated, on the thread that draws the feed.
 const SLATE_PREFETCH_COUNT = 16; // Slates change at every sync, so the rest of the budget goes to the library.

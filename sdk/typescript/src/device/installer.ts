@@ -4,7 +4,7 @@ import type { Block } from "./library.js";
 import { type Cache, limitBlocks, listHeldBlocks } from "./cache.js";
 import { BLOCK_SIZE, MAX_BLOCK_COUNT, MIN_BLOCK_COUNT } from "../protocol/messages.js";
 import type { Settings } from "./options.js";
-import { ORDER_BYTES_PER_BLOCK } from "./sort-indexes.js";
+import { ORDER_BYTES_PER_BLOCK } from "../model/library-index.js";
 
 const GROWTH_PAUSE_INSTALL_COUNT = 30; // After a failed commit.
 

@@ -8,7 +8,7 @@ import { VECTOR_SIZE, computeIdentifierCode, computePriceBucket } from "../proto
 import { BLOCK_SIZE } from "../protocol/messages.js";
 import { NO_BYTES, areBytesEqual, encodeText, hashText, joinBytes, readOrSkip } from "../protocol/framing.js";
 import { MAX_RELATED_COUNT, type Table } from "../protocol/tables.js";
-import type { Steps } from "./timing.js";
+import type { Steps } from "./clock.js";
 
 export const PART_NAMES = ["items", "priors", "vectors", "related", "offers", "sales"];
 export const [ITEMS, PRIORS, VECTORS, RELATED, OFFERS, SALES] = [0, 1, 2, 3, 4, 5];

@@ -26,9 +26,10 @@ import {
   uint32,
   uint53,
 } from "../protocol/framing.js";
-import { type Records, readRecord } from "./storage.js";
+import { type Records } from "./storage.js";
+import { readRecord } from "./records.js";
 import { type Table, inflateInto } from "../protocol/tables.js";
-import { runSteps } from "./timing.js";
+import { runSteps } from "./clock.js";
 import { decodeWeights } from "../model/weights.js";
 
 export const FORMAT_1_KEYS = ["cache", "model", "gateways", "slate/0", "slate/1", "slate/2"];

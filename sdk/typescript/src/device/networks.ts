@@ -1,6 +1,6 @@
 /** What a device remembers about its networks: the round trip, and whether each carries UDP. */
 
-import type { Clock } from "./timing.js";
+import type { Clock } from "./clock.js";
 import {
   type Parsed,
   defineList,

@@ -1,7 +1,8 @@
-/** What an app passes to the SDK, and the events that it receives. */
+/** What an app passes to the SDK. */
 
-import { BLOCK_SIZE, MIN_BLOCK_COUNT, type OUTCOME_STATUSES } from "../protocol/messages.js";
+import { BLOCK_SIZE, MIN_BLOCK_COUNT } from "../protocol/messages.js";
 import { type PrivacyLimits, type RandomSource, resolveLimits } from "../privacy/randomizer.js";
+import type { DeviceEvent } from "./observer.js";
 import type { DeviceStorage } from "./storage.js";
 import { MAX_SLOT_COUNT } from "../protocol/tables.js";
 import type { GatewayAddress } from "./gateways.js";
@@ -21,16 +22,6 @@ const DEFAULT_IMAGE_POLICY = {
   hasAnonymousPath: false,
 };
 export type ImagePolicy = typeof DEFAULT_IMAGE_POLICY;
-
-export type DeviceEvent =
-  | { type: "install"; modelVersion: number }
-  | { type: "queued" | "acknowledged"; uploadId: Uint8Array }
-  | { type: "refused"; uploadId: Uint8Array; code: string }
-  | { type: "outcome"; uploadId: Uint8Array; status: (typeof OUTCOME_STATUSES)[number]; version: number }
-  | { type: "consent"; hasConsent: boolean }
-  | { type: "previews" } // More have arrived, which `refreshTile` adds to the tiles on screen.
-  | { type: "tokenRefused" }
-  | { type: "error"; error: unknown };
 
 export interface DeviceOptions {
   gateways: (GatewayAddress | string)[];

@@ -14,8 +14,9 @@ import {
 import { MAX_PACK_BYTES, PACKS_PATH, type PackReference } from "../protocol/messages.js";
 import type { Runner } from "./runner.js";
 import type { Attempt } from "./scheduler.js";
-import { type Records, readRecord } from "./storage.js";
-import { getUnixTime } from "./timing.js";
+import { type Records } from "./storage.js";
+import { readRecord } from "./records.js";
+import { getUnixTime } from "./clock.js";
 
 const MAX_CDN_FAILURE_COUNT = 2;
 const CDN_RETRY_SECONDS = 2;

@@ -3,7 +3,7 @@
 import { NO_BYTES, check, readOrSkip } from "../protocol/framing.js";
 import { MAX_INDEX_BYTES, decodeIndex, getPackImage, readPackKeys } from "../protocol/previews.js";
 import type { DeviceStorage, Records } from "./storage.js";
-import { type Steps, runInSlices } from "./timing.js";
+import { type Steps, runInSlices } from "./clock.js";
 
 const INDEX_PREFIX = "index "; // Then the URL. Every other record is a pack, and an empty one is deleted.
 

@@ -3,7 +3,7 @@
 import type { Cache } from "./cache.js";
 import { NO_ITEM_NUMBER, createExternalItem } from "../protocol/items.js";
 import { readOrSkip, text, uint32 } from "../protocol/framing.js";
-import { getUnixTime } from "./timing.js";
+import { getUnixTime } from "./clock.js";
 
 const MAX_RELATED_TILE_COUNT = 4;
 const MAX_RELATED_ITEM_COUNT = 32;

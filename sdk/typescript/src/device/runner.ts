@@ -9,13 +9,16 @@ import {
 } from "../protocol/datagrams.js";
 import { DatagramAttempt, type GatewayRequest, type GatewayResponse, USE_HTTPS_STATUS } from "./exchange.js";
 import { GatewayList, MAX_CATALOG_AGE_SECONDS } from "./gateways.js";
-import { SYNC_PATH, UPLOADS_PATH, decodeBase64, decodeRefusal } from "../protocol/messages.js";
+import { SYNC_PATH, UPLOADS_PATH } from "../protocol/messages.js";
+import { decodeBase64 } from "../protocol/token-format.js";
+import { decodeRefusal } from "../protocol/refusals.js";
 import { createNodePlatform } from "./node.js";
-import type { DeviceEvent, DeviceOptions } from "./options.js";
+import type { DeviceOptions } from "./options.js";
+import type { DeviceEvent } from "./observer.js";
 import { ProtocolError } from "../protocol/framing.js";
 import { type Attempt, Scheduler, isFirst } from "./scheduler.js";
 import type { DeviceState } from "./state.js";
-import { SYSTEM_CLOCK, type Steps, getMonotonicTime, runInSlices } from "./timing.js";
+import { SYSTEM_CLOCK, type Steps, getMonotonicTime, runInSlices } from "./clock.js";
 import { Transport } from "./transport.js";
 import { PreviewDownloader } from "./preview-downloader.js";
 

@@ -3,7 +3,7 @@
  * scheduler.py of the Python SDK has the state diagram, and the `schedules` conformance vectors hold both to one behaviour.
  */
 
-import type { Clock } from "./timing.js";
+import type { Clock } from "./clock.js";
 import type { NetworkHistory } from "./networks.js";
 import { RequestKind } from "../protocol/datagrams.js";
 import { RetryParameters } from "../protocol/messages.js";

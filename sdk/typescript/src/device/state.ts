@@ -6,10 +6,10 @@ import { type Cache, removePersonalization } from "./cache.js";
 import { Feed } from "./feed.js";
 import { PreviewCache } from "./previews.js";
 import { ImagePlanner, ImageSpending } from "./images.js";
-import { getDeviceId } from "../protocol/messages.js";
+import { getDeviceId } from "../protocol/token-format.js";
 import { NetworkHistory, NetworksRecord } from "./networks.js";
 import type { Settings } from "./options.js";
-import { decodeOrders } from "./sort-indexes.js";
+import { decodeOrders } from "../model/library-index.js";
 import { type Pool, createPool } from "./candidates.js";
 import { Budget } from "../privacy/randomizer.js";
 import {
@@ -24,16 +24,10 @@ import {
   encodeFrame,
   uint32,
 } from "../protocol/framing.js";
-import {
-  BUDGET_KEY,
-  MemoryStorage,
-  HISTORY_KEY,
-  type RecordStore,
-  type Records,
-  readRecord,
-} from "./storage.js";
+import { BUDGET_KEY, MemoryStorage, HISTORY_KEY, type Records } from "./storage.js";
+import { type RecordStore, readRecord } from "./records.js";
 import { TicketStore, TicketsRecord } from "./tickets.js";
-import { SYSTEM_CLOCK, type Steps, getUnixTime, runSteps } from "./timing.js";
+import { SYSTEM_CLOCK, type Steps, getUnixTime, runSteps } from "./clock.js";
 import { UploadQueue } from "./uploads.js";
 
 const STORAGE_FORMAT = 2;

@@ -5,7 +5,7 @@ import { type Cache, applySyncResponse, getReportedFeatureSpace } from "./cache.
 import { Installer } from "./installer.js";
 import { MAX_RECEIPTS_PER_SYNC, OUTCOME_STATUSES, SyncRequest } from "../protocol/messages.js";
 import type { Settings } from "./options.js";
-import { encodeOrders } from "./sort-indexes.js";
+import { encodeOrders } from "../model/library-index.js";
 import { createPool } from "./candidates.js";
 import { expireDebits } from "../privacy/randomizer.js";
 import { encodeMessage } from "../protocol/wire.js";
@@ -15,7 +15,7 @@ import type { Attempt } from "./scheduler.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
 import { decodeSyncBody } from "../protocol/sync-body.js";
-import { getMonotonicTime, getUnixTime } from "./timing.js";
+import { getMonotonicTime, getUnixTime } from "./clock.js";
 import type { UploadQueue } from "./uploads.js";
 import { FEATURE_SCHEMA } from "../model/weights.js";
 

@@ -10,7 +10,7 @@ import {
   defineRecord,
   float,
 } from "../protocol/framing.js";
-import { getUnixTime } from "./timing.js";
+import { getUnixTime } from "./clock.js";
 
 const LIFETIME_SECONDS = 7 * 86400;
 

@@ -2,13 +2,14 @@
 
 import { hashFeatureSpace } from "./behaviour.js";
 import { UploadRequest, UploadResponse } from "../protocol/messages.js";
-import type { DeviceEvent, DeviceOptions, Settings } from "./options.js";
+import type { DeviceOptions, Settings } from "./options.js";
+import type { DeviceEvent } from "./observer.js";
 import { canSpend } from "../privacy/randomizer.js";
 import { decodeMessage, encodeMessage } from "../protocol/wire.js";
 import type { Runner } from "./runner.js";
 import { areBytesEqual, check } from "../protocol/framing.js";
 import type { DeviceState } from "./state.js";
-import { getUnixTime } from "./timing.js";
+import { getUnixTime } from "./clock.js";
 import { type TrainingLog, countUpload, extendLog } from "../model/training-log.js";
 import type { Session } from "../model/training.js";
 import type { Attempt } from "./scheduler.js";

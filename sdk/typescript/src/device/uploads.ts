@@ -13,7 +13,7 @@ import {
   readOrSkip,
   uint32,
 } from "../protocol/framing.js";
-import { runInFixedTime } from "./timing.js";
+import { runInFixedTime } from "./clock.js";
 import { type TrainingLog, extendSession } from "../model/training-log.js";
 import { type Session, compareModels, trainSession } from "../model/training.js";
 import { compareRankings } from "../model/rank-quality.js";

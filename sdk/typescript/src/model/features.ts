@@ -10,7 +10,7 @@ import {
   VECTOR_SIZE,
 } from "../protocol/items.js";
 import type { Pool } from "../device/candidates.js";
-import type { Steps } from "../device/timing.js";
+import type { Steps } from "../device/clock.js";
 import { CLOSENESS, CLOSE_DISTANCE, MAX_CLOSENESS, findRelatives } from "./retrieval.js";
 import { CATEGORY_BIAS_COUNT, FEATURE_COUNT } from "./weights.js";
 

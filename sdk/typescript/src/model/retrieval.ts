@@ -3,7 +3,7 @@
 import { COLUMNS, readValues } from "../device/library.js";
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH, findAnchors } from "./history.js";
 import type { Item } from "../protocol/items.js";
-import { createRange } from "../device/sort-indexes.js";
+import { createRange } from "./library-index.js";
 import { type Pool, type Relatives, findSlots, findStart } from "../device/candidates.js";
 import { MAX_SLOT_COUNT } from "../protocol/tables.js";
 

@@ -11,7 +11,7 @@ import {
   getBiasIndex,
 } from "./features.js";
 import type { Pool } from "../device/candidates.js";
-import type { Steps } from "../device/timing.js";
+import type { Steps } from "../device/clock.js";
 import { retrieveRows } from "./retrieval.js";
 import { FEATURE_COUNT, WEIGHT_COUNT } from "./weights.js";
 

@@ -1,7 +1,7 @@
 /** Clipping, the local randomizers and the privacy budget. docs/contributor/ has the specifications. */
 
 import { MECHANISMS, type PrivacyParameters } from "../protocol/messages.js";
-import type { Steps } from "../device/timing.js";
+import type { Steps } from "../device/clock.js";
 import { computeDotProduct } from "../model/features.js";
 import {
   type Parsed,

@@ -13,7 +13,6 @@ import {
   defineNested,
   defineRepeated,
 } from "./wire.js";
-import { check, decodeText, text, uint32 } from "./framing.js";
 
 export const SYNC_PATH = "/v2/sync";
 export const UPLOADS_PATH = "/v2/uploads";
@@ -31,18 +30,6 @@ export const MECHANISMS = ["codebook", "gaussian"] as const;
 export const DELTA_UPLOAD = 0;
 export const COMPARISON_UPLOAD = 1;
 export const TRAINING_DELTA_UPLOAD = 2;
-
-const MAX_REFUSAL_BYTES = 8192;
-const TOKEN_SIZE = 126;
-const BASE64_DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-const PERMANENT_REFUSAL_STATUSES = new Map([
-  ["malformed", 400],
-  ["too_large", 413],
-  ["unknown_version", 422],
-  ["conflict", 409],
-  ["stale", 410],
-  ["expired", 410],
-]);
 
 export const PrivacyParameters = defineMessage("PrivacyParameters", {
   mechanism: [1, UINT32],
@@ -222,47 +209,6 @@ export const UploadRequest = defineMessage("UploadRequest", {
 });
 
 export const UploadResponse = defineMessage("UploadResponse", { uploadId: [1, BYTES], receipt: [2, BYTES] });
-
-export interface Refusal {
-  status: number;
-  code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
-  retryAfterMs: number;
-  isPermanent: boolean; // For an upload: delete it.
-}
-
-/** A datagram has no `httpStatus`, so its code implies one. */
-export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
-  try {
-    const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
-    const status = httpStatus ?? PERMANENT_REFUSAL_STATUSES.get(code) ?? 503;
-    const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
-    return { status, code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
-  } catch {
-    return { status: httpStatus ?? 502, code: "", retryAfterMs: 0, isPermanent: false };
-  }
-}
-
-/** Decode URL-safe Base64 without `atob`, which React Native lacks. */
-export function decodeBase64(encoded: string): Uint8Array {
-  const digits = Array.from(encoded.split("=")[0], (digit) => BASE64_DIGITS.indexOf(digit));
-  return Uint8Array.from({ length: Math.floor((3 * digits.length) / 4) }, (_, index) => {
-    const digitIndex = Math.floor((4 * index) / 3);
-    return ((digits[digitIndex] << 6) | digits[digitIndex + 1]) >> (4 - 2 * (index % 3));
-  });
-}
-
-/** Return the wire form of a token as the shop's backend issues it. */
-export function parseToken(token: string): Uint8Array {
-  const expectedLength = (TOKEN_SIZE / 3) * 4;
-  const trimmed = token.trim();
-  check(
-    trimmed.length === expectedLength && /^[\w-]+$/.test(trimmed),
-    `token must be ${expectedLength} characters of URL-safe Base64, got ${trimmed.length} characters`,
-  );
-  return decodeBase64(trimmed);
-}
-
-export const getDeviceId = (token: Uint8Array) => token.subarray(2, 18);
 
 /** Return the fields of a request body, for showing a user what the device sends. */
 export const decodeRequest = (url: string, body: Uint8Array) =>

@@ -4,7 +4,7 @@ import { check, decodeText } from "./framing.js";
 import { ByteReader } from "./integers.js";
 import { VECTOR_SIZE } from "./items.js";
 import { MAX_RELATED_COUNT, PRICE_SOURCE, type Table } from "./tables.js";
-import type { Steps } from "../device/timing.js";
+import type { Steps } from "../device/clock.js";
 
 const ROWS_PER_STEP = 32;
 const OFFER_PATTERN = new RegExp(

@@ -13,7 +13,7 @@ import {
 } from "./messages.js";
 import { decodeItems, decodeRows } from "./rows.js";
 import { type Table, decodeTable } from "./tables.js";
-import type { Steps } from "../device/timing.js";
+import type { Steps } from "../device/clock.js";
 
 const MAX_UPDATE_COUNT = 2048;
 const MAX_UPDATE_ROW_COUNT = 1 << 19;

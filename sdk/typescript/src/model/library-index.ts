@@ -1,10 +1,10 @@
 /** The library's sort orders. They are stored too, because sorting would take a third of the app's start. */
 
-import { type Block, ITEMS, type IntegerArray, PRIORS, computeChecksum } from "./library.js";
-import { getChecksum } from "./cache-records.js";
+import { type Block, ITEMS, type IntegerArray, PRIORS, computeChecksum } from "../device/library.js";
+import { getChecksum } from "../device/cache-records.js";
 import { BLOCK_SIZE } from "../protocol/messages.js";
 import { createView } from "../protocol/framing.js";
-import type { Steps } from "./timing.js";
+import type { Steps } from "../device/clock.js";
 
 const ORDER_NAMES = ["popularity", "category", "brand", "identifierCode"] as const;
 export const ORDER_BYTES_PER_BLOCK = 2 * ORDER_NAMES.length * BLOCK_SIZE;

@@ -1,0 +1,32 @@
+/** Refusals: the JSON body of every response whose status is not 200. */
+
+import { decodeText, text, uint32 } from "./framing.js";
+
+const MAX_REFUSAL_BYTES = 8192;
+const PERMANENT_REFUSAL_STATUSES = new Map([
+  ["malformed", 400],
+  ["too_large", 413],
+  ["unknown_version", 422],
+  ["conflict", 409],
+  ["stale", 410],
+  ["expired", 410],
+]);
+
+export interface Refusal {
+  status: number;
+  code: string; // Empty for an error page that no gateway wrote, such as a proxy's.
+  retryAfterMs: number;
+  isPermanent: boolean; // For an upload: delete it.
+}
+
+/** A datagram has no `httpStatus`, so its code implies one. */
+export function decodeRefusal(body: Uint8Array, httpStatus?: number): Refusal {
+  try {
+    const { code, retry_after_ms = 0 } = JSON.parse(decodeText(body.subarray(0, MAX_REFUSAL_BYTES)));
+    const status = httpStatus ?? PERMANENT_REFUSAL_STATUSES.get(code) ?? 503;
+    const isPermanent = PERMANENT_REFUSAL_STATUSES.get(code) === status;
+    return { status, code: text.parse(code), retryAfterMs: uint32.parse(retry_after_ms), isPermanent };
+  } catch {
+    return { status: httpStatus ?? 502, code: "", retryAfterMs: 0, isPermanent: false };
+  }
+}
