@@ -73,6 +73,9 @@ execution did not expose the first of them either.
    the majority acknowledged. Cutting at the saved index would instead lose an acknowledged write that the disk holds. A receipt that
    names its batch's content would avoid both for uploads.
 
+3. **Open: seed 276 fails check D1** at f1a24a5. A device selects an item that the reference scores 1.2937, against a best score of 1.3445.
+   Both retrieve the same items. Whether the SDK or the reference is wrong is unknown.
+
 ## What stays
 
 `tests/admin/interleavings` stays. It suspends each operation at each store call, across days of retention, blob collection and
