@@ -18,8 +18,9 @@ A sync lists a digest, and any other gateway must then serve those bytes, althou
 | A job writes packs to the store | 1.5 MB for each region and checkpoint, with a new head format, garbage collection and backups |
 | **Encode from a prefix of the segment chain** | Chosen. Every gateway already holds the same older segments, so it needs no write and no coordination |
 
-Only the last was built. Its one surprise, found by the randomized test, is that a revision can span two segments, so a prefix may not end
-between them.
+Only the last was built. The randomized test showed that a revision can span two segments, so a prefix may not end
+between them. A first version also took any segment with both a plan change and new pages for a new plan. Merges produce those all the
+time, so the checkpoint moved far more often than intended.
 
 ## The cursor
 

@@ -18,11 +18,12 @@ from fixtures.libraries import REGIONS, change_catalog_and_client, check_client
 from splitrank.candidates import offers
 from splitrank.candidates.encoding_budget import EncodingBudget
 from splitrank.candidates.local import LocalCatalog
-from splitrank.candidates.packs import RETENTION_SECONDS, PackStore
+from splitrank.candidates.packs import RETENTION_SECONDS, PackStore, list_checkpoints
 from splitrank.catalog.indexing import get_display_fields
 from splitrank.catalog.patches import ItemPatch
 from splitrank.catalog.view import CatalogView, compact_segments
 from splitrank.device.cache import apply_sync_response
+from splitrank.model.weights import create_initial_weights
 from splitrank.protocol.datagrams import get_message_limit
 from splitrank.protocol.messages import GatewayAddress
 from splitrank.protocol.sync_body import decode_sync_body
@@ -295,3 +296,12 @@ def test_lagging_details_leave_a_full_slate_and_the_vector_of_a_returned_item(ca
     response = client.sync_catalog(catalog, download_count=0)
     assert response.kept_block_count and response.detail_lag and len(client.get_items()) < 900
     assert len(client.get_slate()) >= 300 and any(client.get_items()["item-1"].vector)
+
+
+def test_swaps_and_new_pages_leave_the_checkpoint_as_it_is(catalog):
+    weights = create_initial_weights()
+    for index in range(4):
+        catalog.apply_changes([create_item(8000 + index)], [f"item-{5000 + index}"])
+        catalog.plan_libraries()
+        catalog.apply_model(create_model(catalog.feature_space, weights + index / 10))
+        assert next(iter(list_checkpoints(catalog.view))) == 1

@@ -104,7 +104,7 @@ def _weigh_segment(segment: Segment, earlier_names: set[str]) -> float:
     """Return its weighted row count, or infinity if devices could not use packs that lack it."""
     row_count = 0
     for name, table in segment.items():
-        replaces_plan = name.startswith(PLANS) and PAGES + name.removeprefix(PLANS) in segment
+        replaces_plan = name.startswith(PLANS) and len(table.keys) == int(table.keys[-1]) + 1
         adds_space = name.startswith(VECTORS) and name not in earlier_names
         if replaces_plan or adds_space or name.startswith((DICTIONARY, RETIREMENTS)):
             return float("inf")
