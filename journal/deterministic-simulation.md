@@ -73,8 +73,8 @@ execution did not expose the first of them either.
    the majority acknowledged. Cutting at the saved index would instead lose an acknowledged write that the disk holds. A receipt that
    names its batch's content would avoid both for uploads.
 
-3. **Open: seed 276 fails check D1** at f1a24a5. A device selects an item that the reference scores 1.2937, against a best score of 1.3445.
-   Both retrieve the same items. Whether the SDK or the reference is wrong is unknown.
+3. **The checker's reference library related an empty slot to slot 0**, so seed 276 failed check D1 at f1a24a5 although the device was right.
+   It zeroed the slot's `related_slots` instead of setting them to `NO_SLOT`.
 
 ## What stays
 
