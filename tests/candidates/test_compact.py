@@ -194,6 +194,25 @@ def test_release_spreads_one_pack_of_vectors_over_18_syncs(catalog, client):
     check_equals_new_library(catalog, other)
 
 
+def test_release_that_enlarges_the_library_still_spreads_its_packs():
+    catalog, client = LocalCatalog(create_items(3000)), CompactClient()
+    block_count = client.catch_up(catalog)[-1].block_count
+    catalog.pack_lister.unspread_packs_per_second = 0
+    catalog.apply_changes(create_items(4500)[3000:])
+    catalog.plan_libraries()
+    catalog.reencode()
+    responses = []
+    for index in range(54):
+        other = CompactClient(device=f"device-{index}")
+        other.cache = client.cache
+        responses.append(other.sync_catalog(catalog))
+    assert responses[0].total_block_count > block_count
+    assert 0 < sum(bool(each.packs) for each in responses) < 27
+    other.catch_up(catalog)
+    check_equals_new_library(catalog, other)
+    assert CompactClient().sync_catalog(catalog, max_bytes=4 << 20).packs
+
+
 def test_gateways_at_other_revisions_serve_a_pack_until_its_retention_ends(catalog, monkeypatch):
     change_items(catalog, 7000, draw_price)
     change_items(catalog, 1000, draw_image)

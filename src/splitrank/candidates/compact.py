@@ -29,7 +29,7 @@ _MAX_BACKLOG_BYTES = 128_000  # Details that cost a gateway less in syncs than o
 # Devices get these packs at once up to this rate, and otherwise each at one of this many syncs.
 _UNSPREAD_PACKS_PER_SECOND = 5.0
 _UNSPREAD_BURST_SECONDS = 20.0
-_SPREAD_SYNC_COUNTS = {PackKind.VECTORS: 18, PackKind.DETAILS: 4}
+_SPREAD_SYNC_COUNTS = {PackKind.BLOCKS: 18, PackKind.VECTORS: 18, PackKind.DETAILS: 4}
 _HIDDEN_INTERVAL_MS = 1000
 _PENDING_PACK_INTERVAL_MS = 2000
 _BACKLOG_INTERVAL_MS = 15_000  # While over _SHORT_BACKLOG_BYTES of details remain.
@@ -200,7 +200,7 @@ class LibraryUpdate:
         return content, block_count
 
     def select_packs(self, checkpoint_revision: int) -> tuple[list[PackKey], bool]:
-        """Return the packs that the device needs next, and whether it is its turn to download them."""
+        """Return the packs that the device needs next, and whether it lacks most of its library."""
         library, count, detail_revision = self._library, self.block_count, self.detail_revision
         end = PACK_BOUNDARIES[bisect_left(PACK_BOUNDARIES, count, 1)]
         if self.needs_detail_pack(checkpoint_revision):
@@ -213,7 +213,7 @@ class LibraryUpdate:
             kind, ranges = PackKind.BLOCKS, list(pairwise(boundaries))
         tag, region = library.encoder.feature_space, library.encoder.region
         keys = [PackKey(kind, checkpoint_revision, tag, start, end, region) for start, end in ranges]
-        return keys, kind in (PackKind.BLOCKS, self._sent.pack_kind) or count < self._max_count
+        return keys, 2 * count < self._max_count
 
     def needs_detail_pack(self, checkpoint_revision: int) -> bool:
         detail_revision = self.detail_revision
@@ -273,15 +273,17 @@ class LibraryUpdate:
     ) -> tuple[bytes, Continuation | None, int]:
         """Return the fields, a continuation that describes the packs, and a shorter interval or 0."""
         library, checkpoint_revision = self._library, lister.packs.revision
-        keys, is_due = self.select_packs(checkpoint_revision)
+        keys, is_urgent = self.select_packs(checkpoint_revision)
         kind, free_bytes = PackKind(keys[0].kind), self._request.max_pack_bytes
         if not (free_bytes and lister.lists_packs) or checkpoint_revision < library.first_revision:
             return b"", None, 0
-        if not (is_due or step % _SPREAD_SYNC_COUNTS[kind] == 0 or lister.admit_unspread_pack()):
+        is_due = kind == self._sent.pack_kind or step % _SPREAD_SYNC_COUNTS[kind] == 0
+        is_urgent = is_urgent or lister.admit_unspread_pack()
+        if not (is_due or is_urgent):
             return b"", None, 0
         packs = lister.get_packs(keys)
-        if packs is None:
-            return b"", Continuation(pack_kind=kind), _PENDING_PACK_INTERVAL_MS  # It keeps its turn.
+        if packs is None:  # The device keeps its turn. If all came back early, they would delay the encoding.
+            return b"", Continuation(pack_kind=kind), _PENDING_PACK_INTERVAL_MS * is_urgent
         fields, block_count = lister.url_field, 0
         for pack in packs:
             free_bytes -= len(pack.content)
