@@ -68,7 +68,7 @@ def _get_runtime_settings(process_count: int, cores: Sequence[int]) -> dict[str,
     """Collections delay requests, so they get their own thread, and are as rare as memory allows."""
     memory_bytes = 0.7 * psutil.virtual_memory().total * (len(cores) / os.cpu_count() or 1)
     growth_percent = 100 * (memory_bytes / process_count / _LIVE_BYTES_PER_PROCESS - 1)
-    return {"GOMAXPROCS": "4", "GOGC": str(int(min(max(growth_percent, 150), 1000)))}
+    return {"GOMAXPROCS": "4", "GOGC": str(int(min(max(growth_percent, 150), 300)))}
 
 
 @contextlib.asynccontextmanager
