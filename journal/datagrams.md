@@ -35,7 +35,7 @@ Parity is stateless and a little faster at low loss, but costs a third more pack
 
 ## The three transports
 
-Gateway CPU µs for one session, from `python -m benchmarks.alternatives.transports --items 100000`. Other programs shared the core, and runs in
+Gateway CPU µs for one session, from a Python generator with 100,000 items, which [the Go generator](load-generator.md) has since replaced. Other programs shared the core, and runs in
 which it shed requests are in parentheses.
 
 | Transport and sessions a second | Runs |

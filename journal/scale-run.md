@@ -166,8 +166,8 @@ Simulated devices now use BoringSSL with X25519, which takes 250 µs for a verif
 
 | Run | Devices | Gateway and store cores | Simulator cores | Slate p50, p99, p99.9 (ms) | Violations |
 |---|--:|--:|--:|--:|--:|
-| A tenth, `benchmarks/scale/tenth-report.json` | 301,000 | 24 and 6 | 64 | 14, 96, 403 | 0 |
-| Full, `benchmarks/scale/report.json` | 3,015,000 | 208 and 12 | 560 | 21, **108**, 198 | 0 |
+| A tenth | 301,000 | 24 and 6 | 64 | 14, 96, 403 | 0 |
+| Full | 3,015,000 | 208 and 12 | 560 | 21, **108**, 198 | 0 |
 
 **A tenth.** A first attempt was stopped before its faults, because the simulators had read the directory before the gateway nodes
 were ready. The second passed. Of its 32 simulator machines, 31 saw a p99 of 46 to 77 ms, and one with a lag of 65 ms saw 554.
