@@ -213,6 +213,16 @@ def test_release_that_enlarges_the_library_still_spreads_its_packs():
     assert CompactClient().sync_catalog(catalog, max_bytes=4 << 20).packs
 
 
+def test_backlog_of_all_devices_shortens_the_interval_of_a_limited_number(catalog, client, monkeypatch):
+    monkeypatch.setattr("splitrank.candidates.compact.get_monotonic_time", lambda: 1e9)
+    change_items(catalog, 1000, draw_image)
+    request = client.cache.create_request(b"", accepts_compact=True, max_block_count=client.max_block_count)
+    inputs = request, client.claims, create_model(catalog.feature_space)
+    bodies = (catalog.answer_sync(*inputs, max_bytes=DATAGRAM_LIMIT) for _ in range(1500))
+    intervals = [decode_sync_body(body).response.next_sync_ms for body in bodies]
+    assert intervals.count(15_000) == pytest.approx(1000, abs=1)
+
+
 def test_gateways_at_other_revisions_serve_a_pack_until_its_retention_ends(catalog, monkeypatch):
     change_items(catalog, 7000, draw_price)
     change_items(catalog, 1000, draw_image)

@@ -34,6 +34,7 @@ _HIDDEN_INTERVAL_MS = 1000
 _PENDING_PACK_INTERVAL_MS = 2000
 _BACKLOG_INTERVAL_MS = 15_000  # While over _SHORT_BACKLOG_BYTES of details remain.
 _SHORT_BACKLOG_BYTES = 20_000
+_EARLY_SYNCS_PER_SECOND = 50.0  # Of a worker. A new plan gives all devices a backlog at once.
 _OVERLOAD_ROW_BYTES = 300
 _INDEX_MASK = (1 << INDEX_BITS) - 1
 
@@ -248,7 +249,7 @@ class LibraryUpdate:
                 rows, position, remaining_bytes = log.read_rows(self._position, max_bytes)
                 self._position = position or revision + 1 << INDEX_BITS
                 fields += encode_prefix("rows", len(rows)) + rows
-                if remaining_bytes > _SHORT_BACKLOG_BYTES and not lister.is_overloaded:
+                if remaining_bytes > _SHORT_BACKLOG_BYTES and lister.admit_early_sync():
                     interval_ms = interval_ms or _BACKLOG_INTERVAL_MS
         fields += encode_cursor(self.kept_count, self.block_count, self.vector_count, len(self.frames))
         if self._applied_count:
@@ -309,7 +310,13 @@ class PackLister:
         self.unspread_packs_per_second = _UNSPREAD_PACKS_PER_SECOND
         self.lists_packs = True
         self.is_overloaded = False  # It then lists none, and responses have few details.
-        self._refill_time = 0.0
+        self._refill_time = self._early_sync_refill_time = 0.0
+
+    def admit_early_sync(self) -> bool:
+        now, refill_time = get_monotonic_time(), self._early_sync_refill_time
+        if is_admitted := not self.is_overloaded and refill_time < now + _UNSPREAD_BURST_SECONDS:
+            self._early_sync_refill_time = max(refill_time, now) + 1 / _EARLY_SYNCS_PER_SECOND
+        return is_admitted
 
     def admit_unspread_pack(self) -> bool:
         now, rate = get_monotonic_time(), self.unspread_packs_per_second
