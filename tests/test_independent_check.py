@@ -32,7 +32,7 @@ async def test_hostile_server_learns_nothing_and_exceeds_no_limit():
 
 @pytest.mark.parametrize(
     "name",
-    ["parts reordered among junk", "parts of several responses", "pack resumed", "pack of another tag"],
+    ["parts reordered among forgeries", "parts of several responses", "pack resumed", "pack of another tag"],
 )
 async def test_attack_on_the_transport_fails(name):
     results = await asyncio.gather(*(find_attack_violations(each, ATTACKS[name]) for each in SDK_NAMES))

@@ -71,7 +71,7 @@ def _interrupt_download(honours_range):
 
 
 ATTACKS = {
-    "parts reordered among junk": Attack(
+    "parts reordered among forgeries": Attack(
         True, _send_subset(lambda sent: [b"", sent[1], os.urandom(99), *sent[::-1]])
     ),
     "part with a flipped bit": Attack(
