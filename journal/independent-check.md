@@ -351,3 +351,39 @@ idle and an active Python device took equal times in both steps. Timed rounds no
 On 27d4927, 13 of the 14 cases then passed with five pairs. In "full disk", one Python device of ten repeated its request unchanged, which a
 failed commit would not cause, since that lowers `max_block_count`. I attribute it to a hedge that crossed the response: the server repeats its
 response only where a step must be accepted. I did not confirm that. In four more runs, all ten devices agreed.
+
+## Release 0.3.0
+
+Each recorded request now takes a random transport. The datagram client loses parts, changes its address and replays answered requests.
+Two library clients in three sync compactly, take some or none of their packs, and sometimes fall back to a plain request. With `--release`, a third
+of the recorded devices run the Python SDK of 0.2.0, and apps on both SDKs of both releases reach the gateways through their own transports.
+The hostile server gained 32 attacks on datagrams, packs and compact fields.
+
+### Findings
+
+The [review of the datagram protocol](datagram-review.md) has eight more.
+
+| # | Effect | Cause | Fix | Found by |
+|--:|---|---|---|---|
+| 22 | A device keeps a related slot whose item is gone, which later names another item | A partial library was not told of removals beyond its blocks | It gets rows for those items | 3 nodes, seed 405 |
+| 23 | A title is older than `detail_lag` allowed | The lag counts from a column's last change, not its first | The schema states that rule, which suffices for a plain request. The check follows it | The same |
+| 24 | **A CDN exceeds a device's metered budget**: 26 to 34 MB were sent for a pack of 70 KB, in both SDKs | A download ignored the pack's size, and the excess counted as already held | The download ends at that size | The hostile server |
+| 25 | A slate has 270 to 299 usable items instead of 300 | It referred to slots whose items were still among the pending details | A further group replaces them | 1 node, seed 407 |
+
+### Restored checks
+
+The check of 0.2.0 avoided five product faults. Now a re-encoding must finish under uploads, a suspended command may block no
+other, suspended commands resume one by one, a restore must keep reinstatements, and a node's removal is not retried. Four of five nodes now start
+with two old disks among them, and must wait for the fifth.
+
+### Changes to other checks
+
+| Change | As strict? |
+|---|---|
+| 595499a: training and validated weights | **No.** This check no longer looked at the weights that rank, and missed its planted violation in two runs. The simulation's checker accepted any recorded decision, even in a restore. Both now require the gate's margin |
+| 0132cee: outcomes and refusals that a restore discarded | Nearly: a `stale` refusal between the backup's version and the restore is not checked. An older gap let an upload be counted in a surviving version and then `lost`, which now fails |
+| 64fbc04, d4c5034, 0ba9463 and 9acc5f5 | Yes: they remove checks of removed features, or follow a documented rule |
+| 0a6181a | **No**, as finding 21 says. Its decay and its attention rule are exact, and stay |
+| 086b562 | Yes. Its factors applied only to item reports, which no longer exist |
+| `tests/cluster/etcd` | Yes, and stricter for five members. The override may now start an empty group without one of its nodes |
+| The override's test in `test_server_faults.py` | It moved to the model of etcd. `tests/procedures` and this check run the override on real etcd |

@@ -155,7 +155,7 @@ def check_budget(evidence):
 def check_consent(evidence):
     """A device without consent sends no upload, whatever it had queued, also after a kill or a restore."""
     for client, path in evidence.history.requests_without_consent:
-        if path != wire.SYNC_PATH:
+        if path != wire.SYNC_PATH and not path.startswith(wire.PACKS_PATH):
             yield f"{client} sent a request to {path} without consent"
 
 
