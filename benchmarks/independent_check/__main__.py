@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from functools import partial
 from itertools import cycle, product
 from pathlib import Path
 from random import Random
@@ -165,15 +166,9 @@ async def record_history(directory, node_count, seed, fault_pattern, client_coun
                         for index, (source, sdk_name) in enumerate(product(sources, SDK_NAMES)):
                             name, region = f"{sdk_name}-app-{index}", REGIONS[index % len(REGIONS)]
                             (directory / name).mkdir()
-                            options = [
-                                recorder.urls,
-                                issue_token(name, region=region),
-                                str(directory / name),
-                                False,
-                                8,
-                            ]
-                            app = start_app(sdk_name, options, source_directory=source)
-                            tasks.create_task(run_app(recorder, name, region, app, is_stopping))
+                            options = [issue_token(name, region=region), str(directory / name), False, 8]
+                            start = partial(start_app, sdk_name, source_directory=source)
+                            tasks.create_task(run_app(recorder, name, region, start, options, is_stopping))
                         for client in library_clients[:_LIBRARY_CLIENT_COUNT]:
                             tasks.create_task(client.run(is_stopping))
                         tasks.create_task(run_version_reader(recorder, is_stopping))

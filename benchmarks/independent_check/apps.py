@@ -46,16 +46,25 @@ async def start_app(sdk_name, options, command_prefix=(), source_directory=wire.
         await asyncio.wait_for(process.wait(), _TIMEOUT_SECONDS)
 
 
-async def run_app(recorder, name, region, app, is_stopping):
-    """Record an app's tiles until the faults have ended and it has caught up with the catalog."""
-    history, revision = recorder.history, 0
-    async with app as call_app:
+async def run_app(recorder, name, region, start, options, is_stopping):
+    """The app gets a new list of gateways, as recovery.md says, but only once none of its own exists."""
+    lineage = 0
+    while not await _record_tiles(recorder, name, region, start, options, lineage, is_stopping):
+        lineage += 1
+
+
+async def _record_tiles(recorder, name, region, start, options, lineage, is_stopping):
+    """Return True once the faults have ended and the app has caught up with the catalog, or has stalled."""
+    history, revision, urls = recorder.history, 0, recorder.urls
+    async with start([urls, *options]) as call_app:
         while not is_stopping.is_set() or revision < max(
             each.revision or 0 for each in history.catalog_writes
         ):
+            if set(urls).isdisjoint(recorder.urls):
+                return False
             if is_stopping.is_set() and time.time() > history.drain_time + _TIMEOUT_SECONDS:
                 history.stalls.append(f"{name} stays at catalog revision {revision}")
-                return
+                return True
             for command in ("start_session", "request_sync"):
                 await call_app(command)
             await asyncio.sleep(recorder.random.uniform(1, 8))
@@ -70,7 +79,7 @@ async def run_app(recorder, name, region, app, is_stopping):
                 history.displays.append(
                     Display(
                         name,
-                        0,
+                        lineage,
                         False,
                         version,
                         is_reranked,
@@ -82,3 +91,4 @@ async def run_app(recorder, name, region, app, is_stopping):
                     )
                 )
             await call_app("end_session")
+    return True
