@@ -53,7 +53,7 @@ class CompactSession:
         slots, columns = pool.rows[: pool.slot_count], self.cache.library.columns
         is_held = slots["item_id"] != 0
         assert np.array_equal(slots["availabilities"], columns["availability"])
-        assert np.array_equal(slots["related_slots"][is_held], columns["related_slots"][is_held])
+        assert np.array_equal(slots["related_slots"], columns["related_slots"])
         for name in slots["item"].dtype.names:
             assert np.array_equal(slots["item"][name][is_held], columns[name][is_held]), name
         assert set(pool.slate_scores.values()) == set(self.cache.slate.server_scores.tolist())

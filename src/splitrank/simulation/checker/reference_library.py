@@ -204,6 +204,7 @@ class ReferenceLibrary:
                     indexes += np.where(table.slots < len(slots), table.slots.astype(int), -1).tolist()
             references += zip(indexes, group.scores, itertools.repeat(group.adds_popularity))
         rows, slate_scores = np.concatenate(parts), dict[int, int]()
+        rows["related_slots"][rows["item_id"] == 0] = NO_SLOT  # Otherwise an empty slot relates to slot 0.
         popularities = rows["item"]["popularity"].tolist()
         entries = [
             (row, min(max(score + adds_popularity * popularities[row], 0), 510))
