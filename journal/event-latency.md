@@ -7,7 +7,8 @@ The first benchmark had only dwells, and gave 1.5 to 2.6 ms in Python and 3.4 ms
 and a sync in every 100 events raised that to 2.8 to 5.1 ms and 6.2 to 7.5 ms. A request for two tiles ranks twice if one belongs
 to a campaign, and the first event after a sync scanned the neighbours of four anchors again.
 
-All figures are from a Zen 5 virtual machine whose other cores were overloaded. One build's median varied by a factor of 1.5 to 2
+Except for the [three runs on an idle machine](#three-runs-on-an-idle-machine), all figures are from a Zen 5 virtual machine whose
+other cores were overloaded. One build's median varied by a factor of 1.5 to 2
 between runs. Gains in µs are therefore from profiles with a timer around each function or line, which adds about 40%.
 That work missed every p99 target on this machine.
 
@@ -97,6 +98,51 @@ that is frozen in the middle would hold the transaction and block every other ta
 
 Python takes 2.4 ms of CPU after a pause and 1.0 to 1.5 ms without one. Its profile is flat: 890 calls, of which the history's sums
 have 24%, the two tiles' fields 18%, retrieval 14% and scoring 11%. Nothing was changed, since removing any of them would not reach the target.
+
+## Three runs on an idle machine
+
+Release 0.2.0 (8a5399e) and 237580b ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores
+(CPU family 25, older than Zen 5), Python 3.11.7 and Chromium 156. Each run started these commands concurrently, with `OMP_NUM_THREADS=1`:
+
+    taskset -c 2-5 python -m benchmarks.device
+    taskset -c 8-11 python -m benchmarks.device_typescript --engine hermes
+    taskset -c 16-23 python -m benchmarks.device_typescript --engine chromium-4x
+
+Each cell has the three runs in order, in ms. A pause is the longest gap between two timers, which is an upper bound on the longest task.
+
+| Measurement | Target | 0.2.0 | 237580b |
+|---|---|---|---|
+| Chromium at 4x: event to new order, median | | 3.62, 3.95, 4.08 | 4.06, 3.92, 2.91 |
+| The same, p99 | 10: met | 12.09, 10.14, 12.02 | 8.27, 8.35, 6.51 |
+| Chromium at 4x: first tile, median of 10 | 200: met | 238, 240, 249 | 191, 177, 165 |
+| The same, maximum | 200: missed in two runs | 361, 276, 329 | 217, 206, 189 |
+| Chromium at 4x: maximum pause while the library fills | 50: missed | 49.6, 44.3, 42.2 | 104.2, 97.6, 117.3 |
+| The same, while previews load | 50: missed in one run | No previews | 86.4, 43.0, 31.7 |
+| The same, while an overlay is installed | 50: met | 33.2, 30.6, 34.1 | 27.5, 41.0, 34.6 |
+| The same, during training | 50: missed | Not measured | 67.4, 54.2, 70.4 |
+| Hermes: event to new order, median | | 1.45, 1.69, 1.37 | 1.67, 1.54, 1.44 |
+| The same, p99 | 2: missed | 4.18, 3.42, 2.75 | 3.43, 2.92, 2.83 |
+| Hermes: first tile, median of 10 | | 47.5, 52.5, 47.0 | 58.0, 55.0, 54.5 |
+| Hermes: maximum pause while the library fills | | 12, 10, 11 | 51, 48, 36 |
+| The same, during training | | Not measured | 200, 201, 201 |
+| Python: event to new order after a sleep of 16 ms, median | | 2.63, 2.22, 2.13 | 1.96, 1.98, 1.77 |
+| The same, p99 | 1.5: missed | 5.64, 4.68, 3.59 | 3.25, 3.38, 3.13 |
+| Python: event to new order without a sleep, p99 | | 2.52, 2.29, 2.34 | Not measured |
+| Python: first tile, median of 9 | | 57, 44, 46 | 94, 94, 91 |
+| Python: longest install while the library fills | | 138, 94, 83 | 579, 555, 657 |
+
+Each commit ran its own benchmark, so the columns compare the two default configurations, and not two implementations on one input:
+
+| | 0.2.0 | 237580b |
+|---|---|---|
+| Library | 36,608 slots, filled in 26 syncs | 23,296 slots, filled through packs in 2 syncs |
+| Previews | None | 40,000 of 380 bytes |
+| Model | With the attention network | Without it |
+| Python events in a run | 12,000 without a sleep; 200 after a sleep, with no sync between them | 3,000 after a sleep, with a sync in every 100 |
+| TypeScript events in a run | 2,000 | 2,000, in sessions that wait for the previews and end with training |
+
+Chromium waits for a frame before each event, and Hermes does not wait. The p99 ranges in Hermes overlap, so they show no gain.
+The fill's longest step became slower in all three engines, and so did the first tile in Python and Hermes.
 
 ## Bundle
 
