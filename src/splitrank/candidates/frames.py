@@ -16,6 +16,7 @@ from splitrank.catalog.view import (
     ITEMS,
     LOST_RELATIVES,
     OVERRIDE_DTYPE,
+    POPULARITY_OFFSETS,
     PRICE_DTYPE,
     PRICES,
     PRIORS,
@@ -207,6 +208,9 @@ class FrameEncoder:
             return np.asarray(np.maximum(read_edits(self.view, item_numbers)["base_revision"], assignments))
         name, suffix = self._sources[change]
         values = self.view.get_chain(name).get_rows(item_numbers, REVISION_DTYPE)["revision"]
+        if change == Change.PRIORS:
+            offsets = self.view.get_chain(POPULARITY_OFFSETS).get_rows(item_numbers, REVISION_DTYPE)
+            values = np.maximum(values, offsets["revision"])
         if suffix:
             overrides = self.view.get_chain(name + suffix).get_rows(item_numbers, _REGIONAL_REVISION_DTYPE)
             values = np.maximum(values * ~overrides["is_set"], overrides["revision"])
