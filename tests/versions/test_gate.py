@@ -228,6 +228,21 @@ async def test_votes_while_training_is_paused_validate_nothing(start_harness):
     await audit_versions(harness, latest)
 
 
+async def test_restore_cancels_the_trial_because_devices_could_report_again(start_harness, tmp_path):
+    harness = await start_harness(with_aggregator=False, comparison_round_seconds=DAY_SECONDS / 4)
+    await erase_stores(harness.stores)
+    operator = Operator(harness.config, harness.stores)
+    await operator.import_catalog(ITEMS)
+    harness.start_aggregator()
+    await fold_uploads(harness, 1, -NEXT_ITEM_DELTA)
+    assert (await publish_next_round(harness)).model.candidate_weights
+    await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    await erase_stores(harness.stores)
+    await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+    restored = await require_manifest(harness.stores.control, (await harness.publish()).parent_version)
+    assert restored.kind == "restore" and not restored.model.candidate_weights
+
+
 async def test_deltas_of_the_validated_weights_keep_training_near_those(start_harness):
     distances = []
     for kind in (UploadKind.DELTA, UploadKind.TRAINING_DELTA):

@@ -106,6 +106,7 @@ async def fold_logs(
     manifest = await asyncio.to_thread(
         apply_fold, manifest, parent.manifest, result, validator, ends_round=ends_round and not is_paused
     )
-    if is_paused and manifest.model.candidate_weights:
-        manifest = cancel_trial(manifest)  # Only attackers would report.
+    # During a pause only attackers would report, and after a restore each device could report again.
+    if (is_paused or is_restore) and manifest.model.candidate_weights:
+        manifest = cancel_trial(manifest)
     return Draft(manifest, tuple(upload_counts), await list_reports(stores, parent.manifest, manifest))
