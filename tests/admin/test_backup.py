@@ -10,6 +10,7 @@ import sys
 import aiohttp
 import pytest
 
+from fixtures.cluster import create_items
 from fixtures.waiting import wait_until
 from splitrank.admin.backup import create_backup, restore_backup
 from splitrank.admin.epochs import finish_recovery
@@ -208,3 +209,15 @@ async def test_floor_from_before_a_recovery_restores_above_every_later_version(t
         await (versions := VersionFollower(operator.stores)).refresh()
         assert versions.get_outcome(LogPosition(0, 0, 1, 1)).status == OutcomeStatus.LOST
     assert manifest.model.version > lost_version > 100_000
+
+
+async def test_restore_keeps_a_switch_that_the_empty_store_accepted(tmp_path):
+    async with open_operator(LocalCluster.create(tmp_path / "lost").config) as operator:
+        await operator.import_catalog(create_items())
+        await operator.set_controls(is_training_enabled=False, is_reranking_enabled=False)
+        await create_backup(operator, tmp_path / "backup", lambda *_: None)
+    async with open_operator(LocalCluster.create(tmp_path / "new").config) as operator:
+        await operator.set_controls(is_reranking_enabled=True)
+        await restore_backup(operator, tmp_path / "backup", 100, lambda *_: None)
+        controls = (await operator.get_status()).controls
+    assert (controls.is_training_enabled, controls.is_reranking_enabled) == (False, True)

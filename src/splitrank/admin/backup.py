@@ -18,7 +18,7 @@ from splitrank.catalog.head import HEAD_KEY, read_head
 from splitrank.config.node import NodeConfig
 from splitrank.errors import SplitRankError
 from splitrank.feed_settings.records import SETTINGS_PREFIX
-from splitrank.membership.heartbeats import is_node_record
+from splitrank.membership.heartbeats import CONTROLS_KEY, is_node_record, merge_controls
 from splitrank.protocol.versions import Manifest
 from splitrank.runtime.files import sync_directory
 from splitrank.store.fencing import FENCE_PREFIX, INCARNATION_BYTES, fence_store, start_incarnation
@@ -158,6 +158,10 @@ async def _copy_records(
         for key, value in page:
             if key.startswith(_SHARD_PREFIX):
                 entries_by_store[stores.get_shard_store(int(key.split("/")[1]))].append((key, value))
+            elif key == CONTROLS_KEY:  # A switch that the empty store accepted is newer than the backup.
+                entries_by_store[stores.control].append(
+                    (key, merge_controls(value, await stores.control.get_value(key)))
+                )
             elif key not in (_SUMMARY_KEY, HEAD_KEY, LATEST_KEY) and not key.startswith(ACCESS_PREFIX):
                 entries_by_store[stores.control].append((key, value))
         for store, entries in entries_by_store.items():

@@ -23,7 +23,7 @@ _REWEIGHTING_INTERVAL_SECONDS = 5.0  # Each change of `live_nodes` makes a gatew
 
 # One range read returns the switches and all heartbeats.
 _PREFIX = "membership/"
-_CONTROLS_KEY = _PREFIX + "controls"
+CONTROLS_KEY = _PREFIX + "controls"
 _HEARTBEAT_PREFIX = _PREFIX + "heartbeats/"
 _MAX_ENTRY_COUNT = 4096
 _PROTOCOL_VERSION = 2
@@ -59,17 +59,22 @@ def _decode_controls(value: bytes | None) -> Controls:
 
 
 async def read_controls(store: Store) -> Controls:
-    return _decode_controls(await store.get_value(_CONTROLS_KEY))
+    return _decode_controls(await store.get_value(CONTROLS_KEY))
+
+
+def merge_controls(*values: bytes | None) -> bytes:
+    """A record holds only the switches that were set. Those of later `values` take precedence."""
+    records = (msgspec.msgpack.decode(value, type=dict[str, bool]) for value in values if value)
+    return msgspec.msgpack.encode({name: switch for record in records for name, switch in record.items()})
 
 
 async def update_controls(store: Store, **changes: bool) -> Controls:
     """Set the given fields of `Controls`, keeping concurrent changes to the others."""
     while True:
-        value = await store.get_value(_CONTROLS_KEY)
-        controls = msgspec.structs.replace(_decode_controls(value), **changes)
-        puts = {_CONTROLS_KEY: msgspec.msgpack.encode(controls)}
-        if await store.commit(expected={_CONTROLS_KEY: value}, puts=puts):
-            return controls
+        value = await store.get_value(CONTROLS_KEY)
+        merged = merge_controls(value, msgspec.msgpack.encode(changes))
+        if await store.commit(expected={CONTROLS_KEY: value}, puts={CONTROLS_KEY: merged}):
+            return _decode_controls(merged)
 
 
 def get_heartbeat_key(node_name: str) -> str:
@@ -176,7 +181,7 @@ class MembershipFollower:
 
     async def poll_store(self) -> None:
         entries = dict(await self._store.get_range(*get_prefix_range(_PREFIX), limit=_MAX_ENTRY_COUNT))
-        self.controls = _decode_controls(entries.pop(_CONTROLS_KEY, None))
+        self.controls = _decode_controls(entries.pop(CONTROLS_KEY, None))
         for name in [name for name in self._heartbeats if get_heartbeat_key(name) not in entries]:
             del self._heartbeats[name], self._missed_counts[name]
             self._loss_times.pop(name, None)
