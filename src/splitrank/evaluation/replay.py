@@ -148,6 +148,10 @@ class Fleet:
 class _WeekOfPreviews(ImagePlanner):
     """The pictures of a device after a week on a metered network: the previews of the leading slots."""
 
+    @property
+    def preview_count(self) -> int:
+        return _WEEKLY_PREVIEW_COUNT
+
     def get_image_mask(self, candidates: CandidateSet) -> MaskArray:
         mask = np.zeros(len(candidates.pool.is_listed), np.bool_)
         mask[: min(_WEEKLY_PREVIEW_COUNT, candidates.cache.library.slot_count)] = True

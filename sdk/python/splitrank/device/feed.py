@@ -369,7 +369,7 @@ class Feed:
             result = RankedPool(rows, pool.get_candidates(rows), list(range(len(rows))), state)
         else:
             rows = retrieve_rows(pool, behaviour.history, is_available) if rows is None else rows
-            result = rank_rows(scorer, pool, rows, state, count, has_image)
+            result = rank_rows(scorer, pool, rows, state, count, has_image, self._images.get_image_bonus())
         return Ranking(
             cache=cache,
             pool=pool,

@@ -13,6 +13,7 @@ from splitrank.device.options import ImagePolicy, validate_count
 from splitrank.device.previews import PreviewCache, PreviewFile
 from splitrank.device.storage import MemoryStorage
 from splitrank.model.arrays import IndexArray, MaskArray
+from splitrank.model.ranking import CACHED_IMAGE_BONUS, PREVIEW_BONUS
 from splitrank.privacy.budget import DAY_SECONDS
 from splitrank.protocol.framing import Message
 from splitrank.protocol.previews import compute_image_key
@@ -66,6 +67,9 @@ class ImagePlanner:
     @property
     def preview_count(self) -> int:
         return len(self._previews.keys)
+
+    def get_image_bonus(self) -> float:
+        return PREVIEW_BONUS if self.preview_count else CACHED_IMAGE_BONUS
 
     def can_show_image(self, url: str) -> bool:
         return bool(url) and (self._has_anonymous_path or url in self._sizes)

@@ -29,6 +29,8 @@ DIVERSITY_PENALTY = 1 / 32
 RESERVED_TILE_COUNT = 3
 MAX_RESERVED_TILE_GAP = 3
 CACHED_IMAGE_BONUS = 0.25
+# Previews cover every category, so a device that has any can afford to avoid tiles without a picture.
+PREVIEW_BONUS = 3.0
 _PRIOR_BATCH_SIZE = 4096
 _PENALTIES = DIVERSITY_PENALTY * np.arange(DIVERSITY_WINDOW + 1, dtype=np.float32) ** 2
 
@@ -129,12 +131,18 @@ def select_tiles(
 
 
 def rank_rows(
-    scorer: Scorer, pool: Pool, rows: IndexArray, state: DisplayState, count: int, has_image: MaskArray | None
+    scorer: Scorer,
+    pool: Pool,
+    rows: IndexArray,
+    state: DisplayState,
+    count: int,
+    has_image: MaskArray | None,
+    image_bonus: float = CACHED_IMAGE_BONUS,
 ) -> RankedPool:
     candidates = pool.get_candidates(rows)
     scores = scorer.score_candidates(candidates)
     if has_image is not None:
-        scores += np.float32(CACHED_IMAGE_BONUS) * has_image.take(rows)
+        scores += np.float32(image_bonus) * has_image.take(rows)
     return RankedPool(rows, candidates, *select_tiles(scores, candidates, state, count))
 
 

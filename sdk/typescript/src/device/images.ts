@@ -1,7 +1,7 @@
 /** Which images to prefetch. No input of this module depends on behaviour, so no image request does. */
 
 import { type ImagePolicy, checkCount } from "./options.js";
-import { CACHED_IMAGE_BONUS } from "../model/ranking.js";
+import { CACHED_IMAGE_BONUS, PREVIEW_BONUS } from "../model/ranking.js";
 import { PreviewCache, type PreviewFile } from "./previews.js";
 import { MemoryStorage } from "./storage.js";
 import { BURY } from "../protocol/messages.js";
@@ -63,9 +63,10 @@ export class ImagePlanner {
     if (this.pictureStates?.pool !== pool || this.pictureStates.revision !== revision)
       this.pictureStates = { pool, revision, states: new Int8Array(pool.isListed.length) };
     const { states } = this.pictureStates;
+    const bonus = previews.packsByKey.size ? PREVIEW_BONUS : CACHED_IMAGE_BONUS;
     for (let index = rows.length - 1; index >= 0; index--) {
       const row = rows[index];
-      if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += CACHED_IMAGE_BONUS;
+      if ((states[row] ||= this.hasPicture(pool, row) ? 1 : -1) > 0) scores[index] += bonus;
     }
   }
 

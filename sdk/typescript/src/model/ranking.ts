@@ -3,6 +3,7 @@
 import { type BehaviourEvent, MIN_ANCHOR_STRENGTH } from "./history.js";
 
 export const CACHED_IMAGE_BONUS = 0.25;
+export const PREVIEW_BONUS = 3;
 
 export const DIVERSITY_WINDOW = 8;
 export const DIVERSITY_PENALTY = 1 / 32;

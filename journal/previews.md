@@ -1,0 +1,37 @@
+# Previews
+
+## Problem
+
+A request for a photo on display reveals what the device chose, so photos are prefetched. At 20 KB each, a metered budget of
+2 MB a day buys 100 photos, and a library has over 22,000 items. Half of a first session's tiles were grey.
+
+## Design
+
+| Question | Choice | Why not the others |
+|---|---|---|
+| Encoding | WebP of 96 pixels, shrunk until it fits 600 bytes | A prototype found a ThumbHash unrecognizable. Stripping the container saves 4% |
+| Key | The CRC-32 of the image's URL | Both SDKs already store it for each row. Slots are reassigned, and item numbers would miss a changed image. The build leaves out URLs that collide |
+| Order | The library's slots | The first 1,024 already have four items of each category |
+| Changes | A pack stays while 3/4 of it is in use, and new previews get new packs | Packs by slot range would all change daily, and every device would download them again |
+| Storage | A second storage | In the first, 16 MB would delay the first tile and could displace the library |
+| Budget | 7/8 of the existing image budget | A budget of their own would double the default use of metered data |
+| Who downloads | The SDK | Through `get_prefetch_urls`, an app of 0.2.0 would treat a pack as an image |
+
+## The bonus
+
+The first measurement (`python -m benchmarks.pictures`, Myntra, three devices for each SDK, 504 bytes a preview) gave 99.9% with
+the photos' score bonus of 0.25. It was misleading: the library then grew by a few blocks a minute, so it held little that lacked a
+preview. Once packs filled the library within seconds, the same code gave 66% and 70% in a first session, and 89% and 91% after a week.
+
+Hit rate `with_picture` on REES46's validation sessions, seed 0, 8,000 targets. `returning_device` is 0.2026.
+
+| Bonus | 0.25 | 1.5 | **3** | 6 |
+|---|--:|--:|--:|--:|
+| `with_picture` | 0.1537 | 0.1593 | 0.1600 | 0.1600 |
+
+A device with only photos keeps 0.25, because a large bonus would show the same hundred items whatever the shopper does.
+
+## Limits
+
+All regions share one set of packs. An item that was added after the last build has no preview, so it ranks lower until the next
+build, unless a slate brings its photo. The benchmark's photos are drawn, and its network is loopback.
