@@ -128,7 +128,11 @@ def _classify_comparisons(
 
 
 def _classify_repeated_devices(
-    rows: RowArray, checksums: NDArray[np.uint32], allowances: NDArray[np.int64], verdicts: NDArray[np.uint8]
+    rows: RowArray,
+    checksums: NDArray[np.uint32],
+    allowances: NDArray[np.int64],
+    verdicts: NDArray[np.uint8],
+    comparison_verdicts: NDArray[np.uint8],
 ) -> None:
     """Judge, in table order, the rows of each device that appears more than once."""
     device_keys = compute_device_keys(rows)
@@ -154,9 +158,9 @@ def _classify_repeated_devices(
         elif verdicts[row_index] == UploadStatus.ACCEPTED:
             if accepted_counts[device_key] >= allowances[row_index]:
                 verdicts[row_index] = UploadStatus.RATE_LIMITED
-                continue
-            accepted_counts[device_key] += 1
-            accepted_contents[device_key, *upload_id] = (content[0], content[1])
+            elif comparison_verdicts[row_index] == UploadStatus.ACCEPTED:
+                accepted_counts[device_key] += 1
+                accepted_contents[device_key, *upload_id] = (content[0], content[1])
 
 
 def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -> Classification:
@@ -191,6 +195,10 @@ def classify_uploads(uploads: UploadTable, index: UploadIndex, policy: Policy) -
             )
             sequences[row_index] = sequence
 
-    _classify_comparisons(rows, matches, policy, verdicts)
-    _classify_repeated_devices(rows, checksums, allowances, verdicts)
-    return Classification(verdicts, sequences)
+    # The quotas precede the rules for comparisons, also where earlier rows of this table use them up.
+    comparison_verdicts = verdicts.copy()
+    _classify_comparisons(rows, matches, policy, comparison_verdicts)
+    _classify_repeated_devices(rows, checksums, allowances, verdicts, comparison_verdicts)
+    return Classification(
+        np.where(verdicts == UploadStatus.ACCEPTED, comparison_verdicts, verdicts), sequences
+    )
