@@ -29,6 +29,10 @@ Hit rate `with_picture` on REES46's validation sessions, seed 0, 8,000 targets. 
 |---|--:|--:|--:|--:|
 | `with_picture` | 0.1537 | 0.1593 | 0.1600 | 0.1600 |
 
+With 3, a first session has 97.2% (Python) and 98.7% (TypeScript), and a week 99.5% and 99.8%. In the 12 tiles after interest in a rare
+category, those are 95.4%, 98.1%, **96.7%** and 98.9%. The bold figure, of 180 tiles, misses the target of 98%: that library has 38,670 items,
+and a week brings 23,000 previews.
+
 A device with only photos keeps 0.25, because a large bonus would show the same hundred items whatever the shopper does.
 
 ## Limits

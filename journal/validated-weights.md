@@ -87,3 +87,25 @@ The last two logs have no orders. Bold figures miss the goal, which is 0.90 with
 reuse of events. Online Retail has only 0.006 to gain, and under 400 reports in a round.
 
 The slower annealing has a price. With 90% of the uploads hours late, KuaiRand keeps 0.85 of the gain on one seed, against 0.95 to 0.99 before. REES46 keeps 0.94.
+
+## After taps became anchors
+
+Counting a tap like a view, with new starting weights, moved most of the former gain on REES46 into version 1. The same benchmark was run again at c3e1233
+(162 runs). A share is of the gain that the previous update rule has on that code.
+
+| Run | Version 1 | Gain of the previous rule | Share with views | With orders | With comparisons | Worst against version 1 | Greatest drop |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `kuairand_random --seed 0` | 0.5209 | 0.0516 | 1.08 |  | 1.11 | 0.0 | 0.0008 |
+| `kuairand_random --seed 1` | 0.5213 | 0.0483 | 1.11 |  | 1.05 | -0.0008 | 0.0072 |
+| `kuairand_random --seed 2` | 0.5178 | 0.0428 | 1.10 |  | 0.48 | 0.0 | 0.0016 |
+| `online_retail --seed 0` | 0.2256 | 0.0047 | 0.96 |  | 0.79 | 0.0 | 0.0012 |
+| `online_retail --seed 1` | 0.2256 | 0.0048 | 0.94 |  | 0.85 | 0.0 | 0.001 |
+| `online_retail --seed 2` | 0.2256 | 0.0047 | 0.96 |  | 0.00 | 0.0 | 0.001 |
+| `rees46_multicategory --no-orders --seed 0` | 0.1617 | 0.0049 | 1.16 |  | 0.00 | 0.0 | 0.0011 |
+| `rees46_multicategory --no-orders --seed 1` | 0.1653 | 0.0062 | 1.10 |  | 0.00 | 0.0 | 0.0017 |
+| `rees46_multicategory --no-orders --seed 2` | 0.1728 | 0.0072 | 0.97 |  | 1.10 | 0.0 | 0.0016 |
+| `rees46_multicategory --seed 0` | 0.1941 | 0.0053 | 1.06 | 0.89 | 1.21 | -0.0006 | 0.0029 |
+| `rees46_multicategory --seed 1` | 0.1968 | 0.0065 | 1.08 | 0.75 | 0.00 | -0.0009 | 0.004 |
+| `rees46_multicategory --seed 2` | 0.2023 | 0.0084 | 1.02 | 0.75 | 0.00 | 0.0 | 0.0022 |
+
+A gain of half a point wins too few comparisons to pass a margin that 5% of liars cannot reach. So with neither views nor orders, most REES46 runs keep version 1.
