@@ -31,7 +31,7 @@ from splitrank.versions.lineage import read_parent
 
 ResultT = TypeVar("ResultT")
 
-_MIN_RETRY_TIMEOUT_SECONDS = 300.0  # Recovery procedures run one after another, and can outlast the run.
+_MIN_RETRY_TIMEOUT_SECONDS = 60.0
 _WATCH_SECONDS = 10.0
 
 

@@ -24,8 +24,11 @@ from splitrank.simulation.workload import (
     TimelineEvent,
     Workload,
 )
+from splitrank.store.fencing import FencedError
+from splitrank.store.interface import StoreUnavailableError
 
 _CHANGE_INTERVAL_SECONDS = 1.0
+_MAX_RECOVERY_SECONDS = 60.0
 _MAX_CHURN_INTERVAL_SIM_SECONDS = 30.0  # So that every sync finds a change, at any time scale.
 _RELEASE_METHODS: dict[str, Callable[[Operations], Awaitable[int]]] = {
     "release_compatible": Operations.publish,
@@ -135,6 +138,17 @@ class Timeline:
         except SplitRankError as error:
             record.error = str(error)
 
+    async def _publish_through_faults(self, operations: Worker[Operations]) -> None:
+        """A publication may time out only while an injected fault lasts, or within a minute of its repair."""
+        while True:
+            try:
+                await operations.call(Operations.publish)
+                return
+            except (StoreUnavailableError, FencedError):
+                now, records = get_unix_time(), self._faults.records if self._faults else []
+                if all(now - (record.end_time or now) > _MAX_RECOVERY_SECONDS for record in records):
+                    raise
+
     async def _wait_for_trigger(self, event: TimelineEvent) -> None:
         if event.trigger == "between_model_and_slate" and event.is_outage:
             return  # Each device waits for its own download.
@@ -156,7 +170,7 @@ class Timeline:
             start_time = get_monotonic_time()
             await self._operations.call(Operations.publish)
             publication_seconds = get_monotonic_time() - start_time
-            self._tasks.create_task(self._operations.call(Operations.publish))
+            self._tasks.create_task(self._publish_through_faults(self._operations))
             rng = create_random(self._workload.run.seed, "trigger", event.at_s)
             await asyncio.sleep(rng.uniform(0, 0.8) * publication_seconds)
         else:
