@@ -369,6 +369,8 @@ The [review of the datagram protocol](datagram-review.md) has eight more.
 | 23 | A title is older than `detail_lag` allowed | The lag counts from a column's last change, not its first | The schema states that rule, which suffices for a plain request. The check follows it | The same |
 | 24 | **A CDN exceeds a device's metered budget**: 26 to 34 MB were sent for a pack of 70 KB, in both SDKs | A download ignored the pack's size, and the excess counted as already held | The download ends at that size | The hostile server |
 | 25 | A slate has 270 to 299 usable items instead of 300 | It referred to slots whose items were still among the pending details | A further group replaces them | 1 node, seed 407 |
+| 26 | A device reports twice in one round of a trial | A restore continued the round, and the new epoch's log held no earlier report | A restore cancels the trial | 1 node, seed 409 |
+| 27 | After an import of orders, three items on one compact client keep their old related slots, with a `detail_lag` of 0 | Unknown. The one that was traced had just arrived as a whole item | **Open** | 5 nodes, seed 410 |
 
 ### Restored checks
 
@@ -387,3 +389,27 @@ with two old disks among them, and must wait for the fifth.
 | 086b562 | Yes. Its factors applied only to item reports, which no longer exist |
 | `tests/cluster/etcd` | Yes, and stricter for five members. The override may now start an empty group without one of its nodes |
 | The override's test in `test_server_faults.py` | It moved to the model of etcd. `tests/procedures` and this check run the override on real etcd |
+| The browser's test of training pauses | Stricter on their number, but its clock advances only when read, so it cannot see work that overruns a pause |
+
+### Results
+
+The runs were on a 32-core VM with a load average of 50 to 160 and etcd 3.4.23, while the product was still changing. None lost an upload or a version
+outside its deliberate restore or recovery, counted an upload twice, or showed a wrong price or a removed item. Seeds 401 and 402 used only POST.
+
+| Nodes | Seed | Faults | Acknowledged | Counted | Stale | Lost | Findings |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 401 | 18 | 12,822 | 9,114 | 2,098 | 1,610 | None |
+| 3 | 402 | 31 | 42,333 | 35,077 | 5,535 | 1,721 | None |
+| 3 | 405 | 1 | 5,529 | 4,880 | 529 | 120 | 22 and 23 |
+| 1 | 407 | 18 | 15,417 | 11,333 | 1,911 | 2,173 | 23 and 25 |
+| 3 | 408 | 31 | 32,172 | 25,953 | 6,104 | 115 | 25, and one second comparison |
+| 1 | 409 | 18 | 14,412 | 8,425 | 1,687 | 4,300 | 25 and 26 |
+| 5 | 410 | 32 | 44,427 | 33,150 | 6,866 | 4,411 | 25 to 27, and items without a vector, which the fix of 25 also addresses |
+
+The second comparison of seed 408 is unexplained. An erasure permits one, and the harness then recorded only confirmed erasures. That run also
+left an app without any gateway, by replacing every machine in its own list. The harness now updates that list, as recovery.md says.
+
+Seed 403, on 5 nodes, ended after 25 faults with its history unchecked: at a load average of 160, the backup found the store unavailable, and the
+harness crashed. Such an error now fails the run, and the history is checked.
+
+The hostile server's 32 attacks and 7 scenarios have each passed on both SDKs. They ran with one pair each, so **times were not compared**.
