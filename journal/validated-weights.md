@@ -27,7 +27,7 @@ in which orders exclude comparisons, would therefore have served version 1 forev
 
 ## What a comparison measures
 
-Liars add 0.05 to the net vote, which is the share of wins minus that of losses. So a smaller honest vote can never be believed.
+Attackers add 0.05 to the net vote, which is the share of wins minus that of losses. So a smaller honest vote can never be believed.
 
 | Net vote for the honest model, by sessions in one report | 1 | 3 | 10 |
 |---|--:|--:|--:|
@@ -41,7 +41,7 @@ Liars add 0.05 to the net vote, which is the share of wins minus that of losses.
 - The sign of the smooth hits rewards tiny gains. The randomizer's margin of 0.25 makes those nearly a fair bit.
 - On simulated shoppers, DCG gave -0.08 to a candidate with 16% more taps, because the served weights chose the first tile. Ordered pairs gave +0.25.
 - The first version counted a tie as the better rank. Version 1 has many ties on KuaiRand, and so won by 0.2 to 0.3.
-- A trial is tested only at the end of a day. Liars report at once and honest devices over hours, so an earlier test would hear mostly liars.
+- A trial is tested only at the end of a day. Attackers report at once and honest devices over hours, so an earlier test would hear mostly attackers.
 
 A trial cannot see the scale of the weights on displayed tiles, and after its first large gain it accepts few smaller ones.
 
@@ -108,4 +108,4 @@ Counting a tap like a view, with new starting weights, moved most of the former 
 | `rees46_multicategory --seed 1` | 0.1968 | 0.0065 | 1.08 | 0.75 | 0.00 | -0.0009 | 0.004 |
 | `rees46_multicategory --seed 2` | 0.2023 | 0.0084 | 1.02 | 0.75 | 0.00 | 0.0 | 0.0022 |
 
-A gain of half a point wins too few comparisons to pass a margin that 5% of liars cannot reach. So with neither views nor orders, most REES46 runs keep version 1.
+A gain of half a point wins too few comparisons to pass a margin that 5% of attackers cannot reach. So with neither views nor orders, most REES46 runs keep version 1.
