@@ -405,6 +405,11 @@ outside its deliberate restore or recovery, counted an upload twice, or showed a
 | 3 | 408 | 31 | 32,172 | 25,953 | 6,104 | 115 | 25, and one second comparison |
 | 1 | 409 | 18 | 14,412 | 8,425 | 1,687 | 4,300 | 25 and 26 |
 | 5 | 410 | 32 | 44,427 | 33,150 | 6,866 | 4,411 | 25 to 27, and items without a vector, which the fix of 25 also addresses |
+| 3 | 412 | 21 | 19,451 | 13,657 | 1,908 | 3,886 | None, after the fixes up to 25 |
+| 1 | 419 | 9 | 5,832 | 3,240 | 296 | 2,296 | None, on 5280fb6 |
+
+The last two rows are subsets of the schedule, and each detected 57 of 57 planted violations. **The full schedule was not repeated after the last
+fixes**: seeds 414 to 417 were stopped for lack of processor time.
 
 The second comparison of seed 408 is unexplained. An erasure permits one, and the harness then recorded only confirmed erasures. That run also
 left an app without any gateway, by replacing every machine in its own list. The harness now updates that list, as recovery.md says.
