@@ -49,3 +49,22 @@ The first version ranked candidates by raw score, and reported 0.80 to 0.92. Nea
 category that led by so wide a margin that a lower score did not change its rank. The tiles that a shopper sees
 follow the score minus the diversity penalty, so the metric now uses that order. The definition changed after a
 bound was missed, so both figures are kept: on skips, 0.90 to 0.93 by raw score, and 0.985 to 0.995 by that order.
+
+## The demo's shoppers prefer low prices
+
+Once taps became anchors, the demo measured -0.7% on seed 2. Anchors and related items had raised the untrained tap rate from 0.100 to 0.118
+([taps-and-views.md](taps-and-views.md)), about what training used to gain. The starting weights are not the cause: the priors score
+1.4% less, with a standard error of 1.7% (seed 2, 400 sessions). In a repeated training, the gate accepted a gain of 0.007 on web views
+(standard error 0.001), and those weights changed the tap rate by -2.5% (1.9%). The gate measures the next view, not taps in the feed.
+
+The demo therefore sets `behaviour.price_aversion`, which is 0 in every other workload, and its narration says so. Its gain shows that
+uploads teach the model a shared preference. It does not estimate a real shop's gain. Each figure is one run on a loaded host.
+
+| `price_aversion` | Items on web pages | Synthetic catalog, seed 2 | Shopify export |
+|--:|---|--:|---|
+| 2 | Mostly best sellers | +1% (offline, standard error 6%) | The gate rejected all but the first 39 uploads (seed 2) |
+| 5 | Mostly best sellers | +42% | +1.9% (seed 1) |
+| **5** | **Uniform in each category** | +100% | +14.5% and +11.7% (seeds 1 and 2) |
+
+On the Shopify export, training lowers `anchor_related`, and on views of mostly best sellers that costs more (-0.010) than
+`price_premium` gains (+0.006). So the demo's web pages list the items of a category uniformly.

@@ -365,6 +365,17 @@ def test_shop_parameter_changes_the_shoppers(setting, measure, monkeypatch):
     )
 
 
+@pytest.mark.covers("behaviour.price_aversion")
+def test_price_aversion_lowers_utility_in_proportion_to_log_price():
+    def compute_utilities(workload):
+        model = shoppers.create_preferences(inventory, workload)
+        return shoppers.ShopperSession(model, 0, 0).compute_utilities(range(50))
+
+    inventory = create_catalog(parse_workload()).inventory
+    expected = compute_utilities(parse_workload()) - 2 * inventory.relative_log_prices[:50]
+    assert compute_utilities(parse_workload("behaviour.price_aversion = 2")) == pytest.approx(expected)
+
+
 @pytest.mark.covers("connectivity.late_interest_skew")
 @pytest.mark.parametrize("skew", [0, 1])
 def test_late_cohort_has_other_interests_only_with_a_skew(skew):

@@ -26,6 +26,8 @@ ShowProgress = Callable[[], AbstractContextManager[Callable[[str, float], None]]
 
 _BAR_WIDTH = 30
 _MIN_GAIN_ITEM_COUNT = 300
+# The default shoppers gain too little from a short training. See journal/shopper-model.md.
+_PRICE_AVERSION = 5.0
 
 
 def create_demo_workload(node_count: int = 1, seed: int = 1) -> schema.Workload:
@@ -36,7 +38,9 @@ def create_demo_workload(node_count: int = 1, seed: int = 1) -> schema.Workload:
         population=schema.PopulationConfig(
             registered_count=1_000_000, scrolling_count=320, full_client_count=32, activity_zipf_exponent=0.3
         ),
-        behaviour=schema.BehaviourConfig(session_median_sim_s=60, session_sigma=0.4),
+        behaviour=schema.BehaviourConfig(
+            session_median_sim_s=60, session_sigma=0.4, price_aversion=_PRICE_AVERSION
+        ),
         catalog=schema.CatalogConfig(item_count=20_000),
         connectivity=schema.ConnectivityConfig(
             tls_enabled=False, rtt_median_ms=10, response_loss_fraction=0.02
@@ -184,6 +188,8 @@ async def run_demo(
     options = LocalOptions(
         shop_items=None if shop_items is None else items,
         imports_views=True,
+        # Views of mostly best sellers make the gate reject the training of a catalog without sales ranks.
+        has_uniform_web_pages=True,
         holdout_session_count=500,
         max_sessions_per_held_out_user=6 if expects_gain else 1,
         curve_point_count=4,
@@ -202,6 +208,8 @@ async def run_demo(
             f"  {workload.population.scrolling_count} phones scroll for {workload.run.duration_s:g} s, "
             f"at {workload.run.time_scale:g}x speed. "
             "2% of responses are lost, and 2% of uploads sent again.\n"
+            "  These simulated shoppers strongly prefer low prices, which version 1 does not know:\n"
+            f"  a price 10% lower multiplies the odds of a tap by {0.9**-_PRICE_AVERSION:.1f}.\n"
             "  Phones rank with new weights once those win on held-out views from the shop's web site.\n"
         )
         with show_progress() as report_progress:

@@ -185,6 +185,8 @@ class BehaviourConfig(Section, frozen=True):
     intent_shift_probability: Fraction = 0.01  # That the session's intent is drawn again, for each tile.
     # Attention is (position + 1) to the minus this, within a viewport of 4 tiles.
     position_bias_exponent: Exponent = 0.3
+    # Log odds of a tap that every shopper loses per unit of log price above the category's typical price.
+    price_aversion: Exponent = 0.0
     # Sessions whose upload waits for a random time up to `duration_s` later, an `upload_burst`, the device's
     # next sync, or the drain. The SDK always trains when the session ends.
     deferred_upload_fraction: Fraction = 0.0

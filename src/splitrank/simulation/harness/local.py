@@ -52,6 +52,7 @@ class LocalOptions:
     shop_items: list[CatalogItem] | None = None
     # A view log validates weights sooner than a round of comparisons. A bound on learning implies it.
     imports_views: bool = False
+    has_uniform_web_pages: bool = False  # In that log, a page lists any item of a category equally often.
     holdout_session_count: int | None = None
     max_sessions_per_held_out_user: int = 1
     curve_point_count: int = 2
@@ -234,7 +235,7 @@ async def open_simulation(
                     if options.imports_views or any(
                         bound.endswith(_LEARNING_METRICS) for bound in workload.bounds
                     ):
-                        await operations.call(Operations.import_views, plan)
+                        await operations.call(Operations.import_views, plan, options.has_uniform_web_pages)
                 await faults.cluster.wait_until_ready(workload.run.setup_timeout_s)
                 await asyncio.gather(*(part.call(FleetPart.fetch_initial_caches) for part in parts))
                 for older_seconds, age_seconds in itertools.pairwise(list_initial_library_ages(workload)):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Self, TypeVar
@@ -75,9 +76,12 @@ class Operations:
         items = self._catalog.create_items() if shop_items is None else shop_items
         await self._retry(lambda: self._operator.import_catalog(items))
 
-    async def import_views(self, plan: FleetPlan) -> None:
+    async def import_views(self, plan: FleetPlan, has_uniform_web_pages: bool = False) -> None:
         """Change only the catalog, so that every later gain of the weights comes from uploads."""
-        views = list(generate_views(create_preferences(plan.create_inventory(), plan.workload)))
+        inventory = plan.create_inventory()
+        if has_uniform_web_pages:
+            inventory = dataclasses.replace(inventory, item_zipf_exponent=0.0)
+        views = list(generate_views(create_preferences(inventory, plan.workload)))
         await self._retry(lambda: self._operator.catalog.import_sequences("views", views))
 
     async def get_latest_version(self) -> int:

@@ -220,6 +220,7 @@ class ShopperSession:
             + weights.style * (inventory.styles[indexes] == self._favourite_styles[categories])
             + weights.brand * (inventory.brands[indexes][:, None] == self._favourite_brands).any(axis=1)
             - weights.price * np.abs(inventory.relative_log_prices[indexes] - self._price_level)
+            - self._model.behaviour.price_aversion * inventory.relative_log_prices[indexes]
             + weights.quality * inventory.qualities[indexes]
             - weights.fatigue * self._skip_counts[categories]
         )
