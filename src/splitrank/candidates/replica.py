@@ -58,6 +58,10 @@ class CatalogReplica(KeyFollower):
     async def _adopt_value(self, value: bytes | None) -> None:
         self._has_head = value is not None
         if value and (head := decode_head(value)).index:  # A head without an index awaits its migration.
+            # A restore or recovery shows an older head until its epoch starts. The caches only move forward.
+            states = [index.state for index in self._indexes.values()]
+            if any(each.catalog_id == head.catalog_id and each.revision > head.revision for each in states):
+                return
             earliest_time = get_monotonic_time() - _ADOPTION_BURST_COUNT * self._adoption_interval
             await self._adopt_head(head)
             self._next_adoption_time = max(self._next_adoption_time, earliest_time) + self._adoption_interval

@@ -1,0 +1,17 @@
+from fixtures.catalog import create_item, open_catalog
+from splitrank.candidates.replica import CatalogReplica
+from splitrank.catalog.head import HEAD_KEY, decode_head
+
+
+async def test_replica_skips_the_older_head_that_precedes_a_new_epoch(tmp_path):
+    async with open_catalog(tmp_path, list(map(create_item, range(50)))) as catalog:
+        old_head, replica = await catalog.store.get_value(HEAD_KEY), CatalogReplica(catalog.store, tmp_path)
+        (feature_space,) = decode_head(old_head).feature_spaces
+        lost_revision = (await catalog.writer.apply_changes([], [create_item(1).item_id])).revision
+        await replica.refresh()
+        await catalog.store.commit(expected={}, puts={HEAD_KEY: old_head})
+        await replica.refresh()
+        assert replica.get_index(feature_space).revision == lost_revision > decode_head(old_head).revision
+        await catalog.writer.start_epoch(100)
+        await replica.refresh()
+        assert replica.get_index(feature_space).revision > lost_revision
