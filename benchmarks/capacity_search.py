@@ -23,8 +23,8 @@ from benchmarks.fleet.scenarios import TRANSPORTS, Scenario
 from benchmarks.serving.cluster import describe_machine
 from splitrank.runtime.resources import get_available_cores
 
-_INITIAL_COUNTS = {"reference": 160_000, "datagram": 200_000, "fallback": 65_000, "websocket": 65_000}
-_INITIAL_HTTPS_COUNT = 43_000
+_INITIAL_COUNTS = {"reference": 64_000, "datagram": 80_000, "fallback": 40_000, "websocket": 40_000}
+_INITIAL_HTTPS_COUNT = 36_000
 _STEP_FACTOR = 1.12
 _RESOLUTION_FACTOR = 1.14
 _PASS_COUNT = 3
